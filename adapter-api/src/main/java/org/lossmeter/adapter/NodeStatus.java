@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  * @param processIdentity changes with every restart
  * @param upstream the node that this one replicates from, if any
  * @param replicaSet on a primary, the replicas whose confirmations count in this term
+ * @param diskUnverified whether the process has not caught up with a primary since it started, so
+ *     that its disk may be an old copy. Only for databases whose {@code term} and {@code synced}
+ *     survive every restart
  */
 public record NodeStatus(
     String node,
@@ -19,7 +22,32 @@ public record NodeStatus(
     List<String> replicaSet,
     Position received,
     Position synced,
-    Position applied) {
+    Position applied,
+    boolean diskUnverified) {
+  /** Creates the status of a node whose disk the failover manager does not check. */
+  public NodeStatus(
+      String node,
+      String processIdentity,
+      boolean primary,
+      long term,
+      @Nullable String upstream,
+      List<String> replicaSet,
+      Position received,
+      Position synced,
+      Position applied) {
+    this(
+        node,
+        processIdentity,
+        primary,
+        term,
+        upstream,
+        replicaSet,
+        received,
+        synced,
+        applied,
+        false);
+  }
+
   /** Returns a status without a term or positions, for an {@link ObservingClusterAdmin}. */
   public static NodeStatus ofRole(String node, String processIdentity, boolean primary) {
     Position unknown = new Position(0, 0);
@@ -29,6 +57,15 @@ public record NodeStatus(
 
   public NodeStatus withTerm(long newTerm) {
     return new NodeStatus(
-        node, processIdentity, primary, newTerm, upstream, replicaSet, received, synced, applied);
+        node,
+        processIdentity,
+        primary,
+        newTerm,
+        upstream,
+        replicaSet,
+        received,
+        synced,
+        applied,
+        diskUnverified);
   }
 }

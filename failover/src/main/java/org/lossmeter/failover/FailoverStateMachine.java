@@ -12,6 +12,7 @@ import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.core.EventKinds;
 import org.lossmeter.failover.detection.ActiveClock;
 import org.lossmeter.failover.detection.ClusterView;
+import org.lossmeter.failover.detection.DiskMonitor;
 import org.lossmeter.failover.detection.FailoverCause;
 import org.lossmeter.failover.detection.PrimaryMonitor;
 import org.lossmeter.failover.election.Election;
@@ -50,6 +51,7 @@ public final class FailoverStateMachine {
   private final Duration detectionTimeout;
   private final ActiveClock clock;
   private final ClusterView cluster;
+  private final DiskMonitor disks;
   private final Set<String> busyNodes = new HashSet<>();
 
   /** The status of each node whose last command returned one. Any other node is probed first. */
@@ -73,6 +75,7 @@ public final class FailoverStateMachine {
     detectionTimeout = settings.failover().detectionTimeout();
     clock = new ActiveClock(getTickInterval().multipliedBy(2));
     cluster = new ClusterView(settings, clock);
+    disks = new DiskMonitor(nodes.size());
   }
 
   /** Returns how often {@link #handleTick} must be called. Longer gaps count as a pause. */
@@ -138,6 +141,7 @@ public final class FailoverStateMachine {
   private void recordStatus(NodeCommand command, NodeStatus status) {
     currentStatuses.put(command.node(), status);
     cluster.recordStatus(status);
+    disks.recordStatus(status);
     if (election != null && election.isSupersededBy(status)) {
       startElection(election.getCause());
     } else if (election != null) {
@@ -192,7 +196,7 @@ public final class FailoverStateMachine {
   }
 
   private void advanceElection(Election current) {
-    NodeCommand.Promote promote = current.decidePromotion(cluster::isResponsive);
+    NodeCommand.Promote promote = current.decidePromotion(cluster::isResponsive, disks::isTrusted);
     if (promote == null) {
       for (String node : nodes) {
         if (findIdleStatus(node) != null && current.findReport(node) == null) {
@@ -246,6 +250,10 @@ public final class FailoverStateMachine {
     NodeStatus status = findIdleStatus(node);
     if (status == null
         || (status.term() == primary.getTerm() && primary.getNode().equals(status.upstream()))) {
+      return false;
+    }
+    // The node may have forgotten that it helped to depose this primary.
+    if (!disks.isTrusted(node) && !disks.isLatestTermKnown()) {
       return false;
     }
     // A repeated repoint would interrupt a node that is still connecting.

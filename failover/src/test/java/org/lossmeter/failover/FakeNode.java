@@ -12,6 +12,7 @@ final class FakeNode {
   int incarnation = 1;
   boolean reachable = true;
   boolean diskStalled;
+  boolean diskUnverified;
   boolean primary;
   long term;
   @Nullable String upstream;
@@ -60,7 +61,8 @@ final class FakeNode {
         replicaSet,
         received,
         synced,
-        applied);
+        applied,
+        diskUnverified);
   }
 
   void adoptTerm(long newTerm) throws IOException {

@@ -19,7 +19,8 @@ public final class NodeReports {
         report.replicaSet(),
         convertPosition(report.received()),
         convertPosition(report.synced()),
-        convertPosition(report.applied()));
+        convertPosition(report.applied()),
+        report.diskUnverified());
   }
 
   private static Position convertPosition(LogPosition position) {

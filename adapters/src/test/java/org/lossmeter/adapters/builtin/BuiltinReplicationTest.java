@@ -159,6 +159,7 @@ class BuiltinReplicationTest {
     assertThat(cluster.readEventKinds(NODE_1)).containsExactly(EventKinds.FALLBACK_TO_ASYNC);
 
     cluster.startNode(NODE_2);
+    cluster.getAdmin().repoint(NODE_2, 1, NODE_1);
     waitUntil(() -> cluster.readEventKinds(NODE_1).contains(EventKinds.SEMI_SYNC_RESUMED));
   }
 

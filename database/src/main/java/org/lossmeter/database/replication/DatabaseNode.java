@@ -31,17 +31,15 @@ public final class DatabaseNode implements Closeable {
   }
 
   /**
-   * Recovers a node from its storage. A former primary waits for the failover manager by default.
+   * Recovers a node from its storage. By default it has no role until the failover manager assigns
+   * one: with an old disk, a replica could otherwise confirm the writes of a deposed primary.
    */
   public static DatabaseNode open(NodeOptions options, NodeEnvironment environment)
       throws IOException {
     DatabaseNode node = new DatabaseNode(options, environment);
     node.advanceRole();
     TermState termState = node.store.getTermState();
-    String primaryName = termState.primary();
-    if (primaryName != null && !primaryName.equals(options.name())) {
-      node.startReplica(primaryName);
-    } else if (primaryName != null && options.restartAsPrimary()) {
+    if (options.name().equals(termState.primary()) && options.restartAsPrimary()) {
       environment
           .events()
           .recordEvent(
@@ -78,6 +76,7 @@ public final class DatabaseNode implements Closeable {
         primary != null,
         termState.term(),
         termState.caughtUp(),
+        !store.isDiskVerified(),
         replica == null ? null : termState.primary(),
         replica == null ? termState.replicaSet() : replica.getReplicaSet(),
         connectedPeers,
@@ -117,6 +116,7 @@ public final class DatabaseNode implements Closeable {
     requireTermWithoutPrimary(term);
     if (term > 1) {
       requireCaughtUp();
+      requireCurrentDisk(term);
     }
     LogPosition applied = store.getState().getApplied();
     changeTermState(promoted);
@@ -136,12 +136,13 @@ public final class DatabaseNode implements Closeable {
       throw new RefusedCommandException("ERR " + upstream + " cannot replicate from itself");
     }
     TermState current = store.getTermState();
-    if (term == current.term() && upstream.equals(current.primary())) {
-      return;
+    if (term != current.term() || !upstream.equals(current.primary())) {
+      requireTermWithoutPrimary(term);
+      changeTermState(new TermState(term, upstream, List.of(), current.caughtUp()));
     }
-    requireTermWithoutPrimary(term);
-    changeTermState(new TermState(term, upstream, List.of(), current.caughtUp()));
-    startReplica(upstream);
+    if (replica == null) {
+      startReplica(upstream);
+    }
   }
 
   /** Suspends or resumes applying the log. A promotion also resumes it. */
@@ -181,6 +182,14 @@ public final class DatabaseNode implements Closeable {
     }
   }
 
+  /** A disk without the fence of {@code term} is older than the position that won the election. */
+  private void requireCurrentDisk(long term) {
+    if (!store.isDiskVerified() && store.getTermState().term() != term) {
+      throw new RefusedCommandException(
+          "LOADING " + options.name() + " restarted and is not fenced in term " + term);
+    }
+  }
+
   /** Stops the role first, so that clients are released even if the disk blocks the save. */
   private void changeTermState(TermState termState) throws IOException {
     stopRole();
@@ -200,6 +209,7 @@ public final class DatabaseNode implements Closeable {
   }
 
   private void startPrimary() throws IOException {
+    store.markCaughtUp();
     primary = new PrimaryRole(options, environment, store);
     advanceRole();
   }

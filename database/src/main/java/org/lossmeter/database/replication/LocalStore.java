@@ -29,6 +29,7 @@ final class LocalStore implements Closeable {
   private LogPosition synced;
   private boolean syncScheduled;
   private boolean applyStalled;
+  private boolean diskVerified;
 
   /** Recovers the files. {@code progressListener} runs after each fsync and each state flush. */
   LocalStore(NodeOptions options, NodeEnvironment environment, IoTask progressListener)
@@ -77,6 +78,16 @@ final class LocalStore implements Closeable {
       newState.save(environment.storage());
       termState = newState;
     }
+  }
+
+  boolean isDiskVerified() {
+    return diskVerified;
+  }
+
+  /** Records that the log holds everything that an earlier process may have confirmed. */
+  void markCaughtUp() throws IOException {
+    saveTermState(termState.withCaughtUp(true));
+    diskVerified = true;
   }
 
   void appendBatches(ByteReader frames) throws IOException {

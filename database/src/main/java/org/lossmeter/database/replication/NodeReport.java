@@ -8,6 +8,8 @@ import org.lossmeter.settings.ReplicationMode;
 /**
  * A node's answer to {@code STATUS} and {@code FENCE}.
  *
+ * @param caughtUp false from an empty or corrupt disk until the node has copied a primary's log
+ * @param diskUnverified true until this process has copied a primary's log or become primary
  * @param upstream the primary that this node replicates from
  * @param replicaSet the term's replica set; on a replica, empty until it has reached its upstream
  * @param connectedPeers the nodes with which replication is established
@@ -19,6 +21,7 @@ public record NodeReport(
     boolean primary,
     long term,
     boolean caughtUp,
+    boolean diskUnverified,
     @Nullable String upstream,
     List<String> replicaSet,
     List<String> connectedPeers,

@@ -90,9 +90,8 @@ final class ReplicaRole implements Link.Listener {
     if (link == null || acceptance == null) {
       return;
     }
-    if (!store.getTermState().caughtUp()
-        && store.getSynced().offset() >= acceptance.primaryEndOffset()) {
-      store.saveTermState(store.getTermState().withCaughtUp(true));
+    if (!store.isDiskVerified() && store.getSynced().offset() >= acceptance.primaryEndOffset()) {
+      store.markCaughtUp();
     }
     if (store.getConfirmedOffset() > acknowledgedOffset && link.isWritable()) {
       acknowledgedOffset = store.getConfirmedOffset();

@@ -24,6 +24,7 @@ public final class ClusterView {
   private long highestTerm;
   private long highestTermStartNanos;
   private long contactStartNanos;
+  private boolean restartedNodeSeen;
 
   public ClusterView(TrialSettings settings, ActiveClock clock) {
     this.clock = clock;
@@ -85,6 +86,8 @@ public final class ClusterView {
     String primaryNode = status.primary() ? status.node() : status.upstream();
     if (primaryNode != null) {
       recordPrimary(primaryNode, status.term(), List.of());
+    } else if (status.term() > 0 && status.diskUnverified()) {
+      restartedNodeSeen = true;
     }
     if (primary != null && primary.getNode().equals(status.node())) {
       primary.recordStatus(status);
@@ -104,8 +107,9 @@ public final class ClusterView {
     if (primary != null && primary.getTerm() == highestTerm) {
       return primary.detectFailure(isResponsive(primary.getNode()), detectionTimeout, syncTimeout);
     }
-    // Term 1 without a primary is a cluster that is still being initialized.
-    return highestTerm > 1 && clock.hasElapsed(highestTermStartNanos, detectionTimeout)
+    // Term 1 without a primary or a restart is a cluster that is still being initialized.
+    return (highestTerm > 1 || restartedNodeSeen)
+            && clock.hasElapsed(highestTermStartNanos, detectionTimeout)
         ? FailoverCause.NO_PRIMARY
         : null;
   }

@@ -91,10 +91,15 @@ public final class Election {
     }
   }
 
-  /** Returns the promotion, or null while more nodes must report. */
-  public NodeCommand.@Nullable Promote decidePromotion(Predicate<String> responsive) {
+  /**
+   * Returns the promotion, or null while more nodes must report.
+   *
+   * @param trusted whether a node still has every term and write that it confirmed
+   */
+  public NodeCommand.@Nullable Promote decidePromotion(
+      Predicate<String> responsive, Predicate<String> trusted) {
     List<String> fenced = nodes.stream().filter(reports::containsKey).toList();
-    List<String> candidates = selectCandidates(fenced);
+    List<String> candidates = selectCandidates(fenced, trusted);
     if (candidates.isEmpty() || nodes.stream().anyMatch(node -> isAwaited(node, responsive))) {
       return null;
     }
@@ -115,16 +120,26 @@ public final class Election {
   }
 
   /** The old primary is a candidate only if the other nodes may lack an acknowledged write. */
-  private List<String> selectCandidates(List<String> fenced) {
+  private List<String> selectCandidates(List<String> fenced, Predicate<String> trusted) {
     if (isResumption()) {
       return fenced.stream().filter(node -> node.equals(oldPrimary)).toList();
     }
     List<String> replicas = fenced.stream().filter(node -> !node.equals(oldPrimary)).toList();
-    return Stream.of(replicas, fenced).filter(this::isSufficient).findFirst().orElse(List.of());
+    return Stream.of(replicas, fenced)
+        .filter(voters -> isSufficient(voters, trusted))
+        .findFirst()
+        .orElse(List.of());
   }
 
-  private boolean isSufficient(List<String> fenced) {
-    return settings.requireQuorum() ? quorumRule.isSatisfiedBy(fenced) : !fenced.isEmpty();
+  /**
+   * A node that is not trusted has no vote. Once all nodes have reported, none is left to await.
+   */
+  private boolean isSufficient(List<String> fenced, Predicate<String> trusted) {
+    if (!settings.requireQuorum()) {
+      return !fenced.isEmpty();
+    }
+    return fenced.size() == nodes.size()
+        || quorumRule.isSatisfiedBy(fenced.stream().filter(trusted).toList());
   }
 
   private Comparator<NodeStatus> createRanking() {

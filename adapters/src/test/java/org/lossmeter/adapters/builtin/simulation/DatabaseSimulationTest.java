@@ -41,6 +41,24 @@ class DatabaseSimulationTest {
   }
 
   @Test
+  void shouldKeepEveryAckWhenOneNodeRestartsWithAnOldDisk() {
+    int rollbackCount =
+        IntStream.range(0, SEED_COUNT)
+            .parallel()
+            .map(
+                seed ->
+                    runSimulation(
+                            new Simulation(SAFE_SETTINGS.get(seed % 2), seed, InjectedBug.NONE)
+                                .enableDiskRollbacks(seed % 3),
+                            seed)
+                        .rollbackCount())
+            .sum();
+
+    System.out.printf("%d seeds: %d disk rollbacks%n", SEED_COUNT, rollbackCount);
+    assertThat(rollbackCount).isGreaterThan(SEED_COUNT);
+  }
+
+  @Test
   void shouldRepeatTheSameRunForTheSameSeed() {
     Simulation.Summary summary = runSeed(SAFE_SETTINGS.get(0), 7, InjectedBug.NONE);
 
@@ -89,8 +107,12 @@ class DatabaseSimulationTest {
   }
 
   private static Simulation.Summary runSeed(TrialSettings settings, long seed, InjectedBug bug) {
+    return runSimulation(new Simulation(settings, seed, bug), seed);
+  }
+
+  private static Simulation.Summary runSimulation(Simulation simulation, long seed) {
     try {
-      return new Simulation(settings, seed, bug).run();
+      return simulation.run();
     } catch (IOException | RuntimeException | AssertionError failure) {
       throw new AssertionError("seed " + seed + ": " + failure.getMessage(), failure);
     }

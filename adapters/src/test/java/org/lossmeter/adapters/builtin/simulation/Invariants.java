@@ -46,6 +46,10 @@ final class Invariants {
     return promotions.size();
   }
 
+  void resetHighestTerm(SimulatedNode node) {
+    highestTerms.remove(node.getName());
+  }
+
   /** Sends a write with a new ID to {@code node}, which must be primary. */
   void submitWrite(SimulatedNode node, IoTask ackListener) throws IOException {
     int writeId = nextWriteId++;

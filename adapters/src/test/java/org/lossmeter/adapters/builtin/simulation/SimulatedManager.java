@@ -1,6 +1,7 @@
 package org.lossmeter.adapters.builtin.simulation;
 
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,7 @@ final class SimulatedManager implements FailoverStateMachine.Output {
   private final EventQueue queue;
   private final SimulatedNetwork network;
   private final Set<Long> pendingCallIds = new HashSet<>();
+  private final Map<String, NodeStatus> lastStatuses = new HashMap<>();
   private FailoverStateMachine stateMachine;
   private long nextCallId;
   private boolean termReported;
@@ -40,6 +42,11 @@ final class SimulatedManager implements FailoverStateMachine.Output {
     termReported = false;
     stateMachine =
         new FailoverStateMachine(Simulation.NODE_NAMES, simulation.getSettings(), "records", this);
+  }
+
+  /** Returns the last status of {@code node} that any manager process received, or null. */
+  NodeStatus findLastStatus(String node) {
+    return lastStatuses.get(node);
   }
 
   void runTicks() {
@@ -83,7 +90,10 @@ final class SimulatedManager implements FailoverStateMachine.Output {
       NodeStatus status = executeCommand(command, node.getDatabase());
       result =
           () -> {
-            termReported |= status != null;
+            if (status != null) {
+              termReported = true;
+              lastStatuses.put(status.node(), status);
+            }
             stateMachine.handleReply(command, status, queue.getNanoTime());
           };
     } catch (RefusedCommandException e) {

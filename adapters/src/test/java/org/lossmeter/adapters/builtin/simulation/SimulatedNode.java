@@ -46,6 +46,10 @@ final class SimulatedNode {
     return database != null && database.getPrimaryRole() != null;
   }
 
+  void replaceDisk(MemoryStorage newDisk) {
+    disk = newDisk;
+  }
+
   void startProcess() {
     TrialSettings settings = simulation.getSettings();
     process =

@@ -22,7 +22,7 @@ final class Simulation {
   private static final int FAULT_COUNT = 12;
   private static final int ACKS_AFTER_HEALING = 50;
 
-  record Summary(long eventCount, int ackCount, int promotionCount) {}
+  record Summary(long eventCount, int ackCount, int promotionCount, int rollbackCount) {}
 
   private final TrialSettings settings;
   private final InjectedBug bug;
@@ -32,6 +32,7 @@ final class Simulation {
   private final List<SimulatedNode> nodes;
   private final SimulatedManager manager;
   private final Invariants invariants = new Invariants(this);
+  private DiskRollbacks rollbacks;
   private boolean loadRunning = true;
 
   Simulation(TrialSettings settings, long seed, InjectedBug bug) {
@@ -41,6 +42,12 @@ final class Simulation {
     this.network = new SimulatedNetwork(queue, random);
     this.nodes = NODE_NAMES.stream().map(name -> new SimulatedNode(this, name)).toList();
     this.manager = new SimulatedManager(this);
+  }
+
+  /** Adds a fault: the node at {@code nodeIndex} restarts from old copies of its disk. */
+  Simulation enableDiskRollbacks(int nodeIndex) {
+    rollbacks = new DiskRollbacks(this, nodes.get(nodeIndex), manager, invariants);
+    return this;
   }
 
   /** Throws {@link AssertionError} at the first violated invariant. */
@@ -60,6 +67,9 @@ final class Simulation {
       queue.scheduleEvent(random.nextLong(FAULT_PHASE_NANOS), this::injectFault);
     }
     long healNanos = queue.getNanoTime() + FAULT_PHASE_NANOS;
+    if (rollbacks != null) {
+      rollbacks.runUntil(healNanos);
+    }
     runUntil("the faults end", () -> queue.getNanoTime() > healNanos);
 
     network.heal();
@@ -72,7 +82,10 @@ final class Simulation {
       invariants.checkConvergedNode(node.getDatabase(), findPrimary().orElseThrow().getDatabase());
     }
     return new Summary(
-        queue.getScheduledCount(), invariants.getAckCount(), invariants.getPromotionCount());
+        queue.getScheduledCount(),
+        invariants.getAckCount(),
+        invariants.getPromotionCount(),
+        rollbacks == null ? 0 : rollbacks.getRollbackCount());
   }
 
   TrialSettings getSettings() {

@@ -1,0 +1,50 @@
+package org.lossmeter.failover.detection;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.lossmeter.adapter.NodeStatus;
+
+/**
+ * Finds restarted nodes whose disk may be an old copy. A node cannot tell that by itself, so its
+ * status is compared with the one that the manager saw before.
+ */
+public final class DiskMonitor {
+  private final int nodeCount;
+  private final Map<String, NodeStatus> lastStatuses = new HashMap<>();
+  private final Set<String> suspectNodes = new HashSet<>();
+  private final Set<String> nodesWithTrustedTerm = new HashSet<>();
+
+  public DiskMonitor(int nodeCount) {
+    this.nodeCount = nodeCount;
+  }
+
+  /** Records a node's statuses, which must arrive in order. */
+  public void recordStatus(NodeStatus status) {
+    NodeStatus previous = lastStatuses.put(status.node(), status);
+    if (!status.diskUnverified()) {
+      suspectNodes.remove(status.node());
+    } else if (previous == null || isBehind(status, previous)) {
+      suspectNodes.add(status.node());
+    }
+    if (isTrusted(status.node())) {
+      nodesWithTrustedTerm.add(status.node());
+    }
+  }
+
+  /** Returns false if {@code node} may have lost a term or a write, until it has caught up. */
+  public boolean isTrusted(String node) {
+    return !suspectNodes.contains(node);
+  }
+
+  /** Returns whether the statuses so far include the latest term that can have a primary. */
+  public boolean isLatestTermKnown() {
+    return nodesWithTrustedTerm.size() > nodeCount / 2 || lastStatuses.size() == nodeCount;
+  }
+
+  /** A replica that truncated a divergent tail also counts as behind, which costs only time. */
+  private static boolean isBehind(NodeStatus status, NodeStatus previous) {
+    return status.term() < previous.term() || status.received().compareTo(previous.synced()) < 0;
+  }
+}

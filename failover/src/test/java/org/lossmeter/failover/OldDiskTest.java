@@ -1,0 +1,70 @@
+package org.lossmeter.failover;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.lossmeter.adapter.Position;
+
+class OldDiskTest {
+  private final FakeCluster cluster = new FakeCluster();
+
+  @Test
+  void promotesRestartedReplicaWhoseDiskIsCurrent() {
+    cluster.oldPrimary.reachable = false;
+    restartNode(cluster.firstReplica);
+
+    cluster.advanceSeconds(4);
+
+    assertThat(cluster.firstReplica.primary).isTrue();
+  }
+
+  @Test
+  void waitsForOldPrimaryWhenReplicaRestartsWithOldDisk() {
+    cluster.oldPrimary.reachable = false;
+    restartNode(cluster.firstReplica);
+    cluster.firstReplica.received = new Position(1, 50);
+    cluster.firstReplica.synced = cluster.firstReplica.received;
+
+    assertPromotionWaitsForOldPrimary();
+  }
+
+  @Test
+  void waitsForOldPrimaryWhenManagerAndReplicaRestartTogether() {
+    cluster.oldPrimary.reachable = false;
+    restartNode(cluster.firstReplica);
+    cluster.restartManager();
+
+    assertPromotionWaitsForOldPrimary();
+  }
+
+  @Test
+  void doesNotRepointRestartedNodeUntilLatestTermIsKnown() {
+    cluster.secondReplica.reachable = false;
+    restartNode(cluster.firstReplica);
+    cluster.restartManager();
+
+    cluster.advanceSeconds(60);
+    assertThat(cluster.commands).isEmpty();
+
+    cluster.secondReplica.reachable = true;
+    cluster.advanceSeconds(1);
+    assertThat(cluster.commands)
+        .containsExactly(new NodeCommand.Repoint("database-2", 1, "database-1"));
+  }
+
+  private void assertPromotionWaitsForOldPrimary() {
+    cluster.advanceSeconds(60);
+    assertThat(cluster.commands).noneMatch(NodeCommand.Promote.class::isInstance);
+
+    cluster.oldPrimary.received = new Position(1, 200);
+    restartNode(cluster.oldPrimary);
+    cluster.advanceSeconds(1);
+    assertThat(cluster.oldPrimary.primary).isTrue();
+  }
+
+  private static void restartNode(FakeNode node) {
+    node.restartProcess();
+    node.upstream = null;
+    node.diskUnverified = true;
+  }
+}

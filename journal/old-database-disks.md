@@ -1,0 +1,33 @@
+# Database nodes that restart with an old disk
+
+## Problem
+
+A node restored from an intact snapshot voted at once. It could lose an acknowledged write in two
+ways: by reporting a position below what it had confirmed, and by forgetting a fence, reconnecting
+to a deposed primary and confirming its writes. The simulation showed the loss once it restored
+snapshots (`DiskRollbacks`).
+
+## Options
+
+- **Trust no restarted node, as the ledger does.** Reasoned, not built. `double-failure` and
+  `cluster-power-cut` must promote a restarted replica while the primary stays down, so both would
+  always end in `no_primary`.
+- **Store the process's incarnation on the disk.** Reasoned, not built. It misses the usual case, a
+  snapshot of the process that just died.
+- **Compare with the manager's last probe.** Chosen. A node that is behind it, or that a new manager
+  never saw, has no vote until it has caught up. A restarted replica waits to be repointed.
+
+A snapshot newer than the last probe (200 ms by default) stays undetectable while the primary is
+down: the surviving processes are in the same state as after a plain crash.
+
+## Wrong guesses
+
+- Replicas that wait for a repoint no longer name their primary. After a restart of every node and
+  the manager in term 1, the manager took the cluster for one that was still being initialized, and
+  waited forever (seed 19229).
+- The first check compared positions only within one term, to excuse truncated tails. Seed 14888
+  still lost a write. A `FENCE` or `PROMOTE` can reach the new process before any probe does, so the
+  check now ignores the node's term, and a restarted node refuses a promotion whose fence is not on
+  its disk. The two were fixed together, and which one that seed needed was not established.
+
+The result passes 100,000 seeds with 348,874 restored snapshots.
