@@ -57,8 +57,11 @@ public interface AgentApi {
   /** Ends the link, disk and SIGSTOP effects of the steps whose ID starts with {@code idPrefix}. */
   CompletableFuture<Void> revertFaults(String attemptId, String idPrefix);
 
-  /** Returns how many processes, bytes or disk operations the step has affected here. */
-  CompletableFuture<Long> getFaultEffect(String attemptId, String stepId);
+  /**
+   * Returns how many processes, bytes or disk operations the step has affected here, by target. An
+   * absent target has the count 0.
+   */
+  CompletableFuture<Map<String, Long>> getFaultEffect(String attemptId, String stepId);
 
   /** Drops what stalled and delayed links hold from {@code deadProcess}. */
   CompletableFuture<Void> discardFrom(String attemptId, String deadProcess);

@@ -130,7 +130,7 @@ abstract class AgentFixture {
   }
 
   final long getEffect(String id) {
-    return api.getFaultEffect(ATTEMPT_ID, id).join();
+    return api.getFaultEffect(ATTEMPT_ID, id).join().getOrDefault(getProcess().name(), 0L);
   }
 
   final Path getRuntimeDirectory(String process) {

@@ -35,6 +35,10 @@ public final class FakeAdapter implements DatabaseAdapter, NodeLauncher {
     };
   }
 
+  /** Like a freeze of a filesystem to which the server does not write. */
+  @Override
+  public void setDiskStalled(ProcessConfiguration node, boolean stalled) {}
+
   @Override
   public NodeLauncher createNodeLauncher() {
     return this;

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.lossmeter.core.EventKinds;
@@ -102,6 +103,38 @@ class SupervisionTest extends AgentFixture {
 
     awaitIncarnation(2);
     waitUntil(() -> getEffect("stall") > 0);
+  }
+
+  @Test
+  void linkEffectIsCountedPerTargetAndOutlivesTheProcess() {
+    startAttempt(LEDGER);
+    awaitIncarnation(1);
+    api.applyFault(
+            ATTEMPT_ID,
+            new BoundStep(
+                "stall",
+                FaultStep.of(Action.LINK_STALL),
+                List.of("ledger-2", "ledger-3", "database-1"),
+                List.of(LEDGER)))
+        .join();
+    // A later rule on the same links shows the traffic without a read of the counts under test.
+    applyFault("probe", FaultStep.of(Action.LINK_STALL));
+    waitUntil(() -> getEffect("probe") > 0);
+
+    applyFault("kill", replaceField(KILL, "auto_restart", false));
+
+    Map<String, Long> counts = api.getFaultEffect(ATTEMPT_ID, "stall").join();
+    assertThat(counts).containsEntry("database-1", 0L);
+    assertThat(counts.get("ledger-2") + counts.get("ledger-3")).isPositive();
+  }
+
+  @Test
+  void diskStallThatBlocksNoThreadOfNativeServerHasNoEffect() {
+    startShell();
+
+    applyFault("stall", FaultStep.of(Action.DISK_STALL));
+
+    assertThat(getEffect("stall")).isZero();
   }
 
   @Test

@@ -2,6 +2,7 @@ package org.lossmeter.agent.fault;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /** The local effects of one fault step. Each is reverted at most once. Thread-safe. */
@@ -35,11 +36,10 @@ final class AppliedStep {
     }
   }
 
-  long countAffected() throws IOException {
-    long count = 0;
+  /** Adds the count of each target to {@code counts}. */
+  void addAffectedCounts(Map<String, Long> counts) throws IOException {
     for (Effect effect : effects) {
-      count += effect.countAffected();
+      effect.countAffected().forEach((target, count) -> counts.merge(target, count, Long::sum));
     }
-    return count;
   }
 }

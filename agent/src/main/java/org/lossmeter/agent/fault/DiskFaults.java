@@ -4,8 +4,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.lossmeter.adapter.NodeLauncher;
+import org.lossmeter.agent.process.Incarnation;
 import org.lossmeter.agent.process.ManagedProcess;
 import org.lossmeter.settings.Action;
 import org.lossmeter.settings.FaultStep;
@@ -31,14 +34,30 @@ final class DiskFaults {
     long countBefore = control.getAffectedCount();
     updateDisk(control, () -> activeSteps.add(step));
     return new Effect() {
+      private long blockedThreadCount;
+      private boolean reverted;
+
       @Override
-      public long countAffected() {
-        return process.isNative() ? 1 : control.getAffectedCount() - countBefore;
+      public synchronized Map<String, Long> countAffected() throws IOException {
+        sampleBlockedThreads();
+        return Map.of(
+            process.getName(),
+            process.isNative() ? blockedThreadCount : control.getAffectedCount() - countBefore);
       }
 
       @Override
-      public void revertEffect() throws IOException {
+      public synchronized void revertEffect() throws IOException {
+        sampleBlockedThreads();
+        reverted = true;
         updateDisk(control, () -> activeSteps.remove(step));
+      }
+
+      /** A thread of a native program stays in its one blocked operation until the stall ends. */
+      private void sampleBlockedThreads() throws IOException {
+        Optional<Incarnation> running = process.findRunning();
+        if (process.isNative() && !reverted && running.isPresent()) {
+          blockedThreadCount = Math.max(blockedThreadCount, running.get().countBlockedThreads());
+        }
       }
     };
   }

@@ -2,15 +2,18 @@ package org.lossmeter.agent.fault;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import org.lossmeter.adapter.NodeLauncher;
 import org.lossmeter.agent.BoundStep;
 import org.lossmeter.agent.process.Incarnation;
@@ -73,14 +76,14 @@ public final class FaultApplier {
             .map(step -> step::revertEffects));
   }
 
-  public long countEffect(String stepId) throws IOException {
-    long count = 0;
+  public Map<String, Long> countEffect(String stepId) throws IOException {
+    Map<String, Long> counts = new HashMap<>();
     for (AppliedStep step : appliedSteps) {
       if (step.getId().equals(stepId)) {
-        count += step.countAffected();
+        step.addAffectedCounts(counts);
       }
     }
-    return count;
+    return counts;
   }
 
   private void createEffects(BoundStep bound, AppliedStep applied) throws IOException {
@@ -110,22 +113,28 @@ public final class FaultApplier {
     }
   }
 
-  private static Effect sendSignal(Signal signal, List<ManagedProcess> targets, boolean autoRestart)
+  private Effect sendSignal(Signal signal, List<ManagedProcess> targets, boolean autoRestart)
       throws IOException {
     boolean terminates = signal == Signal.KILL || signal == Signal.TERM;
     if (terminates) {
       targets.forEach(target -> target.setAutoRestart(autoRestart));
     }
-    List<Incarnation> running =
-        targets.stream().flatMap(target -> target.findRunning().stream()).toList();
+    Map<String, Incarnation> runningByName = new LinkedHashMap<>();
+    for (ManagedProcess target : targets) {
+      target
+          .findRunning()
+          .ifPresent(incarnation -> runningByName.put(target.getName(), incarnation));
+    }
+    List<Incarnation> running = List.copyOf(runningByName.values());
+    links.saveCounts(running);
     Incarnation.sendSignal(signal, running);
     if (terminates) {
       running.stream().map(Incarnation::awaitExit).forEach(CompletableFuture::join);
     }
     return new Effect() {
       @Override
-      public long countAffected() {
-        return running.size();
+      public Map<String, Long> countAffected() {
+        return countEachOnce(runningByName.keySet());
       }
 
       @Override
@@ -157,17 +166,17 @@ public final class FaultApplier {
   }
 
   private static Effect restartProcesses(List<ManagedProcess> targets) throws IOException {
-    List<Incarnation> started = new ArrayList<>();
+    Map<String, Incarnation> started = new HashMap<>();
     for (ManagedProcess target : targets) {
-      target.startProcess().ifPresent(started::add);
+      target.startProcess().ifPresent(incarnation -> started.put(target.getName(), incarnation));
     }
     Polling.waitUntil(
         READY_TIMEOUT,
         () ->
-            started.stream()
+            started.values().stream()
                 .allMatch(incarnation -> incarnation.isReady() || !incarnation.isAlive()));
-    long readyCount = started.stream().filter(Incarnation::isReady).count();
-    return () -> readyCount;
+    started.values().removeIf(incarnation -> !incarnation.isReady());
+    return () -> countEachOnce(started.keySet());
   }
 
   private DiskFaults getDiskFaults(ManagedProcess target) {
@@ -176,10 +185,16 @@ public final class FaultApplier {
 
   private static Effect applyToEach(List<ManagedProcess> targets, ProcessOperation operation)
       throws IOException {
-    AtomicLong count = new AtomicLong();
+    Set<String> affected = new HashSet<>();
     for (ManagedProcess target : targets) {
-      count.addAndGet(operation.applyTo(target) ? 1 : 0);
+      if (operation.applyTo(target)) {
+        affected.add(target.getName());
+      }
     }
-    return count::get;
+    return () -> countEachOnce(affected);
+  }
+
+  private static Map<String, Long> countEachOnce(Set<String> targets) {
+    return targets.stream().collect(Collectors.toMap(target -> target, target -> 1L));
   }
 }

@@ -3,15 +3,17 @@ package org.lossmeter.agent.fault;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.lossmeter.agent.BoundStep;
 import org.lossmeter.agent.process.Incarnation;
 import org.lossmeter.agent.service.Polling;
@@ -26,9 +28,15 @@ import org.lossmeter.transport.LinkTable;
 public final class LinkFaults {
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(4);
 
+  /** The longest time by which {@link #saveCounts} delays a signal. */
+  private static final Duration SAVE_TIMEOUT = Duration.ofMillis(200);
+
   private final Map<Incarnation, LinkControl> controls = new HashMap<>();
   private final LinkTable proxyTable = new LinkTable();
   private final List<LinkRule> activeRules = new ArrayList<>();
+
+  /** The last count that each link table reported, by rule ID. Entries outlive their process. */
+  private final Map<String, Map<LinkControl, Long>> countsByRule = new ConcurrentHashMap<>();
 
   public LinkTable getProxyTable() {
     return proxyTable;
@@ -49,24 +57,47 @@ public final class LinkFaults {
     callControls(() -> {}, control -> control.discardFrom(deadProcess));
   }
 
-  void applyRule(BoundStep bound, LinkRule.Kind kind, AppliedStep applied) throws IOException {
-    Set<String> targets = Set.copyOf(bound.targets());
+  /** Reads the counts of {@code incarnations}, which a signal is about to make unreadable. */
+  void saveCounts(List<Incarnation> incarnations) throws IOException {
+    if (countsByRule.isEmpty()) {
+      return;
+    }
+    List<CompletableFuture<Void>> replies =
+        incarnations.stream()
+            .filter(incarnation -> incarnation.isReady() && !incarnation.isStopped())
+            .flatMap(incarnation -> incarnation.findLinkControl().stream())
+            .map(control -> requestCounts(control, countsByRule.keySet()))
+            .toList();
+    Polling.waitUntil(SAVE_TIMEOUT, () -> replies.stream().allMatch(CompletableFuture::isDone));
+  }
+
+  /** Each target has its own rule ID, and so its own count. */
+  private static String formatRuleId(BoundStep bound, String target) {
+    return bound.id() + target;
+  }
+
+  private static List<LinkRule> createRules(BoundStep bound, String target, LinkRule.Kind kind) {
+    String id = formatRuleId(bound, target);
+    Set<String> targets = Set.of(target);
     Set<String> peers = Set.copyOf(bound.peers());
     Duration delay = Objects.requireNonNullElse(bound.step().delay(), Duration.ZERO);
-    LinkRule outbound = new LinkRule(bound.id(), targets, peers, kind, delay);
-    LinkRule inbound = new LinkRule(bound.id(), peers, targets, kind, delay);
+    LinkRule outbound = new LinkRule(id, targets, peers, kind, delay);
+    LinkRule inbound = new LinkRule(id, peers, targets, kind, delay);
+    return switch (bound.step().direction()) {
+      case OUTBOUND -> List.of(outbound);
+      case INBOUND -> List.of(inbound);
+      case BOTH -> List.of(outbound, inbound);
+    };
+  }
+
+  void applyRule(BoundStep bound, LinkRule.Kind kind, AppliedStep applied) throws IOException {
     List<LinkRule> rules =
-        switch (bound.step().direction()) {
-          case OUTBOUND -> List.of(outbound);
-          case INBOUND -> List.of(inbound);
-          case BOTH -> List.of(outbound, inbound);
-        };
+        bound.targets().stream()
+            .flatMap(target -> createRules(bound, target, kind).stream())
+            .toList();
     try {
       callControls(
-          () -> activeRules.addAll(rules),
-          control ->
-              CompletableFuture.allOf(
-                  rules.stream().map(control::addRule).toArray(CompletableFuture<?>[]::new)));
+          () -> activeRules.addAll(rules), control -> requestEach(rules, control::addRule));
     } finally {
       // The rules are active even if a process was too slow to confirm them.
       applied.addEffect(createEffect(bound, rules));
@@ -74,21 +105,49 @@ public final class LinkFaults {
   }
 
   private Effect createEffect(BoundStep bound, List<LinkRule> rules) {
+    List<String> ruleIds = rules.stream().map(LinkRule::id).distinct().toList();
+    ruleIds.forEach(id -> countsByRule.putIfAbsent(id, new ConcurrentHashMap<>()));
     return new Effect() {
       @Override
-      public long countAffected() throws IOException {
-        AtomicLong total = new AtomicLong();
-        callControls(
-            () -> {}, control -> control.getAffectedCount(bound.id()).thenAccept(total::addAndGet));
-        return total.get();
+      public Map<String, Long> countAffected() throws IOException {
+        callControls(() -> {}, control -> requestCounts(control, ruleIds));
+        return bound.targets().stream()
+            .collect(
+                Collectors.toMap(
+                    target -> target, target -> sumCounts(formatRuleId(bound, target))));
       }
 
       @Override
       public void revertEffect() throws IOException {
         callControls(
-            () -> activeRules.removeAll(rules), control -> control.removeRules(bound.id()));
+            () -> activeRules.removeAll(rules),
+            control -> requestEach(ruleIds, control::removeRules));
       }
     };
+  }
+
+  private CompletableFuture<Void> requestCounts(LinkControl control, Collection<String> ruleIds) {
+    // A process that has exited reports 0.
+    return requestEach(
+        ruleIds,
+        id ->
+            control
+                .getAffectedCount(id)
+                .thenAccept(count -> getCounts(id).merge(control, count, Math::max)));
+  }
+
+  private long sumCounts(String ruleId) {
+    return getCounts(ruleId).values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  private Map<LinkControl, Long> getCounts(String ruleId) {
+    return Objects.requireNonNull(countsByRule.get(ruleId), ruleId);
+  }
+
+  private static <T> CompletableFuture<Void> requestEach(
+      Collection<T> arguments, Function<T, CompletableFuture<Void>> request) {
+    return CompletableFuture.allOf(
+        arguments.stream().map(request).toArray(CompletableFuture<?>[]::new));
   }
 
   /**

@@ -79,6 +79,11 @@ public final class Incarnation {
     return OsProcesses.isStopped(process.toHandle());
   }
 
+  /** Returns how many threads are blocked in the kernel, as on a stalled disk. Blocks briefly. */
+  public int countBlockedThreads() throws IOException {
+    return OsProcesses.countBlockedThreads(tree.listHandles());
+  }
+
   public boolean isAlive() {
     return process.isAlive();
   }

@@ -7,9 +7,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.lossmeter.agent.service.Polling;
 import org.lossmeter.core.Durations;
 import org.lossmeter.settings.Signal;
@@ -20,6 +23,9 @@ import org.lossmeter.settings.Signal;
  */
 public final class OsProcesses {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(3);
+
+  /** Longer than one operation of a working disk. */
+  private static final Duration MIN_BLOCKED_DURATION = Duration.ofMillis(50);
 
   private OsProcesses() {}
 
@@ -57,6 +63,35 @@ public final class OsProcesses {
                 .allMatch(condition));
   }
 
+  /**
+   * Returns how many threads of {@code handles} stay in one uninterruptible sleep for {@link
+   * #MIN_BLOCKED_DURATION}.
+   */
+  static int countBlockedThreads(List<ProcessHandle> handles) throws IOException {
+    Set<Map.Entry<Path, String>> blocked = readUninterruptibleThreads(handles).entrySet();
+    Polling.waitUntil(
+        MIN_BLOCKED_DURATION,
+        () -> {
+          blocked.retainAll(readUninterruptibleThreads(handles).entrySet());
+          return blocked.isEmpty();
+        });
+    return blocked.size();
+  }
+
+  /** Returns the context switch count of each thread in state D. It changes if the thread runs. */
+  private static Map<Path, String> readUninterruptibleThreads(List<ProcessHandle> handles) {
+    Map<Path, String> switchCounts = new HashMap<>();
+    for (ProcessHandle handle : handles) {
+      for (Path thread : ProcessStat.listThreadDirectories(handle)) {
+        Map<String, String> status = readStatus(thread);
+        if (status.getOrDefault("State:", "").equals("D")) {
+          switchCounts.put(thread, status.getOrDefault("voluntary_ctxt_switches:", ""));
+        }
+      }
+    }
+    return switchCounts;
+  }
+
   public static boolean isStopped(ProcessHandle handle) {
     return ProcessStat.readProcess(handle).filter(ProcessStat::isStopped).isPresent();
   }
@@ -68,14 +103,19 @@ public final class OsProcesses {
 
   /** Returns 0 for a process that is gone. */
   public static long readPeakResidentBytes(ProcessHandle handle) {
-    Path file = ProcessStat.getDirectory(handle).resolve("status");
+    return 1024
+        * Long.parseLong(readStatus(ProcessStat.getDirectory(handle)).getOrDefault("VmHWM:", "0"));
+  }
+
+  /** Returns the first word of each field of proc_pid_status(5); empty if the task is gone. */
+  private static Map<String, String> readStatus(Path directory) {
     try {
-      return Files.readAllLines(file, StandardCharsets.ISO_8859_1).stream()
-          .filter(line -> line.startsWith("VmHWM:"))
-          .mapToLong(line -> 1024 * Long.parseLong(line.split("\\s+", -1)[1]))
-          .sum();
+      return Files.readAllLines(directory.resolve("status"), StandardCharsets.ISO_8859_1).stream()
+          .map(line -> line.split("\\s+", 3))
+          .filter(words -> words.length > 1)
+          .collect(Collectors.toMap(words -> words[0], words -> words[1], (first, last) -> last));
     } catch (IOException e) {
-      return 0;
+      return Map.of();
     }
   }
 

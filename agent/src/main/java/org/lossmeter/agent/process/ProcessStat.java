@@ -31,13 +31,17 @@ record ProcessStat(char state, long cpuNanos, long childCpuNanos, long startTick
   }
 
   static List<ProcessStat> readThreads(ProcessHandle handle) {
+    return listThreadDirectories(handle).stream()
+        .flatMap(thread -> readDirectory(thread).stream())
+        .toList();
+  }
+
+  static List<Path> listThreadDirectories(ProcessHandle handle) {
     File[] threads = getDirectory(handle).resolve("task").toFile().listFiles();
     if (threads == null || !handle.isAlive()) {
       return List.of();
     }
-    return Arrays.stream(threads)
-        .flatMap(thread -> readDirectory(thread.toPath()).stream())
-        .toList();
+    return Arrays.stream(threads).map(File::toPath).toList();
   }
 
   static Path getDirectory(ProcessHandle handle) {

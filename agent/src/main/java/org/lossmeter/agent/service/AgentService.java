@@ -144,7 +144,7 @@ public final class AgentService implements AgentApi {
   }
 
   @Override
-  public CompletableFuture<Long> getFaultEffect(String attemptId, String stepId) {
+  public CompletableFuture<Map<String, Long>> getFaultEffect(String attemptId, String stepId) {
     return callAsync(() -> getDeployment(attemptId).getFaults().countEffect(stepId));
   }
 

@@ -64,6 +64,10 @@ final class ApplyStall {
     }
   }
 
+  String getNode() {
+    return node;
+  }
+
   boolean wasBacklogObserved() {
     return backlogObserved;
   }

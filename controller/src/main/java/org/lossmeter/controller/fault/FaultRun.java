@@ -34,6 +34,7 @@ public final class FaultRun {
   private final String idPrefix;
   private final StepWrapper wrapper;
   private final TargetBinding binding;
+  private final RequiredTargets requiredTargets;
   private final List<ApplyStall> applyStalls = new ArrayList<>();
   private final List<Deadline> effectEnds = new ArrayList<>();
   private final Set<String> affectedProcesses = new TreeSet<>();
@@ -46,7 +47,15 @@ public final class FaultRun {
   }
 
   /** What a step did, measured when the whole fault is over. */
-  private record Effect(boolean effective, String detail) {}
+  private record Effect(boolean effective, String detail) {
+    /** A step is effective if it affected something and missed no required target. */
+    static Effect fromCount(String unit, long count, List<String> missedTargets) {
+      String detail = unit + ": " + count;
+      return missedTargets.isEmpty()
+          ? new Effect(count > 0, detail)
+          : new Effect(false, detail + ", none for " + String.join(", ", missedTargets));
+    }
+  }
 
   /**
    * Binds the targets of all steps to the roles under {@code primary}. {@code idPrefix} is unique
@@ -59,6 +68,7 @@ public final class FaultRun {
     this.idPrefix = idPrefix;
     this.wrapper = wrapper;
     this.binding = new TargetBinding(environment.plan().settings(), primary.node());
+    this.requiredTargets = new RequiredTargets(binding, primary.node());
     this.term = primary.term();
   }
 
@@ -151,8 +161,11 @@ public final class FaultRun {
       effectEnds.add(Deadline.after(duration));
     }
     return () -> {
-      long count = injector.countEffect(bound);
-      return new Effect(count > 0, unit + ": " + count);
+      Map<String, Long> counts = injector.countEffect(bound);
+      return Effect.fromCount(
+          unit,
+          counts.values().stream().mapToLong(Long::longValue).sum(),
+          requiredTargets.listMissedTargets(bound, counts));
     };
   }
 
@@ -168,8 +181,13 @@ public final class FaultRun {
       effectEnds.add(Deadline.after(duration));
     }
     return () -> {
-      long count = stalls.stream().filter(ApplyStall::wasBacklogObserved).count();
-      return new Effect(count == stalls.size(), "nodes with an unapplied backlog: " + count);
+      List<String> missedNodes =
+          stalls.stream()
+              .filter(stall -> !stall.wasBacklogObserved())
+              .map(ApplyStall::getNode)
+              .toList();
+      return Effect.fromCount(
+          "nodes with an unapplied backlog", stalls.size() - missedNodes.size(), missedNodes);
     };
   }
 

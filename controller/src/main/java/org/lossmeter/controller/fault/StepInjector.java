@@ -4,11 +4,13 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.lossmeter.agent.AgentClient;
 import org.lossmeter.agent.BoundStep;
@@ -82,16 +84,16 @@ public final class StepInjector {
     }
   }
 
-  /** Returns how many processes, bytes or disk operations the step affected. */
-  long countEffect(BoundStep bound) {
+  /** Returns how many processes, bytes or disk operations the step affected, by target. */
+  Map<String, Long> countEffect(BoundStep bound) {
     return Tasks.collectReplies(
             findHosts(bound),
             APPLY_TIMEOUT,
             agent -> agent.getApi().getFaultEffect(plan.attemptId(), bound.id()))
         .values()
         .stream()
-        .mapToLong(Long::longValue)
-        .sum();
+        .flatMap(counts -> counts.entrySet().stream())
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Long::sum));
   }
 
   /**

@@ -76,6 +76,23 @@ class VerdictTest {
     }
   }
 
+  @Test
+  void stepThatMissesOneOfTwoTargetsIsInconclusive() throws Exception {
+    // The primary is dead, so only the failover manager receives SIGCONT.
+    String steps =
+        "fault.steps=[{name: fault, action: signal, signal: kill, target: primary},"
+            + " {action: signal, signal: cont, targets: [primary, failover-manager]}]";
+    try (RunningTrial trial = new RunningTrial(directory, steps)) {
+      assertThat(trial.awaitResult(5).get("reason_details").toString())
+          .contains(
+              "processes affected: 1, none for "
+                  + trial
+                      .readJson("recording/trial.json")
+                      .at("/fault_evidence/steps/0/targets/0")
+                      .asText());
+    }
+  }
+
   private String runCommand(int expectedExitCode, String... arguments) throws IOException {
     return new LossmeterProcess(directory, arguments).awaitExit(expectedExitCode).readStdout();
   }
