@@ -1,6 +1,5 @@
 package org.lossmeter.adapters.builtin.simulation;
 
-import java.io.IOException;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapters.builtin.NodeReports;
 import org.lossmeter.storage.simulation.MemoryStorage;
@@ -36,7 +35,7 @@ final class DiskRollbacks {
     }
     if (node.getDatabase() != null) {
       if (snapshot == null) {
-        node.getProcess().runTask(this::takeSnapshot);
+        takeSnapshot();
       } else if (isNewerThanSnapshot(manager.findLastStatus(node.getName()))) {
         restoreSnapshot();
       }
@@ -44,11 +43,8 @@ final class DiskRollbacks {
     simulation.getQueue().scheduleEvent(simulation.drawFaultNanos() / 2, () -> runUntil(endNanos));
   }
 
-  private void takeSnapshot() throws IOException {
-    snapshot = new MemoryStorage();
-    for (String name : node.getStorage().listFiles()) {
-      snapshot.replaceFile(name, node.getStorage().readFile(name));
-    }
+  private void takeSnapshot() {
+    snapshot = node.copyDisk();
     snapshotStatus = NodeReports.convertToStatus(node.getDatabase().createReport());
   }
 

@@ -46,6 +46,10 @@ final class SimulatedNode {
     return database != null && database.getPrimaryRole() != null;
   }
 
+  MemoryStorage copyDisk() {
+    return disk.copy();
+  }
+
   void replaceDisk(MemoryStorage newDisk) {
     disk = newDisk;
   }
