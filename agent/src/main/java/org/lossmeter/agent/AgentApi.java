@@ -41,6 +41,12 @@ public interface AgentApi {
   /** Also renews the attempt's lease. An attempt whose lease expires is stopped. */
   CompletableFuture<AttemptStatus> getAttempt(String attemptId);
 
+  /**
+   * Waits up to a second for a change of the attempt's phase, activity or processes, and returns
+   * the number of changes so far. Returns at once if that is not {@code knownChangeCount}.
+   */
+  CompletableFuture<Long> awaitChange(String attemptId, long knownChangeCount);
+
   /** Returns the size of each local process's data directory in bytes. */
   CompletableFuture<Map<String, Long>> getDiskUsage(String attemptId);
 

@@ -5,8 +5,10 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,7 @@ public final class Attempt {
   private final AttemptFiles files;
   private final AgentContext context;
   private final PortReservation ports = new PortReservation();
+  private final ChangeCounter changes = new ChangeCounter();
   private final Set<String> confirmedSteps = ConcurrentHashMap.newKeySet();
   private volatile State state = new State(List.of(), null, false);
   private volatile @Nullable Deployment deployment;
@@ -67,7 +70,7 @@ public final class Attempt {
     if (current == null || plan.controllerGeneration() > current.controllerGeneration()) {
       saveState(new State(state.addresses(), plan, true));
       if (deployment == null) {
-        deployment = new Deployment(plan, state.addresses(), files, context);
+        deployment = new Deployment(plan, state.addresses(), files, context, changes::recordChange);
         getDeployment().startProcesses();
       } else {
         getDeployment().moveController(plan);
@@ -82,7 +85,7 @@ public final class Attempt {
     }
     AttemptPlan plan = state.plan();
     if (plan != null && state.active()) {
-      deployment = new Deployment(plan, state.addresses(), files, context);
+      deployment = new Deployment(plan, state.addresses(), files, context, changes::recordChange);
       if (context.options().resumeAttempts()) {
         startLease();
         for (Endpoint address : state.addresses()) {
@@ -135,7 +138,17 @@ public final class Attempt {
             && current.phase() != Phase.ABORTED
             && newProgress.phase().compareTo(current.phase()) >= 0)) {
       progress = newProgress;
+      if (current == null
+          || current.phase() != newProgress.phase()
+          || !current.activity().equals(newProgress.activity())
+          || !Objects.equals(current.awaitedExternalStep(), newProgress.awaitedExternalStep())) {
+        changes.recordChange();
+      }
     }
+  }
+
+  public CompletableFuture<Long> awaitChange(long knownChangeCount) {
+    return changes.awaitChange(knownChangeCount);
   }
 
   /**

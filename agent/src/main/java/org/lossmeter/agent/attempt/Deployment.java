@@ -67,12 +67,18 @@ public final class Deployment {
   private final OrphanWatchdog watchdog;
   private final HookRunner hooks;
   private final FaultApplier faults;
+  private final Runnable changeListener;
   private volatile boolean stopped;
 
   Deployment(
-      AttemptPlan plan, List<Endpoint> localAddresses, AttemptFiles files, AgentContext context)
+      AttemptPlan plan,
+      List<Endpoint> localAddresses,
+      AttemptFiles files,
+      AgentContext context,
+      Runnable changeListener)
       throws IOException {
     this.plan = plan;
+    this.changeListener = changeListener;
     this.localAddresses = localAddresses;
     // The coordinator may know this agent by any name, so the reserved addresses identify it.
     this.localAgents =
@@ -222,7 +228,9 @@ public final class Deployment {
       // Database nodes reach their peers through the proxies.
       Consumer<Incarnation> startListener =
           process.role() == Role.DATABASE ? incarnation -> {} : links::attachProcess;
-      processes.put(process.name(), new ManagedProcess(launcher, startListener, this::handleExit));
+      processes.put(
+          process.name(),
+          new ManagedProcess(launcher, startListener, this::handleExit, changeListener));
     }
   }
 

@@ -33,6 +33,7 @@ public final class ManagedProcess {
   private final ProcessLauncher launcher;
   private final Consumer<Incarnation> startListener;
   private final Consumer<ProcessConfiguration> exitListener;
+  private final Runnable changeListener;
   private final EventLog eventLog;
   private final int inheritedCount;
   private final List<Incarnation> incarnations = new CopyOnWriteArrayList<>();
@@ -47,16 +48,19 @@ public final class ManagedProcess {
 
   /**
    * {@code exitListener} is called only for exits that this agent saw. After a restart of the
-   * machine, what an earlier incarnation left in unsynced files cannot be trusted.
+   * machine, what an earlier incarnation left in unsynced files cannot be trusted. {@code
+   * changeListener} runs once {@link #getStatus} shows a start or an exit.
    */
   public ManagedProcess(
       ProcessLauncher launcher,
       Consumer<Incarnation> startListener,
-      Consumer<ProcessConfiguration> exitListener)
+      Consumer<ProcessConfiguration> exitListener,
+      Runnable changeListener)
       throws IOException {
     this.launcher = launcher;
     this.startListener = startListener;
     this.exitListener = exitListener;
+    this.changeListener = changeListener;
     this.eventLog =
         new EventLog("agent", Files.createDirectories(launcher.files().runtimeDirectory()));
     this.inheritedCount = launcher.readLastIncarnation();
@@ -88,6 +92,7 @@ public final class ManagedProcess {
     startListener.accept(incarnation);
     incarnation.setExitHandler(() -> handleExit(incarnation, configuration));
     incarnations.add(incarnation);
+    changeListener.run();
     if (configuration.incarnation() > 1) {
       recordEvent(EventKinds.PROCESS_RESTART, Map.of());
     }
@@ -202,6 +207,7 @@ public final class ManagedProcess {
     recordEvent(
         EventKinds.PROCESS_EXIT, Map.of("planned", Boolean.toString(incarnation.isExitPlanned())));
     exitListener.accept(configuration);
+    changeListener.run();
     scheduleRestart(RESTART_INTERVAL.minus(incarnation.getAge()));
   }
 

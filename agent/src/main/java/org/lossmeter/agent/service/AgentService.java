@@ -117,6 +117,12 @@ public final class AgentService implements AgentApi {
   }
 
   @Override
+  public CompletableFuture<Long> awaitChange(String attemptId, long knownChangeCount) {
+    return callAsync(() -> attempts.getAttempt(attemptId))
+        .thenCompose(attempt -> attempt.awaitChange(knownChangeCount));
+  }
+
+  @Override
   public CompletableFuture<Map<String, Long>> getDiskUsage(String attemptId) {
     return callAsync(() -> getDeployment(attemptId).measureDiskUsage());
   }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.agent.AgentApi;
 import org.lossmeter.agent.AttemptStatus;
 import org.lossmeter.coordinator.fleet.Fleet;
@@ -74,6 +75,14 @@ public final class AttemptAgents {
   /** Also renews the attempt's leases. */
   Replies<AttemptStatus> pollStatuses() {
     return callApi(agents, STATUS_TIMEOUT, api -> api.getAttempt(attemptId));
+  }
+
+  /** Returns the result of {@link AgentApi#awaitChange}, or null if the call failed. */
+  @Nullable Long awaitChange(Endpoint agent, long knownChangeCount) {
+    return callApi(
+            List.of(agent), STATUS_TIMEOUT, api -> api.awaitChange(attemptId, knownChangeCount))
+        .values()
+        .get(agent);
   }
 
   Replies<Void> confirmExternalStep(String step) {

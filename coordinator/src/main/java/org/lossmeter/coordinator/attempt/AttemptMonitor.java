@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +25,7 @@ import org.lossmeter.settings.Endpoint;
  * controller if its machine is lost. Confined to the attempt's thread.
  */
 final class AttemptMonitor {
-  private static final Duration SINGLE_AGENT_POLL_INTERVAL = Duration.ofMillis(100);
+
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
   private static final Duration CONTROLLER_TIMEOUT = Duration.ofSeconds(15);
 
@@ -32,9 +33,10 @@ final class AttemptMonitor {
   private final AttemptAgents agents;
   private final AttemptState state;
   private final Path directory;
-  private final Duration pollInterval;
+
   private final Set<Endpoint> agentsWithOldPlan = new HashSet<>();
   private AttemptPlan plan;
+  private long changeCount;
   private @Nullable Long controllerMissingSinceMillis;
   private @Nullable String announcedStep;
 
@@ -49,7 +51,7 @@ final class AttemptMonitor {
     this.state = state;
     this.directory = directory;
     this.plan = plan;
-    this.pollInterval = plan.getAgents().size() == 1 ? SINGLE_AGENT_POLL_INTERVAL : POLL_INTERVAL;
+
     if (plan.controllerGeneration() > 0) {
       agentsWithOldPlan.addAll(plan.getAgents());
     }
@@ -96,7 +98,7 @@ final class AttemptMonitor {
       forwardConfirmation();
       superviseController(activeAgents);
       distributePlan(activeAgents);
-    } while (!context.cancellation().await(pollInterval));
+    } while (awaitNextPoll());
     return Interruptions.createInvalidity(context.cancellation().getCause());
   }
 
@@ -112,6 +114,18 @@ final class AttemptMonitor {
     context.fleet().requireControl();
     state.recordStatuses(statuses, AttemptPlans.getControllerAgent(plan));
     return statuses;
+  }
+
+  /**
+   * Returns false if the run was cancelled. A change on the controller's agent ends the wait early.
+   */
+  private boolean awaitNextPoll() throws InterruptedException {
+    Long newCount =
+        controllerMissingSinceMillis == null
+            ? agents.awaitChange(AttemptPlans.getControllerAgent(plan), changeCount)
+            : null;
+    changeCount = Objects.requireNonNullElse(newCount, changeCount);
+    return !context.cancellation().await(newCount == null ? POLL_INTERVAL : Duration.ZERO);
   }
 
   private void forwardConfirmation() throws IOException {

@@ -50,7 +50,7 @@ final class AttemptState {
             progress = status.progress();
           }
         });
-    if (getPhase() == Phase.LOAD) {
+    if (getPhase() == Phase.LOAD || previousPhase == Phase.LOAD) {
       loadEndMillis = getElapsedMillis();
       loadStartMillis = Objects.requireNonNullElse(loadStartMillis, loadEndMillis);
     }
@@ -91,7 +91,7 @@ final class AttemptState {
     return loadStartMillis;
   }
 
-  /** Returns the time since the last poll that saw the load running. */
+  /** Returns the time since the poll that saw the load end. */
   @Nullable Long getMillisSinceLoad() {
     return loadEndMillis == null ? null : getElapsedMillis() - loadEndMillis;
   }
