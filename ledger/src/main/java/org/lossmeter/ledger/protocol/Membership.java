@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
  * @param quorumTimeoutNanos the longest tolerated interval without contact among a majority
  */
 public record Membership(int nodeCount, long quorumTimeoutNanos) {
-  private static final long MAX_HEARTBEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  private static final long MAX_HEARTBEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   public int getMajoritySize() {
     return Quorum.computeMajoritySize(nodeCount);
