@@ -57,7 +57,14 @@ final class LedgerSuite implements LedgerWriter.Listener {
             EtcdReference.measureRecordRate(options, record, RECORDS_IN_FLIGHT, ETCD_RECORDS)
                 * ACKS_PER_RECORD
                 / 1e6);
+    double disk =
+        figures.addValue(
+            "three files with fsync (million acks/s)",
+            DiskReference.measureRecordRate(options, record, RECORDS_IN_FLIGHT, LEDGER_RECORDS)
+                * ACKS_PER_RECORD
+                / 1e6);
     figures.addValue("ledger / etcd", own / etcd);
+    figures.addValue("ledger / three files", own / disk);
   }
 
   @Override
