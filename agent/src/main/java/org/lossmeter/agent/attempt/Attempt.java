@@ -10,7 +10,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.agent.AttemptListing;
 import org.lossmeter.agent.AttemptProgress;
@@ -115,7 +114,7 @@ public final class Attempt {
   public synchronized void stopAttempt(boolean keepData) throws IOException {
     suspendAttempt();
     if (!keepData) {
-      FileUtils.deleteDirectory(files.getDataDirectory().toFile());
+      DirectoryDeletion.deleteDirectory(files.getDataDirectory());
     }
     // Last, because a full disk must not prevent the steps above.
     saveState(state);

@@ -93,17 +93,16 @@ public final class AttemptRegistry {
    */
   public void shutDownAttempts() throws IOException {
     try {
-      BlockingTasks.runAll(
-          listAttempts().stream()
-              .filter(Attempt::isActive)
-              .map(attempt -> () -> shutDownAttempt(attempt)));
+      BlockingTasks.runAll(listAttempts().stream().map(attempt -> () -> shutDownAttempt(attempt)));
+
     } finally {
       context.watchdog().close();
     }
   }
 
   private void shutDownAttempt(Attempt attempt) throws IOException {
-    if (context.options().resumeAttempts()) {
+    if (context.options().resumeAttempts() || !attempt.isActive()) {
+      // For an inactive attempt, this only waits for a stop that is still deleting its data.
       attempt.suspendAttempt();
     } else {
       attempt.stopAttempt(false);
