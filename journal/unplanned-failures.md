@@ -30,6 +30,9 @@ These were compared by reasoning only.
   controller and the database nodes alike. This was chosen. It can miss a pause under one second, and it
   says nothing when the agents are silent too. The attempt's deadline still covers that case.
 
-A local agent that stays stopped also holds its trial until that deadline. Killing it sooner would end
-trials that survive a pause: one of 7 s still gave an exact count. SIGTERM took over 40 s in that state,
-so the coordinator now kills a stopped agent when it exits.
+A local agent that stayed stopped held its trial until that deadline, for over 10 minutes. Killing it at
+once would end trials that survive a pause: one of 7 s still gave an exact count. Sending SIGCONT would
+override whoever stopped it and keep the load running. The coordinator kills it after 30 s, as an agent does
+with a controller, and the trial ends as `harness_failed`. The 30 s are 60 consecutive samples, so a pause of
+the coordinator itself does not count. SIGTERM took over 40 s with a stopped agent, so the coordinator also
+kills one when it exits.

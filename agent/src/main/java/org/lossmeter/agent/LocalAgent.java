@@ -4,6 +4,7 @@ import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -12,15 +13,23 @@ import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.LaunchCommand;
 import org.lossmeter.agent.process.JavaCommands;
 import org.lossmeter.agent.process.OsProcesses;
+import org.lossmeter.agent.service.BlockingTasks;
+import org.lossmeter.core.Durations;
 import org.lossmeter.settings.Endpoint;
 import org.lossmeter.transport.EventLoops;
+import org.slf4j.LoggerFactory;
 
 /**
  * An agent process that lives as long as its parent. It has its own session, so a terminal's Ctrl-C
- * reaches only the parent.
+ * reaches only the parent. It is killed if it stays stopped for {@link #STOP_TIMEOUT}.
  */
 public final class LocalAgent implements AutoCloseable {
   private static final long EXIT_TIMEOUT_SECONDS = 60;
+
+  private static final Duration STATE_SAMPLE_INTERVAL = Duration.ofMillis(500);
+
+  /** A trial can survive a shorter stop of its agent. */
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
 
   /** Enough for several final reads of 200 million rows at once. */
   private static final int HEAP_MIB = 1024;
@@ -43,6 +52,7 @@ public final class LocalAgent implements AutoCloseable {
     }
     endpoint = Endpoint.parse(address);
     client = new AgentClient(endpoint, credentials, group);
+    checkProcessState(Duration.ZERO);
   }
 
   public static LocalAgent start(Path dataDirectory, @Nullable Path localConfigurationFile)
@@ -74,6 +84,26 @@ public final class LocalAgent implements AutoCloseable {
 
   public boolean isAlive() {
     return process.isAlive();
+  }
+
+  /** {@code stopDuration} is counted in samples, so a pause of this process does not add to it. */
+  private void checkProcessState(Duration stopDuration) {
+    boolean stopped = OsProcesses.isStopped(process.toHandle());
+    if (stopped && stopDuration.compareTo(STOP_TIMEOUT) >= 0) {
+      LoggerFactory.getLogger(LocalAgent.class)
+          .warn(
+              "killing the local agent (PID {}), which has been stopped for {}",
+              process.pid(),
+              Durations.format(STOP_TIMEOUT));
+      process.destroyForcibly();
+    } else if (process.isAlive()) {
+      BlockingTasks.scheduleTask(
+          "checking the state of the local agent",
+          STATE_SAMPLE_INTERVAL,
+          () ->
+              checkProcessState(
+                  stopped ? stopDuration.plus(STATE_SAMPLE_INTERVAL) : Duration.ZERO));
+    }
   }
 
   /** Returns once the agent and all its processes have exited. */

@@ -63,6 +63,21 @@ class UnplannedSignalTest {
     }
   }
 
+  @Test
+  void stoppedLocalAgentIsKilledAndMakesTheTrialInvalid() throws Exception {
+    try (RunningTrial trial = new RunningTrial(directory)) {
+      Map<String, ProcessHandle> processes = trial.awaitLoad();
+      ProcessHandle agent = processes.get("controller").parent().orElseThrow();
+      sendSignal("STOP", agent);
+
+      JsonNode result = trial.awaitResult(4);
+      assertThat(result.get("reasons").toString()).contains("harness_failed");
+      assertThat(result.has("counts")).isFalse();
+      assertThat(trial.process.readStderr()).contains("has been stopped for 30s");
+      assertThat(agent.isAlive()).isFalse();
+    }
+  }
+
   private static void sendSignal(String signal, ProcessHandle process) throws IOException {
     Commands.runCommand(List.of("sh", "-c", "kill -s " + signal + " " + process.pid()), Map.of());
   }
