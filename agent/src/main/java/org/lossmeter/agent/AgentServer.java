@@ -10,7 +10,7 @@ import java.time.Duration;
 import org.lossmeter.agent.service.AgentMetrics;
 import org.lossmeter.agent.service.AgentService;
 import org.lossmeter.agent.service.AttemptRegistry;
-import org.lossmeter.agent.service.Polling;
+import org.lossmeter.core.Polling;
 import org.lossmeter.core.UsageException;
 import org.lossmeter.settings.Endpoint;
 import org.lossmeter.settings.LocalConfiguration;

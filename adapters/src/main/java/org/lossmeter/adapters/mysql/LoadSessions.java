@@ -1,12 +1,13 @@
 package org.lossmeter.adapters.mysql;
 
 import java.sql.SQLException;
+import java.sql.SQLTimeoutException;
 import java.time.Duration;
 import java.util.List;
-import org.lossmeter.adapters.sql.Polling;
 import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.sql.SqlRow;
 import org.lossmeter.adapters.sql.SqlSession;
+import org.lossmeter.core.Polling;
 
 /**
  * Identifies an attempt's load sessions by named locks, so that no other session is ever killed.
@@ -27,9 +28,10 @@ final class LoadSessions {
   /** Returns once no load session is left that could still commit. */
   static void endSessions(SqlSession session, ProbeTable table, Duration timeout)
       throws SQLException {
-    Polling.waitUntil(
+    Polling.awaitCondition(
         "the end of the load sessions",
         timeout,
+        SQLTimeoutException::new,
         () -> {
           List<SqlRow> loadSessions =
               session.queryRows(

@@ -1,12 +1,13 @@
 package org.lossmeter.adapters.mysql;
 
 import java.sql.SQLException;
+import java.sql.SQLTimeoutException;
 import java.time.Duration;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapter.Position;
-import org.lossmeter.adapters.sql.Polling;
 import org.lossmeter.adapters.sql.SqlRow;
 import org.lossmeter.adapters.sql.SqlSession;
+import org.lossmeter.core.Polling;
 
 /** The administrative steps on one node, over one connection. Not thread-safe. */
 record NodeSession(String node, SqlSession session, Flavor flavor) {
@@ -66,9 +67,10 @@ record NodeSession(String node, SqlSession session, Flavor flavor) {
 
   /** Waits until the applier has stopped or has no backlog. */
   void awaitIdleApplier(Duration timeout) throws SQLException {
-    Polling.waitUntil(
+    Polling.awaitCondition(
         "the applier of " + node,
         timeout,
+        SQLTimeoutException::new,
         () -> {
           ReplicationState state = queryReplication();
           return !state.applying() || state.countBacklog() == 0;
@@ -78,8 +80,11 @@ record NodeSession(String node, SqlSession session, Flavor flavor) {
   /** Deletes the relay log and returns the number of unapplied transactions that it held. */
   long resetReplication(Duration timeout) throws SQLException {
     flavor.abortApplier(session);
-    Polling.waitUntil(
-        "the exit of the applier of " + node, timeout, () -> !queryReplication().applying());
+    Polling.awaitCondition(
+        "the exit of the applier of " + node,
+        timeout,
+        SQLTimeoutException::new,
+        () -> !queryReplication().applying());
     long discardedCount = queryReplication().countBacklog();
     session.executeStatement("RESET REPLICA ALL");
     return discardedCount;

@@ -3,14 +3,13 @@ package org.lossmeter.adapters.postgresql;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import org.lossmeter.adapters.server.ServerDirectory;
 import org.lossmeter.adapters.server.ServerPrograms;
 import org.lossmeter.adapters.server.ServerSetup;
-import org.lossmeter.adapters.sql.Polling;
 import org.lossmeter.adapters.sql.ProbeTable;
+import org.lossmeter.core.Polling;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.Endpoint;
 import org.lossmeter.settings.ProcessConfiguration;
@@ -128,14 +127,11 @@ final class PostgresqlSetup implements ServerSetup {
   private static void copyFirstNode(Endpoint source, ServerDirectory directory, Path serverProgram)
       throws IOException {
     String connection = "--dbname=" + PostgresqlConnector.formatConnectionInfo(source, "passwords");
-    try {
-      Polling.waitUntil(
-          FIRST_NODE + " to accept connections",
-          FIRST_NODE_TIMEOUT,
-          () -> isAccepting(serverProgram, connection + " dbname=" + PostgresqlConnector.USER));
-    } catch (SQLException e) {
-      throw new IOException(e.getMessage(), e);
-    }
+    Polling.awaitCondition(
+        FIRST_NODE + " to accept connections",
+        FIRST_NODE_TIMEOUT,
+        IOException::new,
+        () -> isAccepting(serverProgram, connection + " dbname=" + PostgresqlConnector.USER));
     directory.runProgram(
         List.of(
             serverProgram.resolveSibling("pg_basebackup").toString(),

@@ -2,12 +2,13 @@ package org.lossmeter.adapters.postgresql;
 
 import java.io.IOException;
 import java.sql.SQLException;
+import java.sql.SQLTimeoutException;
 import java.time.Duration;
-import org.lossmeter.adapters.sql.Polling;
 import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.sql.SqlRow;
 import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.adapters.sql.TermRecord;
+import org.lossmeter.core.Polling;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.Role;
 import org.lossmeter.settings.TrialSettings;
@@ -33,7 +34,11 @@ record ServerSession(SqlSession session, Duration timeout) {
     String escapedValue = session.connection().unwrap(PGConnection.class).escapeLiteral(value);
     session.executeStatement("ALTER SYSTEM SET " + name + " = '" + escapedValue + "'");
     session.executeStatement("SELECT pg_reload_conf()");
-    Polling.waitUntil("the reload of " + name, timeout, () -> queryParameter(name).equals(value));
+    Polling.awaitCondition(
+        "the reload of " + name,
+        timeout,
+        SQLTimeoutException::new,
+        () -> queryParameter(name).equals(value));
   }
 
   /**
@@ -69,9 +74,10 @@ record ServerSession(SqlSession session, Duration timeout) {
    * Terminates rather than cancels: a cancelled wait for a standby would acknowledge the commit.
    */
   void endLoadSessions(AttemptPlan plan) throws SQLException {
-    Polling.waitUntil(
+    Polling.awaitCondition(
         "the load sessions to end",
         timeout,
+        SQLTimeoutException::new,
         () ->
             session
                 .queryRows(
@@ -124,6 +130,7 @@ record ServerSession(SqlSession session, Duration timeout) {
   }
 
   private void awaitQuery(String description, String sql) throws SQLException {
-    Polling.waitUntil(description, timeout, () -> !session.queryRows(sql).isEmpty());
+    Polling.awaitCondition(
+        description, timeout, SQLTimeoutException::new, () -> !session.queryRows(sql).isEmpty());
   }
 }

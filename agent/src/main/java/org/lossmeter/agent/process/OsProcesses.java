@@ -13,8 +13,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import org.lossmeter.agent.service.Polling;
 import org.lossmeter.core.Durations;
+import org.lossmeter.core.Polling;
 import org.lossmeter.settings.Signal;
 
 /**

@@ -10,6 +10,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.lossmeter.agent.AgentClient;
 import org.lossmeter.controller.remote.Tasks;
+import org.lossmeter.core.Polling;
 import org.lossmeter.core.Recording;
 import org.lossmeter.core.RecordingWriter;
 
@@ -62,14 +63,14 @@ public final class RecordingPublisher {
                               .filter(reply -> reply.isDone() && !reply.isCompletedExceptionally())
                               .count()
                       > replies.size();
-          Tasks.waitUntil(
+          Polling.waitUntil(
               TIMEOUT, () -> allReplied.getAsBoolean() || majorityConfirmed.getAsBoolean());
           if (!majorityConfirmed.getAsBoolean()) {
             replies.stream().filter(CompletableFuture::isDone).forEach(CompletableFuture::join);
             throw new IOException(
                 "no majority of the " + replies.size() + " ledger machines replied");
           }
-          Tasks.waitUntil(MINORITY_TIMEOUT, allReplied);
+          Polling.waitUntil(MINORITY_TIMEOUT, allReplied::getAsBoolean);
         });
   }
 }

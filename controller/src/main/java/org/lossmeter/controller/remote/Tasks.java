@@ -13,7 +13,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.lossmeter.agent.service.BlockingTasks;
 import org.lossmeter.agent.service.BlockingTasks.Task;
@@ -64,19 +63,6 @@ public final class Tasks {
   public static void runWithRetries(String description, Duration timeout, Task task)
       throws InterruptedException, TimeoutException {
     callWithRetries(description, timeout, toCallable(task));
-  }
-
-  /** Polls {@code condition} and returns whether it held before {@code timeout} passed. */
-  public static boolean waitUntil(Duration timeout, BooleanSupplier condition)
-      throws InterruptedException {
-    Deadline deadline = Deadline.after(timeout);
-    while (!condition.getAsBoolean()) {
-      if (deadline.hasPassed()) {
-        return false;
-      }
-      sleep(RETRY_INTERVAL);
-    }
-    return true;
   }
 
   /**

@@ -7,10 +7,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
-import org.lossmeter.agent.service.Polling;
 import org.lossmeter.core.DurableFiles;
 import org.lossmeter.core.Durations;
 import org.lossmeter.core.Json;
+import org.lossmeter.core.Polling;
 import org.lossmeter.core.UsageException;
 
 /**
