@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import org.lossmeter.coordinator.campaign.RunningAttempts.Completion;
 import org.lossmeter.coordinator.fleet.Fleet;
+import org.lossmeter.coordinator.placement.BalancedPlacer;
 import org.lossmeter.coordinator.placement.Placement;
 import org.lossmeter.coordinator.placement.Placer;
 import org.lossmeter.core.Reason;
@@ -99,6 +100,9 @@ public final class CampaignScheduler {
     Fleet fleet = context.getFleet();
     double utilization =
         Placer.computeUtilization(queue.sumDemand(trials), fleet.listAvailableMachines());
+    if (utilization <= 1 && startBalancedTrials(trials)) {
+      return;
+    }
     for (CampaignTrial trial : trials) {
       Optional<Placement> placement =
           Placer.placeTrial(trial.listProcesses(), fleet.listAvailableMachines(), utilization);
@@ -107,6 +111,21 @@ public final class CampaignScheduler {
       }
       running.startAttempt(trial, placement.get());
     }
+  }
+
+  /** Starts all {@code trials} on evenly loaded machines, or returns false and starts none. */
+  private boolean startBalancedTrials(List<CampaignTrial> trials) {
+    Optional<List<Placement>> placements =
+        BalancedPlacer.placeTrials(
+            trials.stream().map(CampaignTrial::listProcesses).toList(),
+            context.getFleet().listAvailableMachines());
+    if (placements.isEmpty()) {
+      return false;
+    }
+    for (int index = 0; index < trials.size(); index++) {
+      running.startAttempt(trials.get(index), placements.get().get(index));
+    }
+    return true;
   }
 
   private Duration getElapsed() {

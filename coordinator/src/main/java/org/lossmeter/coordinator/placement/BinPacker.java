@@ -59,20 +59,18 @@ final class BinPacker {
 
   private @Nullable Candidate evaluateBin(Bin bin, ProcessDemand process) {
     ProcessDemand demand = process.discountReplica(bin.processes);
-    Resources capacity = bin.machine.capacity();
     Resources reserved = bin.machine.reserved();
     Resources total =
         reserved.plus(ResourceModel.sumResources(bin.processes)).plus(demand.resources());
     boolean mayExceedCores = undersized && reserved.millicores() == 0;
-    if (total.memoryBytes() > capacity.memoryBytes()
-        || total.diskBytes() > capacity.diskBytes()
-        || (total.millicores() > capacity.millicores() && !mayExceedCores)) {
+    MachineLoad loaded = bin.machine.withReserved(total);
+    if (!loaded.hasEnoughMemoryAndDisk() || !(loaded.hasEnoughCores() || mayExceedCores)) {
       return null;
     }
     return new Candidate(
         bin,
         demand,
         FailureDomains.computePenalty(process.role(), bin.processes),
-        (double) total.millicores() / capacity.millicores());
+        loaded.computeUtilization());
   }
 }

@@ -84,7 +84,7 @@ public final class Placer {
                         placement.processesByAgent().getOrDefault(agent, List.of()))));
   }
 
-  private static Optional<Placement> placeOnIdleMachines(
+  static Optional<Placement> placeOnIdleMachines(
       List<ProcessDemand> processes, List<MachineLoad> machines) {
     List<MachineLoad> idle =
         machines.stream().map(machine -> machine.withReserved(Resources.NONE)).toList();

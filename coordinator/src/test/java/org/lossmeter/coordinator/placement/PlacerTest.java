@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -32,6 +34,41 @@ class PlacerTest {
     }
 
     assertThat(machines).allMatch(machine -> machine.reserved().millicores() <= machineMillicores);
+  }
+
+  @Test
+  void balances300TrialsOverAll997MachinesAndSeparatesLikelyPrimaries() {
+    List<MachineLoad> machines = createMachines(997, 850);
+
+    List<Placement> placements =
+        BalancedPlacer.placeTrials(Collections.nCopies(300, createTrial(330, 2, 200)), machines)
+            .orElseThrow();
+
+    assertThat(placements)
+        .hasSize(300)
+        .allMatch(placement -> FailureDomains.computePenalty(placement) == 0);
+    List<Endpoint> primaryAgents = new ArrayList<>();
+    List<Endpoint> workerAgents = new ArrayList<>();
+    for (Placement placement : placements) {
+      assertThat(placement.sumResources()).isEqualTo(new Resources(1890, 10, 10));
+      machines = placement.addReservations(machines);
+      primaryAgents.addAll(listAgents(placement, "database-[12]"));
+      workerAgents.addAll(listAgents(placement, "worker-.*"));
+    }
+    assertThat(machines)
+        .allSatisfy(machine -> assertThat(machine.reserved().millicores()).isBetween(450L, 700L));
+    assertThat(primaryAgents)
+        .hasSize(600)
+        .doesNotHaveDuplicates()
+        .doesNotContainAnyElementsOf(workerAgents);
+  }
+
+  @Test
+  void balancesNoTrialWhenOneProcessDoesNotFit() {
+    List<ProcessDemand> trial = createTrial(1200, 2, 600);
+    List<MachineLoad> machines = createMachines(38, 1700);
+
+    assertThat(BalancedPlacer.placeTrials(Collections.nCopies(10, trial), machines)).isEmpty();
   }
 
   @Test
@@ -65,6 +102,7 @@ class PlacerTest {
     machines.set(0, machines.get(0).withReserved(new Resources(8000, 0, 0)));
 
     assertThat(Placer.placeTrial(createTrial(500, 2, 250), machines, 1)).isEmpty();
+    assertThat(BalancedPlacer.placeTrials(List.of(createTrial(500, 2, 250)), machines)).isEmpty();
   }
 
   @ParameterizedTest
@@ -98,6 +136,16 @@ class PlacerTest {
     assertThatThrownBy(() -> Placer.requirePlacement(createTrial(500, 2, 250), List.of(machine)))
         .isInstanceOf(UsageException.class)
         .hasMessageContaining("not enough disk space");
+  }
+
+  private static List<Endpoint> listAgents(Placement placement, String namePattern) {
+    return placement.processesByAgent().entrySet().stream()
+        .filter(
+            entry ->
+                entry.getValue().stream()
+                    .anyMatch(process -> process.getName().matches(namePattern)))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   private static List<MachineLoad> createMachines(int count, long millicores) {
