@@ -21,6 +21,7 @@ import org.lossmeter.ledger.protocol.Message.Status;
  */
 final class ContactTracker {
   private final int requiredPeerCount;
+  private final long maxFirstRoundTripNanos;
   private final Map<Integer, Long> answeredHeartbeatNanos = new HashMap<>();
   private boolean started;
   private long longestGapNanos;
@@ -28,6 +29,7 @@ final class ContactTracker {
 
   ContactTracker(Membership membership) {
     requiredPeerCount = membership.getMajoritySize() - 1;
+    maxFirstRoundTripNanos = membership.quorumTimeoutNanos() / 4;
   }
 
   /** Returns null until this node knows of a contact among a majority. */
@@ -63,7 +65,10 @@ final class ContactTracker {
     Collections.sort(times);
     long contactNanos = times.get(times.size() - requiredPeerCount);
     if (!started) {
-      started = true;
+      // A peer that is still loading classes answers late. Starting from that answer would count
+      // its start-up as a gap, so the chain, and with it this node's service, waits for a later
+      // one.
+      started = nowNanos - contactNanos <= maxFirstRoundTripNanos;
       lastContactNanos = contactNanos;
     } else if (contactNanos > lastContactNanos) {
       // The contact lies between the heartbeat and its answer; both gaps include that interval.
