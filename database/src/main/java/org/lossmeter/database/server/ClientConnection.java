@@ -9,12 +9,15 @@ import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.database.format.ByteReader;
+import org.lossmeter.database.format.ByteWriter;
 import org.lossmeter.database.format.MalformedDataException;
 import org.lossmeter.database.protocol.RequestParser;
 import org.lossmeter.database.protocol.Resp;
 import org.lossmeter.database.replication.WriteSession;
+import org.lossmeter.database.runtime.IoFutures;
 import org.lossmeter.database.runtime.IoTask;
 import org.lossmeter.database.state.ListRange;
 
@@ -39,6 +42,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter impleme
   private String name = "";
   private int pendingWriteCount;
   private boolean requestWaiting;
+  private boolean replyDeferred;
   private boolean resumeRequested;
   private boolean authenticated;
   private boolean finished;
@@ -104,7 +108,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter impleme
   /** Executes the buffered requests that need not wait, and sends the replies. */
   void processRequests() throws IOException {
     resumeRequested = false;
-    while (!finished && channel.isWritable() && processNextRequest()) {
+    while (!finished && !replyDeferred && channel.isWritable() && processNextRequest()) {
       if (output != null && output.readableBytes() >= REPLY_CHUNK_BYTES) {
         flushOutput();
       }
@@ -126,6 +130,21 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter impleme
   void sendRange(ListRange range) {
     Resp.writeArrayHeader(getOutput(), range.getRowCount());
     unsentRange = range;
+  }
+
+  /** Replies with {@code content} once it is complete. Later requests wait until then. */
+  void sendDeferredBulk(CompletableFuture<ByteWriter> content) {
+    replyDeferred = true;
+    IoTask sendTask =
+        () -> {
+          ByteWriter bytes = IoFutures.awaitResult(content);
+          replyDeferred = false;
+          if (!finished) {
+            Resp.writeBulk(getOutput(), bytes.getArray(), 0, bytes.getLength());
+            processRequests();
+          }
+        };
+    content.whenComplete((bytes, failure) -> loop.scheduleTask(0, sendTask));
   }
 
   boolean hasPendingWrites() {

@@ -101,7 +101,7 @@ public final class CommandDispatcher {
         checkToken(request);
         connection.replaceHandler(ChannelLink.accept(loop, requirePrimary()));
       }
-      case SNAPSHOT -> exportCommands.writeSnapshot(request, connection.getOutput());
+      case SNAPSHOT -> exportCommands.sendSnapshot(request, connection);
       case EXPORT -> exportCommands.startExport(request, connection);
     }
   }

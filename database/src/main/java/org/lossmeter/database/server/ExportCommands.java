@@ -1,9 +1,10 @@
 package org.lossmeter.database.server;
 
-import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.lossmeter.database.format.ByteReader;
 import org.lossmeter.database.format.ByteSlices;
 import org.lossmeter.database.format.ByteWriter;
@@ -31,30 +32,17 @@ final class ExportCommands {
     this.loop = loop;
   }
 
-  void writeSnapshot(ByteSlices request, ByteBuf output) {
-    StateStore state = node.getState();
-    Snapshot snapshot;
-    if (isLogSelected(request)) {
-      LogPosition end = node.getLog().getEnd();
-      List<Long> boundaries = new ArrayList<>(state.getLogBoundaries());
-      boundaries.add(end.offset());
-      snapshot =
-          new Snapshot(
-              end.recordCount(),
-              boundaries,
-              new ByteReader(new byte[0]),
-              new ByteReader(new byte[0]));
-    } else {
-      snapshot =
-          new Snapshot(
-              state.getApplied().recordCount(),
-              state.getStateBoundaries(),
-              new ByteReader(state.encodeKeys()),
-              state.encodeUnflushedRows());
-    }
-    ByteWriter encoded = new ByteWriter();
-    snapshot.writeTo(encoded);
-    Resp.writeBulk(output, encoded.getArray(), 0, encoded.getLength());
+  /** Encodes on an export loop: on a busy core, a full memtable would block probes for seconds. */
+  void sendSnapshot(ByteSlices request, ClientConnection connection) {
+    Supplier<Snapshot> snapshot = isLogSelected(request) ? captureLog() : captureState();
+    connection.sendDeferredBulk(
+        CompletableFuture.supplyAsync(
+            () -> {
+              ByteWriter encoded = new ByteWriter();
+              snapshot.get().writeTo(encoded);
+              return encoded;
+            },
+            loop.selectExportLoop()));
   }
 
   void startExport(ByteSlices request, ClientConnection connection) throws IOException {
@@ -64,6 +52,27 @@ final class ExportCommands {
     Resp.writeStatus(connection.getOutput(), "OK");
     connection.replaceHandler(
         new ExportStream(loop.selectExportLoop(), file, startOffset, endOffset));
+  }
+
+  private Supplier<Snapshot> captureLog() {
+    LogPosition end = node.getLog().getEnd();
+    List<Long> boundaries = new ArrayList<>(node.getState().getLogBoundaries());
+    boundaries.add(end.offset());
+    return () ->
+        new Snapshot(
+            end.recordCount(),
+            boundaries,
+            new ByteReader(new byte[0]),
+            new ByteReader(new byte[0]));
+  }
+
+  private Supplier<Snapshot> captureState() {
+    StateStore state = node.getState();
+    long rowCount = state.getApplied().recordCount();
+    List<Long> boundaries = state.getStateBoundaries();
+    ByteReader keys = new ByteReader(state.encodeKeys());
+    Supplier<ByteReader> unflushedRows = state.copyUnflushedRows();
+    return () -> new Snapshot(rowCount, boundaries, keys, unflushedRows.get());
   }
 
   private static boolean isLogSelected(ByteSlices request) {

@@ -59,6 +59,13 @@ final class Memtable {
     }
   }
 
+  Memtable copyRows() {
+    Memtable copy = new Memtable();
+    copy.entries.writeBytes(entries.getArray(), 0, entries.getLength());
+    copy.lists = lists.clone();
+    return copy;
+  }
+
   void clear() {
     entries.clear();
     Arrays.fill(lists, 0);

@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.lossmeter.core.RowSink;
 import org.lossmeter.database.format.ByteReader;
 import org.lossmeter.database.format.ByteWriter;
@@ -175,13 +176,19 @@ public final class StateStore implements Closeable {
     return keys.encodeKeys();
   }
 
-  /** Returns the rows after the last segment boundary as blocks for a {@link StateDecoder}. */
-  public ByteReader encodeUnflushedRows() {
-    ByteWriter blocks = new ByteWriter();
-    ListIndex index = new ListIndex(keys.getKeyCount());
-    SegmentEncoder.encodeSegment(flushingMemtable, index, 0, blocks);
-    SegmentEncoder.encodeSegment(activeMemtable, index, 0, blocks);
-    return blocks.asReader();
+  /**
+   * Copies the rows after the last segment boundary. The result encodes them as blocks for a {@link
+   * StateDecoder}, on any thread.
+   */
+  public Supplier<ByteReader> copyUnflushedRows() {
+    List<Memtable> memtables = List.of(flushingMemtable.copyRows(), activeMemtable.copyRows());
+    int keyCount = keys.getKeyCount();
+    return () -> {
+      ByteWriter blocks = new ByteWriter();
+      ListIndex index = new ListIndex(keyCount);
+      memtables.forEach(memtable -> SegmentEncoder.encodeSegment(memtable, index, 0, blocks));
+      return blocks.asReader();
+    };
   }
 
   @Override

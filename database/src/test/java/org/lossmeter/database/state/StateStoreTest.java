@@ -181,7 +181,7 @@ class StateStoreTest {
     FrameReader.readFully(state.getFile(), ByteBuffer.wrap(file), 0);
     StateDecoder decoder = new StateDecoder(new ByteReader(state.encodeKeys()));
     List<String> rows = new ArrayList<>();
-    for (ByteReader frames : List.of(new ByteReader(file), state.encodeUnflushedRows())) {
+    for (ByteReader frames : List.of(new ByteReader(file), state.copyUnflushedRows().get())) {
       while (frames.hasRemaining()) {
         decoder.decodeBlock(frames, TestLogs.createSink(rows));
       }
