@@ -19,17 +19,26 @@ import org.lossmeter.settings.Role;
 
 /** Administers built-in database nodes through their own commands. Thread-safe. */
 final class BuiltinClusterAdmin implements ClusterAdmin {
-  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration MIN_STATUS_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(5);
 
   private final ConnectionPool pool;
   private final List<String> nodes;
   private final ReplicationMode requestedMode;
 
+  /** Follows the detection timeout, so that a probe does not discard a reply that is in time. */
+  private final Duration statusTimeout;
+
   BuiltinClusterAdmin(AdapterContext context) {
     pool = new ConnectionPool(context);
     nodes = context.plan().getProcesses(Role.DATABASE).stream().map(ProcessPlan::name).toList();
     requestedMode = context.plan().settings().replication().mode();
+    long detectionMillis = context.plan().settings().failover().detectionTimeout().toMillis();
+    statusTimeout =
+        Duration.ofMillis(
+            Math.max(
+                MIN_STATUS_TIMEOUT.toMillis(),
+                Math.min(detectionMillis, COMMAND_TIMEOUT.toMillis())));
   }
 
   @Override
@@ -116,7 +125,7 @@ final class BuiltinClusterAdmin implements ClusterAdmin {
       throws IOException {
     List<String> request =
         Stream.concat(Stream.of(command), arguments.stream()).map(String::valueOf).toList();
-    Duration timeout = command == Command.STATUS ? STATUS_TIMEOUT : COMMAND_TIMEOUT;
+    Duration timeout = command == Command.STATUS ? statusTimeout : COMMAND_TIMEOUT;
     return Json.getMapper()
         .readValue(pool.executeCommand(node, request, timeout), NodeReport.class);
   }

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -25,6 +26,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.adapter.AdapterContext;
+import org.lossmeter.adapter.ClusterAdmin;
 import org.lossmeter.adapter.RowReader;
 import org.lossmeter.adapter.WriteClient;
 import org.lossmeter.adapter.WriteConnection;
@@ -35,8 +38,12 @@ import org.lossmeter.database.server.Calibration;
 import org.lossmeter.database.state.StateStore;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.Endpoint;
+import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.storage.StorageFile;
+import org.lossmeter.transport.Dialer;
 import org.lossmeter.transport.EventLoops;
+import org.lossmeter.transport.LinkRule;
+import org.lossmeter.transport.LinkTable;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.Pipeline;
 import redis.clients.jedis.params.ScanParams;
@@ -90,6 +97,52 @@ class BuiltinProtocolTest {
         .contains("requests per second");
     assertThat(runRedisTool("redis-cli", "llen", "mylist")).isEqualTo("2000");
     assertThat(runRedisTool("redis-cli", "--scan")).isEqualTo("mylist");
+  }
+
+  @Test
+  void shouldAnswerRequestsBehindASnapshotInOrder() throws IOException {
+    cluster = new BuiltinCluster(directory);
+    try (Jedis primary = cluster.connectJedis(NODE_1)) {
+      Pipeline pipeline = primary.pipelined();
+      pipeline.rpush("list", "earlier");
+      pipeline.sendCommand(() -> "SNAPSHOT".getBytes(UTF_8), "state");
+      pipeline.llen("list");
+      pipeline.rpush("list", "later");
+
+      List<Object> replies = pipeline.syncAndReturnAll();
+
+      assertThat(replies).hasSize(4).startsWith(1L).endsWith(1L, 2L);
+      assertThat((byte[]) replies.get(1))
+          .asString(UTF_8)
+          .contains("earlier")
+          .doesNotContain("later");
+    }
+  }
+
+  @Test
+  void shouldAcceptAStatusThatArrivesWithinTheDetectionTimeout() throws IOException {
+    cluster = new BuiltinCluster(directory, "failover.detection_timeout=5s");
+    AttemptPlan plan = cluster.getContext().plan();
+    LinkTable links = new LinkTable();
+    try (Dialer dialer = new Dialer(plan, "controller", links);
+        ClusterAdmin admin =
+            new BuiltinAdapter()
+                .createClusterAdmin(
+                    new AdapterContext(plan, dialer, LocalConfiguration.load(null)))) {
+      admin.getStatus(NODE_1);
+      links
+          .addRule(
+              new LinkRule(
+                  "late",
+                  Set.of(NODE_1),
+                  Set.of("controller"),
+                  LinkRule.Kind.DELAY,
+                  Duration.ofMillis(2_200)))
+          .join();
+
+      assertThat(admin.getStatus(NODE_1).primary()).isTrue();
+      assertThat(links.getAffectedCount("late").join()).isPositive();
+    }
   }
 
   @Test
