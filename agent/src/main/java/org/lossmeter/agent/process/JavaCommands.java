@@ -18,8 +18,8 @@ public final class JavaCommands {
           "-XX:-UseParallelGC",
           "-XX:-UseZGC",
           "-Xms24m",
-// A process that wakes up after milliseconds has lost its TLB entries.
-"-XX:+UseTransparentHugePages",
+          // A process that wakes up after milliseconds has lost its TLB entries.
+          "-XX:+UseTransparentHugePages",
           "-XX:CICompilerCount=2",
           "-XX:ReservedCodeCacheSize=48m",
           "-XX:+ExitOnOutOfMemoryError",
