@@ -18,11 +18,6 @@ final class ClientConnection implements WriteListener {
   /** Writability reflects only flushed bytes, so a burst of large writes is flushed early. */
   private static final int MAX_UNFLUSHED_BYTES = 64 * 1024;
 
-  /** The age of the oldest unanswered write from which flushes are coalesced. */
-  private static final long LATE_REPLY_MICROS = 100_000;
-
-  private static final long MIN_COALESCING_INTERVAL_MICROS = 200_000;
-
   private final String node;
   private final OutcomeRecorder recorder;
   private final LongSupplier clockMicros;
@@ -35,7 +30,6 @@ final class ClientConnection implements WriteListener {
   private boolean closed;
   private boolean unflushed;
   private int unflushedBytes;
-  private long lastFlushMicros;
 
   ClientConnection(String node, OutcomeRecorder recorder, LongSupplier clockMicros) {
     this.node = node;
@@ -73,27 +67,11 @@ final class ClientConnection implements WriteListener {
     }
   }
 
-  /**
-   * Flushes, unless replies are late and the last flush was recent. Each packet costs the node's
-   * machine CPU time even if the node reads nothing, so one packet per write would starve a node
-   * that is already behind; see journal/scale.md. Returns false if writes remain unflushed.
-   */
-  boolean flushIfDue(long nowMicros, long maxIntervalMicros) {
-    if (nowMicros - lastFlushMicros
-        >= Math.min(maxIntervalMicros, computeFlushIntervalMicros(nowMicros))) {
-      lastFlushMicros = nowMicros;
-      flushWrites();
-    }
-    return !unflushed;
-  }
-
   void flushWrites() {
     if (unflushed) {
       unflushed = false;
       unflushedBytes = 0;
-      if (!closed) {
-        Objects.requireNonNull(connection).flush();
-      }
+      Objects.requireNonNull(connection).flush();
     }
   }
 
@@ -115,7 +93,10 @@ final class ClientConnection implements WriteListener {
    * has drained.
    */
   void closeIfDue(long oldestAllowedMicros) {
-    boolean due = inFlight.isEmpty() ? draining : getOldestSentMicros() < oldestAllowedMicros;
+    boolean due =
+        inFlight.isEmpty()
+            ? draining
+            : inFlight.peekLong() >> CLIENT_INDEX_BITS < oldestAllowedMicros;
     if (due && connection != null && !closed) {
       draining = true;
       connection.close();
@@ -144,17 +125,6 @@ final class ClientConnection implements WriteListener {
     while (!inFlight.isEmpty()) {
       resolveOldestWrite(Outcome.UNANSWERED, nowMicros);
     }
-  }
-
-  private long computeFlushIntervalMicros(long nowMicros) {
-    long ageMicros = inFlight.isEmpty() ? 0 : nowMicros - getOldestSentMicros();
-    return ageMicros <= LATE_REPLY_MICROS
-        ? 0
-        : Math.max(MIN_COALESCING_INTERVAL_MICROS, ageMicros / 2);
-  }
-
-  private long getOldestSentMicros() {
-    return inFlight.peekLong() >> CLIENT_INDEX_BITS;
   }
 
   private static int extractClientIndex(long write) {

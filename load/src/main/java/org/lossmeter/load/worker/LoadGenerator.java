@@ -27,13 +27,7 @@ final class LoadGenerator {
    */
   private static final long MAX_WRITES_IN_FLIGHT = 4_000_000;
 
-  private static final long MAX_FLUSH_INTERVAL_MICROS = 500_000;
-
-  /** A write spends at most this fraction of {@code load.timeout} waiting for its flush. */
-  private static final double MAX_FLUSH_SHARE_OF_TIMEOUT = 0.1;
-
   private final LoadSettings load;
-  private final long maxFlushIntervalMicros;
   private final int[] clientIds;
   private final double workerShare;
   private final DiscreteSampler clientSampler;
@@ -60,10 +54,6 @@ final class LoadGenerator {
             settings.seed()
                 ^ ((long) StreamNames.formatWorkerStream(worker).hashCode() << Integer.SIZE));
     this.load = settings.load();
-    this.maxFlushIntervalMicros =
-        Math.min(
-            MAX_FLUSH_INTERVAL_MICROS,
-            Math.round(TimeUnit.MICROSECONDS.convert(load.timeout()) * MAX_FLUSH_SHARE_OF_TIMEOUT));
     this.clientIds = assignment.computeClientIds(worker.incarnation());
     this.workerShare = Arrays.stream(assignment.getShares()).sum();
     this.clientSampler = AliasMethodDiscreteSampler.of(random, assignment.getShares());
@@ -82,8 +72,8 @@ final class LoadGenerator {
   }
 
   /**
-   * Handles the slots that are due {@code newElapsedMicros} into the schedule. The writes stay
-   * queued until {@link #flushDueWrites}.
+   * Handles the slots that are due {@code newElapsedMicros} into the schedule, with one flush per
+   * connection.
    *
    * @param resolvedCount how many of the sent writes have an outcome
    * @param ledgerWritable false while the ledger's backlog is full
@@ -102,6 +92,8 @@ final class LoadGenerator {
         slot++) {
       stalled |= !ledgerWritable || !offerSlot(clientSampler.sample(), nowMicros);
     }
+    unflushed.forEach(ClientConnection::flushWrites);
+    unflushed.clear();
     if (stalled) {
       // The time of the slots that were dropped as late is not the ledger's.
       stallMicros +=
@@ -109,15 +101,6 @@ final class LoadGenerator {
     }
     scheduledCount = dueCount;
     elapsedMicros = newElapsedMicros;
-  }
-
-  void flushDueWrites(long nowMicros) {
-    unflushed.removeIf(connection -> connection.flushIfDue(nowMicros, maxFlushIntervalMicros));
-  }
-
-  void flushAllWrites() {
-    unflushed.forEach(ClientConnection::flushWrites);
-    unflushed.clear();
   }
 
   long getScheduledCount() {

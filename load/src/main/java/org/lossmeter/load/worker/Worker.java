@@ -142,7 +142,6 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
 
   @Override
   public CompletableFuture<Void> markBefore(String step) {
-    generator.flushAllWrites();
     journal.markBefore(step, pool.countQueuedWrites(clientCount));
     return CompletableFuture.completedFuture(null);
   }
@@ -181,7 +180,6 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
       generator.sendDueWrites(
           elapsedMicros, nowMicros, recorder.getResolvedCount(), ledger.isWritable());
     }
-    generator.flushDueWrites(nowMicros);
     long maintenanceAgeMicros = nowMicros - lastMaintenanceMicros;
     if (maintenanceAgeMicros >= MAINTENANCE_INTERVAL_MICROS) {
       // After a pause of this process, the replies in its sockets are read before any timeout.

@@ -134,41 +134,6 @@ class WorkerTest {
     assertThat(simulated.database.connections).allMatch(connection -> connection.flushCount == 1);
   }
 
-  @ParameterizedTest
-  @CsvSource({"1m, 2", "2500ms, 4"})
-  void coalescesFlushesWhileRepliesAreLateAndKeepsRate(String timeout, int expectedFlushCount)
-      throws IOException {
-    SimulatedWorker simulated = startWorker("load.clients=1", "load.timeout=" + timeout);
-    SimulatedDatabase.Connection connection = simulated.database.connections.get(0);
-    simulated.databaseReplies = false;
-    simulated.runTicks(1_150);
-    connection.flushCount = 0;
-    simulated.runTicks(1_000);
-    assertThat(connection.flushCount).isEqualTo(expectedFlushCount);
-    assertThat(simulated.getStatus().sent()).isBetween(2_149L, 2_150L);
-
-    simulated.databaseReplies = true;
-    simulated.runTicks(100);
-    assertThat(connection.flushCount).isGreaterThan(90);
-  }
-
-  @Test
-  void flushesCoalescedWritesAtMarkerAndAfterStop() throws IOException {
-    SimulatedWorker simulated = startWorker("load.clients=1");
-    SimulatedDatabase.Connection connection = simulated.database.connections.get(0);
-    simulated.databaseReplies = false;
-    simulated.runTicks(150);
-    assertThat(connection.getQueuedWriteCount()).isPositive();
-    simulated.worker.markBefore("fault");
-    assertThat(connection.getQueuedWriteCount()).isZero();
-
-    simulated.runTicks(10);
-    simulated.worker.stopLoad();
-    assertThat(connection.getQueuedWriteCount()).isPositive();
-    simulated.runTicks(200);
-    assertThat(connection.getQueuedWriteCount()).isZero();
-  }
-
   @Test
   void flushesBurstOfLargeWritesEarly() throws IOException {
     SimulatedWorker simulated = startWorker("load.clients=1", "load.payload_bytes=16384");
