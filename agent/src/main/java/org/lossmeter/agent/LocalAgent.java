@@ -12,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.LaunchCommand;
 import org.lossmeter.agent.process.JavaCommands;
+import org.lossmeter.agent.process.JitMode;
 import org.lossmeter.agent.process.OsProcesses;
 import org.lossmeter.agent.service.BlockingTasks;
 import org.lossmeter.core.Durations;
@@ -64,7 +65,8 @@ public final class LocalAgent implements AutoCloseable {
     List<String> command = new ArrayList<>(List.of("setsid"));
     command.addAll(
         JavaCommands.buildCommand(
-            new LaunchCommand.JavaMain(AgentMain.class.getName(), HEAP_MIB, HEAP_MIB), true));
+            new LaunchCommand.JavaMain(AgentMain.class.getName(), HEAP_MIB, HEAP_MIB),
+            JitMode.OPTIMIZING));
     command.add(dataDirectory.toString());
     if (localConfigurationFile != null) {
       command.add(localConfigurationFile.toString());

@@ -14,6 +14,7 @@ import java.util.concurrent.Callable;
 import org.lossmeter.adapter.LaunchCommand;
 import org.lossmeter.agent.process.Commands;
 import org.lossmeter.agent.process.JavaCommands;
+import org.lossmeter.agent.process.JitMode;
 import org.lossmeter.cli.Main;
 
 /** One run of the command line in a JVM of its own. Closing it kills the whole process tree. */
@@ -35,7 +36,7 @@ public final class LossmeterProcess implements AutoCloseable {
     List<String> command = new ArrayList<>(List.of("env", "--default-signal=INT", "setsid"));
     command.addAll(
         JavaCommands.buildCommand(
-            new LaunchCommand.JavaMain(Main.class.getName(), 1024, 256), /* dataPath= */ false));
+            new LaunchCommand.JavaMain(Main.class.getName(), 1024, 256), JitMode.QUICK));
     command.addAll(arguments);
     process =
         new ProcessBuilder(command)

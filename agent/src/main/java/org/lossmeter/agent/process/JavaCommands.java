@@ -50,17 +50,11 @@ public final class JavaCommands {
         CLASS_PATH);
   }
 
-  /**
-   * Without {@code dataPath} the JVM runs its quick compiler only, which costs less than optimized
-   * code would save.
-   */
-  public static List<String> buildCommand(LaunchCommand.JavaMain main, boolean dataPath) {
+  public static List<String> buildCommand(LaunchCommand.JavaMain main, JitMode jitMode) {
     List<String> command = new ArrayList<>(List.of(JAVA));
     command.addAll(ClassArchive.getJvmOptions());
     command.addAll(COMMON_OPTIONS);
-    if (!dataPath) {
-      command.add("-XX:TieredStopAtLevel=1");
-    }
+    command.addAll(jitMode.getJvmOptions());
     command.addAll(
         List.of(
             "-Xmx" + main.heapMiB() + "m",

@@ -56,9 +56,8 @@ public record ProcessLauncher(
     Redirect log = Redirect.appendTo(files.getLogFile().toFile());
     ProcessBuilder builder = new ProcessBuilder().redirectError(log);
     if (launch instanceof LaunchCommand.JavaMain main) {
-      boolean dataPath =
-          RoleCommands.needsOptimizingCompiler(process.role(), plan.settings().load());
-      builder.command().addAll(JavaCommands.buildCommand(main, dataPath));
+      JitMode jitMode = RoleCommands.selectJitMode(process.role(), plan.settings().load());
+      builder.command().addAll(JavaCommands.buildCommand(main, jitMode));
       builder.command().add(files.getConfigurationFile().toString());
     } else if (launch instanceof LaunchCommand.Native program) {
       builder.command().addAll(program.arguments());

@@ -1,5 +1,6 @@
 package org.lossmeter.agent.process;
 
+import java.time.Duration;
 import org.lossmeter.adapter.LaunchCommand.JavaMain;
 import org.lossmeter.ledger.LedgerNodeMain;
 import org.lossmeter.load.WorkerMain;
@@ -28,12 +29,21 @@ final class RoleCommands {
 
   private static final long MAX_UNOPTIMIZED_RATE = 30_000;
 
+  /** From this length on, optimizing the code that runs once per batch repays its cost. */
+  private static final Duration MIN_EAGER_DURATION = Duration.ofMinutes(3);
+
   private RoleCommands() {}
 
-  static boolean needsOptimizingCompiler(Role role, LoadSettings load) {
-    return (role == Role.WORKER || role == Role.DATABASE)
-        && (load.getPeakRate() > MAX_UNOPTIMIZED_RATE
-            || load.computeSlotsThrough(load.computeDuration().toNanos()) > MAX_UNOPTIMIZED_WRITES);
+  static JitMode selectJitMode(Role role, LoadSettings load) {
+    Duration duration = load.computeDuration();
+    boolean handlesEachWrite = role == Role.WORKER || role == Role.DATABASE;
+    if ((handlesEachWrite || role == Role.LEDGER) && duration.compareTo(MIN_EAGER_DURATION) >= 0) {
+      return JitMode.EAGER;
+    }
+    boolean heavyLoad =
+        load.getPeakRate() > MAX_UNOPTIMIZED_RATE
+            || load.computeSlotsThrough(duration.toNanos()) > MAX_UNOPTIMIZED_WRITES;
+    return handlesEachWrite && heavyLoad ? JitMode.OPTIMIZING : JitMode.QUICK;
   }
 
   static JavaMain createWorker(LoadSettings load) {
