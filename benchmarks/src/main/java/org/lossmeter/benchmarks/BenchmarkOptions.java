@@ -28,7 +28,7 @@ final class BenchmarkOptions {
   @Option(
       names = "--trial-seconds",
       description = "Length of a trial in the cpu suite, JIT warm-up included.")
-  int trialSeconds = 120;
+  int trialSeconds = 180;
 
   @Option(names = "--rows", description = "Rows in the verdict suite.")
   long rows = 200_000_000;

@@ -11,10 +11,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.commons.io.FileUtils;
+import org.lossmeter.adapter.LaunchCommand;
+import org.lossmeter.agent.process.JavaCommands;
+import org.lossmeter.agent.process.JitMode;
 
 /** The processes and the temporary directory of one measurement. Closing it removes both. */
 final class Workspace implements AutoCloseable {
   static final String HOST = "127.0.0.1";
+  private static final int MEMORY_MIB = 512;
   private static final Duration OUTPUT_TIMEOUT = Duration.ofSeconds(60);
 
   private final Path directory;
@@ -55,18 +59,13 @@ final class Workspace implements AutoCloseable {
     return process;
   }
 
+  /** Uses the JVM options of lossmeter's own processes. */
   Process startJava(String name, Class<?> mainClass, Object... arguments) throws IOException {
     List<Object> command =
         new ArrayList<>(
-            List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java"),
-                "-Xmx512m",
-                "-XX:+UseSerialGC",
-                "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
-                "-Dio.netty.leakDetection.level=disabled",
-                "-cp",
-                System.getProperty("java.class.path"),
-                mainClass.getName()));
+            JavaCommands.buildCommand(
+                new LaunchCommand.JavaMain(mainClass.getName(), MEMORY_MIB, MEMORY_MIB),
+                JitMode.OPTIMIZING));
     command.addAll(List.of(arguments));
     return startProcess(name, command);
   }
