@@ -10,4 +10,6 @@ public record DatabaseSettings(
     Map<String, String> settings,
     double calibrationLoss,
     Duration groupCommitInterval,
-    @Nullable String cluster) {}
+    @Nullable String cluster) {
+  public static final String BUILTIN_TYPE = "builtin";
+}

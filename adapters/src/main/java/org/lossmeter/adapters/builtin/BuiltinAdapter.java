@@ -15,6 +15,7 @@ import org.lossmeter.core.ProbeCodec;
 import org.lossmeter.core.UsageException;
 import org.lossmeter.database.DatabaseNodeMain;
 import org.lossmeter.database.state.StateStore;
+import org.lossmeter.settings.DatabaseSettings;
 import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.PayloadSize;
@@ -38,7 +39,7 @@ public final class BuiltinAdapter implements DatabaseAdapter {
 
   @Override
   public String getType() {
-    return "builtin";
+    return DatabaseSettings.BUILTIN_TYPE;
   }
 
   @Override

@@ -21,13 +21,6 @@ import org.lossmeter.transport.ProcessContext;
 
 /** A load worker's life cycle. Everything runs on one event loop, RPC calls included. */
 public final class Worker implements WorkerApi, LedgerWriter.Listener {
-  private static final long MAX_TICK_MILLIS = 5;
-
-  /**
-   * A slow worker ticks less often than once a millisecond, because a wake-up costs as much as
-   * several writes.
-   */
-  private static final long WRITES_PER_TICK = 15;
 
   private static final long MAINTENANCE_INTERVAL_MICROS = 50_000;
 
@@ -106,10 +99,7 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
             loop,
             listener -> LedgerStream.open(context, loop, listener),
             System::nanoTime);
-    LoadSettings load = context.getPlan().settings().load();
-    long tickMillis = 1000 * WRITES_PER_TICK * load.workers() / load.getPeakRate();
-    long intervalNanos =
-        TimeUnit.MILLISECONDS.toNanos(Math.max(1, Math.min(MAX_TICK_MILLIS, tickMillis)));
+    long intervalNanos = TickInterval.computeInterval(context.getPlan().settings()).toNanos();
     Runnable tick = worker::handleTick;
     long delayNanos = Math.floorMod(worker.originNanos - System.nanoTime(), intervalNanos);
     loop.scheduleAtFixedRate(tick, delayNanos, intervalNanos, TimeUnit.NANOSECONDS)

@@ -61,7 +61,10 @@ public final class TrialReader {
 
   private static DatabaseSettings readDatabase(Section section) {
     return new DatabaseSettings(
-        section.findValue("database.type").map(Value::asLabel).orElse("builtin"),
+        section
+            .findValue("database.type")
+            .map(Value::asLabel)
+            .orElse(DatabaseSettings.BUILTIN_TYPE),
         section.getTexts("database.settings"),
         section.getDecimal("database.calibration_loss", 0, 0.1),
         section.getDuration("database.group_commit_interval", "20ms", "0s", "1s"),

@@ -1,0 +1,43 @@
+package org.lossmeter.load.worker;
+
+import java.time.Duration;
+import org.lossmeter.settings.DatabaseSettings;
+import org.lossmeter.settings.LoadSettings;
+import org.lossmeter.settings.TrialSettings;
+
+/** How often a worker wakes up to read its replies and send the writes that are due. */
+final class TickInterval {
+  private static final long MAX_TICK_MILLIS = 5;
+
+  /** A wake-up costs as much as several writes, so a slow worker ticks less often. */
+  private static final long WRITES_PER_TICK = 15;
+
+  private static final long MIN_TICKS_PER_GROUP_COMMIT = 4;
+  private static final long MIN_TICKS_PER_LEDGER_BATCH = 3;
+
+  private TickInterval() {}
+
+  static Duration computeInterval(TrialSettings settings) {
+    LoadSettings load = settings.load();
+    long tickMillis =
+        Math.max(
+            1000 * WRITES_PER_TICK * load.workers() / load.getPeakRate(),
+            computePipelineMillis(settings));
+    return Duration.ofMillis(Math.max(1, Math.min(MAX_TICK_MILLIS, tickMillis)));
+  }
+
+  /**
+   * Returns how long a shared connection may collect writes. The built-in primary holds them until
+   * its group commit anyway, whereas a real server's replication could drain between two bursts.
+   */
+  private static long computePipelineMillis(TrialSettings settings) {
+    DatabaseSettings database = settings.database();
+    if (settings.load().clientsPerConnection() == 1
+        || !database.type().equals(DatabaseSettings.BUILTIN_TYPE)) {
+      return 0;
+    }
+    return Math.min(
+        database.groupCommitInterval().toMillis() / MIN_TICKS_PER_GROUP_COMMIT,
+        settings.ledger().batchInterval().toMillis() / MIN_TICKS_PER_LEDGER_BATCH);
+  }
+}
