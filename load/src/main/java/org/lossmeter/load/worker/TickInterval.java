@@ -32,8 +32,7 @@ final class TickInterval {
    */
   private static long computePipelineMillis(TrialSettings settings) {
     DatabaseSettings database = settings.database();
-    if (settings.load().clientsPerConnection() == 1
-        || !database.type().equals(DatabaseSettings.BUILTIN_TYPE)) {
+    if (!database.type().equals(DatabaseSettings.BUILTIN_TYPE)) {
       return 0;
     }
     return Math.min(
