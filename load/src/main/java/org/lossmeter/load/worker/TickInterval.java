@@ -32,7 +32,8 @@ final class TickInterval {
    */
   private static long computePipelineMillis(TrialSettings settings) {
     DatabaseSettings database = settings.database();
-    if (!database.type().equals(DatabaseSettings.BUILTIN_TYPE)) {
+    if (settings.load().clientsPerConnection() == 1
+        || !database.type().equals(DatabaseSettings.BUILTIN_TYPE)) {
       return 0;
     }
     return Math.min(
