@@ -22,7 +22,7 @@ import org.lossmeter.transport.EventLoops;
 /**
  * The client of the bare echo pair: an open loop that flushes each connection once per tick. It
  * exits with code 0 when every byte has come back. Arguments: port, connections, Zipf exponent (0
- * for round robin), requests per second, seconds.
+ * for round robin), requests per second, seconds, milliseconds per tick.
  */
 @ChannelHandler.Sharable
 public final class EchoClient extends ChannelInboundHandlerAdapter {
@@ -65,7 +65,10 @@ public final class EchoClient extends ChannelInboundHandlerAdapter {
     System.out.println(READY_LINE);
     long startNanos = System.nanoTime();
     group.scheduleAtFixedRate(
-        () -> client.sendDueRequests(System.nanoTime() - startNanos), 0, 1, TimeUnit.MILLISECONDS);
+        () -> client.sendDueRequests(System.nanoTime() - startNanos),
+        0,
+        Long.parseLong(args[5]),
+        TimeUnit.MILLISECONDS);
     // A pair that cannot hold the rate times out here, which fails the measurement.
     System.exit(
         client.finished.completeOnTimeout(false, seconds + 1, TimeUnit.SECONDS).get() ? 0 : 1);

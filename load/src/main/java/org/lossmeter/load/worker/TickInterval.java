@@ -6,7 +6,7 @@ import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.TrialSettings;
 
 /** How often a worker wakes up to read its replies and send the writes that are due. */
-final class TickInterval {
+public final class TickInterval {
   private static final long MAX_TICK_MILLIS = 5;
 
   /** A wake-up costs as much as several writes, so a slow worker ticks less often. */
@@ -17,7 +17,7 @@ final class TickInterval {
 
   private TickInterval() {}
 
-  static Duration computeInterval(TrialSettings settings) {
+  public static Duration computeInterval(TrialSettings settings) {
     LoadSettings load = settings.load();
     long tickMillis =
         Math.max(
