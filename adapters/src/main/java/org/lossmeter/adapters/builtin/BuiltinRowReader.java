@@ -18,6 +18,7 @@ import org.lossmeter.database.format.ByteReader;
 import org.lossmeter.database.format.Frames;
 import org.lossmeter.database.format.MalformedDataException;
 import org.lossmeter.database.log.LogBatch;
+import org.lossmeter.database.log.LogRecords;
 import org.lossmeter.database.log.WriteAheadLog;
 import org.lossmeter.database.protocol.Command;
 import org.lossmeter.database.protocol.Snapshot;
@@ -54,33 +55,33 @@ final class BuiltinRowReader implements RowReader {
   @Override
   public void readState(String node, Supplier<RowSink> sinks) throws IOException {
     Snapshot snapshot = requestSnapshot(node, StateStore.FILE_NAME);
-    readFile(
-        node,
-        StateStore.FILE_NAME,
-        snapshot,
-        new StateDecoder(snapshot.keys())::decodeBlock,
-        sinks);
+    StateDecoder decoder = new StateDecoder(snapshot.keys());
+    readFile(node, StateStore.FILE_NAME, snapshot, () -> decoder.duplicate()::decodeBlock, sinks);
   }
 
   @Override
   public void readLog(String node, Supplier<RowSink> sinks) throws IOException {
-    FrameDecoder decoder =
-        (frames, sink) -> {
-          LogBatch batch = LogBatch.readFrom(frames);
-          batch.readRecords(sink);
-          return batch.recordCount();
-        };
+
     readFile(
         node,
         WriteAheadLog.FILE_NAME,
         requestSnapshot(node, WriteAheadLog.FILE_NAME),
-        decoder,
+        BuiltinRowReader::createLogDecoder,
         sinks);
   }
 
   @Override
   public void close() {
     // Connections and threads last for one read.
+  }
+
+  private static FrameDecoder createLogDecoder() {
+    LogRecords records = new LogRecords();
+    return (frames, sink) -> {
+      records.decodeBatch(LogBatch.readFrom(frames));
+      records.readRows(sink);
+      return records.getCount();
+    };
   }
 
   private Snapshot requestSnapshot(String node, String fileName) throws IOException {
@@ -97,13 +98,13 @@ final class BuiltinRowReader implements RowReader {
       String node,
       String fileName,
       Snapshot snapshot,
-      FrameDecoder decoder,
+      Supplier<FrameDecoder> decoders,
       Supplier<RowSink> sinks)
       throws IOException {
     int partCount = snapshot.boundaries().size() - 1;
     int rangeCount = Math.min(partCount, MAX_THREADS);
     List<Callable<Long>> tasks = new ArrayList<>();
-    tasks.add(() -> decodeFrames(snapshot.unflushedFrames(), decoder, sinks.get()));
+    tasks.add(() -> decodeFrames(snapshot.unflushedFrames(), decoders.get(), sinks.get()));
     for (int index = 0; index < rangeCount; index++) {
       List<String> request =
           List.of(
@@ -111,7 +112,7 @@ final class BuiltinRowReader implements RowReader {
               fileName,
               snapshot.boundaries().get(index * partCount / rangeCount).toString(),
               snapshot.boundaries().get((index + 1) * partCount / rangeCount).toString());
-      tasks.add(() -> readRange(node, request, decoder, sinks.get()));
+      tasks.add(() -> readRange(node, request, decoders.get(), sinks.get()));
     }
     ExecutorService executor =
         Executors.newCachedThreadPool(new DefaultThreadFactory("row-reader", true));

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
 import java.util.Objects;
+import org.lossmeter.core.Words;
 
 /** A reusable list of byte strings that share one array. Not thread-safe. */
 public final class ByteSlices {
@@ -18,12 +19,30 @@ public final class ByteSlices {
 
   /** Appends a slice and returns the offset in {@link #getArray} that the caller must fill. */
   public int reserveSlice(int length) {
-    if (count + 1 == offsets.length) {
-      offsets = Arrays.copyOf(offsets, 2 * offsets.length);
-    }
+    ensureSliceCapacity(count + 1);
     int offset = bytes.reserveBytes(length);
     offsets[++count] = offset + length;
     return offset;
+  }
+
+  public void addSlice(byte[] source, int offset, int length) {
+    int start = reserveSlice(length);
+    Words.copyWithOverrun(source, offset, getArray(), start, length);
+  }
+
+  public void addSlices(ByteSlices source) {
+    int start = bytes.getLength();
+    bytes.writeBytes(source.getArray(), 0, source.getByteCount());
+    ensureSliceCapacity(count + source.count);
+    for (int index = 1; index <= source.count; index++) {
+      offsets[count + index] = start + source.offsets[index];
+    }
+    count += source.count;
+  }
+
+  /** Returns the total length of the slices. */
+  public int getByteCount() {
+    return bytes.getLength();
   }
 
   public int getCount() {
@@ -48,5 +67,29 @@ public final class ByteSlices {
 
   public String getText(int index) {
     return new String(getArray(), getOffset(index), getLength(index), UTF_8);
+  }
+
+  /** Replaces the content with unfilled slices of the first {@code newCount} lengths. */
+  void resetSlices(int[] lengths, int newCount) {
+    ensureSliceCapacity(newCount);
+    int end = 0;
+    for (int index = 0; index < newCount; index++) {
+      end += lengths[index];
+      offsets[index + 1] = end;
+    }
+    count = newCount;
+    bytes.clear();
+    bytes.reserveBytes(end);
+  }
+
+  /** Returns the backing array of offsets: the start of each slice, then the end of the last. */
+  int[] getOffsets() {
+    return offsets;
+  }
+
+  private void ensureSliceCapacity(int sliceCount) {
+    if (sliceCount >= offsets.length) {
+      offsets = Arrays.copyOf(offsets, sliceCount + sliceCount / 2);
+    }
   }
 }

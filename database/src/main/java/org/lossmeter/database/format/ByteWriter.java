@@ -15,7 +15,10 @@ public final class ByteWriter {
   private byte[] array = new byte[256];
   private int length;
 
-  /** Returns the backing array, which the next write may replace. */
+  /**
+   * Returns the backing array, which the next write may replace. At least 8 unused bytes follow the
+   * content, so a word access may start at any offset up to the length.
+   */
   public byte[] getArray() {
     return array;
   }
@@ -80,8 +83,9 @@ public final class ByteWriter {
   }
 
   private void ensureCapacity(int byteCount) {
-    if (byteCount > array.length - length) {
-      array = Arrays.copyOf(array, Math.max(Math.addExact(length, byteCount), length + length / 2));
+    if (byteCount > array.length - length - Long.BYTES) {
+      int capacity = Math.addExact(length + Long.BYTES, byteCount);
+      array = Arrays.copyOf(array, Math.max(capacity, length + length / 2));
     }
   }
 }

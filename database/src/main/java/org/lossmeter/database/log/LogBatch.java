@@ -10,7 +10,7 @@ import org.lossmeter.database.format.MalformedDataException;
  *
  * @param firstRecordIndex the number of records in the log before this batch
  * @param frameBytes the size of the frame, header included
- * @param records a key field and a value field for each record
+ * @param records the encoded {@link LogRecords}
  */
 public record LogBatch(
     long epoch, long firstRecordIndex, int recordCount, int frameBytes, ByteReader records) {
@@ -38,13 +38,8 @@ public record LogBatch(
 
   /** Passes every record to {@code sink}, in log order. */
   public void readRecords(RowSink sink) {
-    ByteReader input = records.duplicate();
-    byte[] array = input.getArray();
-    for (int index = 0; index < recordCount; index++) {
-      int keyLength = input.readSize();
-      int keyOffset = input.skipBytes(keyLength);
-      int valueLength = input.readSize();
-      sink.acceptRow(array, keyOffset, keyLength, array, input.skipBytes(valueLength), valueLength);
-    }
+    LogRecords decoded = new LogRecords();
+    decoded.decodeBatch(this);
+    decoded.readRows(sink);
   }
 }

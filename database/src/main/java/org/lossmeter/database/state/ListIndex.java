@@ -12,7 +12,7 @@ final class ListIndex {
   ListIndex(int keyCount) {
     rowCounts = new long[keyCount];
     lastBlocks = new long[keyCount];
-    Arrays.fill(lastBlocks, Run.NO_BLOCK);
+    Arrays.fill(lastBlocks, Block.NO_OFFSET);
   }
 
   /** Returns a copy that covers exactly {@code keyCount} keys. */
@@ -33,19 +33,21 @@ final class ListIndex {
   }
 
   long getLastBlock(int keyId) {
-    return keyId < lastBlocks.length ? lastBlocks[keyId] : Run.NO_BLOCK;
+    return keyId < lastBlocks.length ? lastBlocks[keyId] : Block.NO_OFFSET;
   }
 
-  void addRun(Run run, long blockOffset) {
-    rowCounts[run.keyId()] += run.rowCount();
-    lastBlocks[run.keyId()] = blockOffset;
+  void addRun(int keyId, int rowCount, long blockOffset) {
+    rowCounts[keyId] += rowCount;
+    lastBlocks[keyId] = blockOffset;
   }
 
-  /** Undoes one of the runs that lie after {@code retainedBytes}; the order does not matter. */
-  void removeRun(Run run, long retainedBytes) {
-    rowCounts[run.keyId()] -= run.rowCount();
-    if (run.previousBlock() < retainedBytes) {
-      lastBlocks[run.keyId()] = run.previousBlock();
+  /** Undoes one of the blocks that lie after {@code retainedBytes}; the order does not matter. */
+  void removeBlock(Block block, long retainedBytes) {
+    for (int run = 0; run < block.getRunCount(); run++) {
+      rowCounts[block.getKeyId(run)] -= block.getRowCount(run);
+      if (block.getPreviousBlock(run) < retainedBytes) {
+        lastBlocks[block.getKeyId(run)] = block.getPreviousBlock(run);
+      }
     }
   }
 

@@ -4,6 +4,8 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.database.format.ByteReader;
+import org.lossmeter.database.format.ByteSlices;
+import org.lossmeter.database.format.ByteWriter;
 import org.lossmeter.database.runtime.RefusedCommandException;
 
 /** Collects a range of a list whose parts arrive from the last to the first. Not thread-safe. */
@@ -14,6 +16,7 @@ public final class ListRange {
   private static final int ROW_OVERHEAD_BYTES = 7;
 
   private final ArrayDeque<byte[]> parts = new ArrayDeque<>();
+  private final ByteWriter fields = new ByteWriter();
   private final long startIndex;
   private final long endIndex;
   private long unreadRowCount;
@@ -38,6 +41,15 @@ public final class ListRange {
 
   boolean isComplete() {
     return unreadRowCount <= startIndex;
+  }
+
+  /** Takes the {@code rowCount} slices from {@code firstRow}, which precede earlier values. */
+  void prependValues(ByteSlices values, int firstRow, int rowCount) {
+    fields.clear();
+    for (int row = firstRow; row < firstRow + rowCount; row++) {
+      fields.writeField(values.getArray(), values.getOffset(row), values.getLength(row));
+    }
+    prependValues(rowCount, fields.asReader());
   }
 
   /** Takes the {@code rowCount} values that precede those of the previous call. */

@@ -1,73 +1,102 @@
 package org.lossmeter.database.state;
 
 import java.util.Arrays;
-import org.lossmeter.database.format.ByteReader;
-import org.lossmeter.database.format.ByteWriter;
+import org.lossmeter.database.format.ByteSlices;
+import org.lossmeter.database.format.IntColumn;
 
 /**
- * The rows applied since the last segment, as one linked list per key inside a single array. An
- * entry is the offset of the key's next entry (4 bytes) and a value field. Any thread may read a
- * memtable that is no longer written.
+ * The rows applied since the last segment, in log order. An append writes only sequential memory;
+ * rows are grouped by key when they are flushed or read. Confined to the node's thread, except that
+ * any thread may call {@link #getValues} and {@link #sortRows} once appends have ended.
  */
 final class Memtable {
-  /** Receives values without copying. */
-  interface ValueSink {
-    void acceptValue(int keyId, byte[] array, int offset, int length);
-  }
+  /**
+   * Row indexes ordered by key ID and then by list index.
+   *
+   * @param keyEnds for each key ID, the index in {@code rows} after its last row
+   */
+  record SortedRows(IntColumn rows, IntColumn keyEnds) {}
 
-  private static final int ROW_COUNT = 0;
-  private static final int HEAD = 1;
-  private static final int TAIL = 2;
-  private static final int INTS_PER_KEY = 3;
+  /** A row's key ID and value offset. */
+  private static final int ROW_OVERHEAD_BYTES = 2 * Integer.BYTES;
 
-  private final ByteWriter entries = new ByteWriter();
-  private int[] lists = new int[0];
+  private final IntColumn keyIds = new IntColumn();
+  private final ByteSlices values = new ByteSlices();
+
+  /** A backward linked list per key, extended by reads. A link is a row index plus 1, or 0. */
+  private final IntColumn previousLinks = new IntColumn();
+
+  private int[] lastLinks = new int[0];
 
   int getByteCount() {
-    return entries.getLength();
+    return values.getByteCount() + ROW_OVERHEAD_BYTES * values.getCount();
   }
 
-  int getRowCount(int keyId) {
-    int base = keyId * INTS_PER_KEY;
-    return base < lists.length ? lists[base + ROW_COUNT] : 0;
+  /** Returns the values by row index. */
+  ByteSlices getValues() {
+    return values;
   }
 
-  void appendValue(int keyId, byte[] value, int offset, int length) {
-    int base = keyId * INTS_PER_KEY;
-    if (base >= lists.length) {
-      lists = Arrays.copyOf(lists, 2 * (base + INTS_PER_KEY));
-    }
-    int entryOffset = entries.reserveBytes(Integer.BYTES);
-    entries.writeField(value, offset, length);
-    if (lists[base + ROW_COUNT]++ == 0) {
-      lists[base + HEAD] = entryOffset;
-    } else {
-      entries.setInt(lists[base + TAIL], entryOffset);
-    }
-    lists[base + TAIL] = entryOffset;
+  /** Appends each of {@code newValues} under the key ID at the same index. */
+  void appendRows(int[] newKeyIds, ByteSlices newValues) {
+    int firstRow = values.getCount();
+    values.addSlices(newValues);
+    System.arraycopy(
+        newKeyIds, 0, keyIds.resize(values.getCount()), firstRow, newValues.getCount());
   }
 
-  /** Passes the values of {@code keyId} to {@code sink} in list order. */
-  void readValues(int keyId, ValueSink sink) {
-    int rowCount = getRowCount(keyId);
-    int entryOffset = rowCount == 0 ? 0 : lists[keyId * INTS_PER_KEY + HEAD];
+  /** Runs a counting sort. Every key ID must be below {@code keyCount}. */
+  SortedRows sortRows(int keyCount) {
+    SortedRows sorted = new SortedRows(new IntColumn(), new IntColumn());
+    int rowCount = keyIds.getCount();
+    int[] rows = sorted.rows().resize(rowCount);
+    int[] cursors = sorted.keyEnds().resize(keyCount);
+    Arrays.fill(cursors, 0);
     for (int row = 0; row < rowCount; row++) {
-      ByteReader entry = new ByteReader(entries.getArray(), entryOffset, entries.getLength());
-      entryOffset = entry.readInt();
-      int length = entry.readSize();
-      sink.acceptValue(keyId, entry.getArray(), entry.getOffset(), length);
+      cursors[keyIds.getInt(row)]++;
+    }
+    int start = 0;
+    for (int keyId = 0; keyId < keyCount; keyId++) {
+      int keyRowCount = cursors[keyId];
+      cursors[keyId] = start;
+      start += keyRowCount;
+    }
+    for (int row = 0; row < rowCount; row++) {
+      rows[cursors[keyIds.getInt(row)]++] = row;
+    }
+    return sorted;
+  }
+
+  /** Passes the values of {@code keyId} to {@code range}, from the last to the first it needs. */
+  void readRange(int keyId, ListRange range) {
+    linkNewRows();
+    int link = keyId < lastLinks.length ? lastLinks[keyId] : 0;
+    for (; link > 0 && !range.isComplete(); link = previousLinks.getInt(link - 1)) {
+      range.prependValues(values, link - 1, 1);
     }
   }
 
   Memtable copyRows() {
     Memtable copy = new Memtable();
-    copy.entries.writeBytes(entries.getArray(), 0, entries.getLength());
-    copy.lists = lists.clone();
+    copy.appendRows(keyIds.resize(keyIds.getCount()), values);
     return copy;
   }
 
   void clear() {
-    entries.clear();
-    Arrays.fill(lists, 0);
+    keyIds.resize(0);
+    values.clear();
+    previousLinks.resize(0);
+    Arrays.fill(lastLinks, 0);
+  }
+
+  private void linkNewRows() {
+    for (int row = previousLinks.getCount(); row < keyIds.getCount(); row++) {
+      int keyId = keyIds.getInt(row);
+      if (keyId >= lastLinks.length) {
+        lastLinks = Arrays.copyOf(lastLinks, 2 * keyId + 1);
+      }
+      previousLinks.addInt(lastLinks[keyId]);
+      lastLinks[keyId] = row + 1;
+    }
   }
 }

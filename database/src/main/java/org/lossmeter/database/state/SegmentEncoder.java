@@ -1,25 +1,24 @@
 package org.lossmeter.database.state;
 
+import org.lossmeter.database.format.ByteSlices;
 import org.lossmeter.database.format.ByteWriter;
-import org.lossmeter.database.format.Frames;
 
-/** Encodes a memtable as blocks of {@link Run}s in key ID order. Not thread-safe. */
-final class SegmentEncoder implements Memtable.ValueSink {
-  /** A block ends with the first value that makes it this large. */
-  static final int BLOCK_BYTES = 4096;
+/** Encodes a memtable as {@link Block}s in key ID order. Not thread-safe. */
+final class SegmentEncoder {
+  /** A block ends with the first value that makes it this large before encoding. */
+  static final int BLOCK_BYTES = 8192;
 
+  private final Block block = new Block();
+  private final ByteSlices values;
+  private final Memtable.SortedRows sorted;
   private final ListIndex index;
-  private final long fileOffset;
-  private final ByteWriter output;
-  private final ByteWriter runValues = new ByteWriter();
-  private int runRowCount;
-  private int blockStart;
+  private int encodedRowCount;
+  private int keyId;
 
-  private SegmentEncoder(ListIndex index, long fileOffset, ByteWriter output) {
+  private SegmentEncoder(Memtable memtable, ListIndex index) {
+    this.values = memtable.getValues();
+    this.sorted = memtable.sortRows(index.getKeyCount());
     this.index = index;
-    this.fileOffset = fileOffset;
-    this.output = output;
-    this.blockStart = output.getLength();
   }
 
   /**
@@ -29,42 +28,35 @@ final class SegmentEncoder implements Memtable.ValueSink {
    */
   static void encodeSegment(
       Memtable memtable, ListIndex index, long fileOffset, ByteWriter output) {
-    SegmentEncoder encoder = new SegmentEncoder(index, fileOffset, output);
-    for (int keyId = 0; keyId < index.getKeyCount(); keyId++) {
-      memtable.readValues(keyId, encoder);
-      encoder.finishRun(keyId);
-    }
-    encoder.finishBlock();
-  }
-
-  @Override
-  public void acceptValue(int keyId, byte[] array, int offset, int length) {
-    runValues.writeField(array, offset, length);
-    runRowCount++;
-    if (output.getLength() - blockStart + runValues.getLength() >= BLOCK_BYTES) {
-      finishRun(keyId);
-      finishBlock();
+    SegmentEncoder encoder = new SegmentEncoder(memtable, index);
+    while (encoder.encodedRowCount < memtable.getValues().getCount()) {
+      encoder.addValues();
+      encoder.addRuns(fileOffset + output.getLength());
+      encoder.block.drainTo(output);
     }
   }
 
-  private void finishRun(int keyId) {
-    if (runRowCount == 0) {
-      return;
+  /** No branch here depends on where a run ends, so the cache misses of several rows overlap. */
+  private void addValues() {
+    int byteCount = 0;
+    for (int rank = encodedRowCount; rank < values.getCount() && byteCount < BLOCK_BYTES; rank++) {
+      int row = sorted.rows().getInt(rank);
+      int length = values.getLength(row);
+      block.getValues().addSlice(values.getArray(), values.getOffset(row), length);
+      byteCount += length + Integer.BYTES;
     }
-    if (output.getLength() == blockStart) {
-      Frames.startFrame(output);
-    }
-    Run run = new Run(keyId, index.getLastBlock(keyId), runRowCount, runValues.asReader());
-    run.writeTo(output);
-    index.addRun(run, fileOffset + blockStart);
-    runValues.clear();
-    runRowCount = 0;
   }
 
-  private void finishBlock() {
-    if (output.getLength() > blockStart) {
-      Frames.finishFrame(output, blockStart);
-      blockStart = output.getLength();
+  private void addRuns(long blockOffset) {
+    int blockEnd = encodedRowCount + block.getValues().getCount();
+    while (encodedRowCount < blockEnd) {
+      while (sorted.keyEnds().getInt(keyId) == encodedRowCount) {
+        keyId++;
+      }
+      int rowCount = Math.min(sorted.keyEnds().getInt(keyId), blockEnd) - encodedRowCount;
+      block.addRun(keyId, rowCount, index.getLastBlock(keyId));
+      index.addRun(keyId, rowCount, blockOffset);
+      encodedRowCount += rowCount;
     }
   }
 }

@@ -28,11 +28,12 @@ final class SegmentFile implements Closeable {
   private final StorageFile file;
   private final FrameReader reader;
   private final ByteWriter segment = new ByteWriter();
+  private final Block block = new Block();
 
   SegmentFile(Storage storage) throws IOException {
     this.storage = storage;
     this.file = storage.openFile(StateStore.FILE_NAME);
-    this.reader = new FrameReader(file, SegmentEncoder.BLOCK_BYTES + 256);
+    this.reader = new FrameReader(file, SegmentEncoder.BLOCK_BYTES);
   }
 
   StorageFile getFile() {
@@ -87,11 +88,8 @@ final class SegmentFile implements Closeable {
     ListIndex index = base.index().copyWithKeyCount(base.getEnd().keyCount());
     long offset = end.stateOffset();
     while (offset < base.getEnd().stateOffset()) {
-      ByteReader block = readBlock(base, offset);
-      offset += Frames.HEADER_BYTES + block.getRemaining();
-      while (block.hasRemaining()) {
-        index.removeRun(Run.readFrom(block), end.stateOffset());
-      }
+      offset += readBlock(base, offset);
+      index.removeBlock(block, end.stateOffset());
     }
     Checkpoint checkpoint =
         new Checkpoint(
@@ -107,13 +105,14 @@ final class SegmentFile implements Closeable {
   void readRange(Checkpoint checkpoint, int keyId, ListRange range) throws IOException {
     long blockOffset = checkpoint.index().getLastBlock(keyId);
     while (!range.isComplete()) {
-      ByteReader block = readBlock(checkpoint, blockOffset);
-      Run run = Run.readFrom(block);
-      while (run.keyId() != keyId) {
-        run = Run.readFrom(block);
+      readBlock(checkpoint, blockOffset);
+      int run = 0;
+      int firstRow = 0;
+      while (block.getKeyId(run) != keyId) {
+        firstRow += block.getRowCount(run++);
       }
-      range.prependValues(run.rowCount(), run.values());
-      blockOffset = run.previousBlock();
+      range.prependValues(block.getValues(), firstRow, block.getRowCount(run));
+      blockOffset = block.getPreviousBlock(run);
     }
   }
 
@@ -122,8 +121,11 @@ final class SegmentFile implements Closeable {
     file.close();
   }
 
-  private ByteReader readBlock(Checkpoint checkpoint, long offset) throws IOException {
-    return Frames.readBody(reader.readChunk(offset, checkpoint.getEnd().stateOffset()));
+  /** Loads the frame at {@code offset} into {@link #block} and returns its size. */
+  private int readBlock(Checkpoint checkpoint, long offset) throws IOException {
+    ByteReader frames = reader.readChunk(offset, checkpoint.getEnd().stateOffset());
+    block.readFrom(frames);
+    return frames.getOffset();
   }
 
   private Recovery decodeCheckpoint(byte[] content, long logLength) throws IOException {

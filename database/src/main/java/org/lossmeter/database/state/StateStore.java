@@ -5,13 +5,13 @@ import java.io.IOException;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
-import org.lossmeter.core.RowSink;
 import org.lossmeter.database.format.ByteReader;
 import org.lossmeter.database.format.ByteWriter;
 import org.lossmeter.database.format.MalformedDataException;
 import org.lossmeter.database.log.LogBatch;
 import org.lossmeter.database.log.LogHistory;
 import org.lossmeter.database.log.LogPosition;
+import org.lossmeter.database.log.LogRecords;
 import org.lossmeter.database.log.WriteAheadLog;
 import org.lossmeter.database.runtime.BackgroundWorker;
 import org.lossmeter.storage.Storage;
@@ -33,12 +33,14 @@ public final class StateStore implements Closeable {
   private final BackgroundWorker flushWorker;
   private final int memtableBytes;
   private final Runnable flushListener;
+  private final LogRecords records = new LogRecords();
   private Memtable activeMemtable = new Memtable();
 
   /** Holds the rows between the checkpoint and the active memtable; empty except during a flush. */
   private Memtable flushingMemtable = new Memtable();
 
   private KeyDictionary keys;
+  private ListLengths lengths;
   private Checkpoint checkpoint;
   private LogPosition applied;
 
@@ -62,6 +64,7 @@ public final class StateStore implements Closeable {
     SegmentFile.Recovery recovery = segments.recover(log.getFile().getLength());
     this.keys = recovery.keys();
     this.checkpoint = recovery.checkpoint();
+    this.lengths = new ListLengths(checkpoint.index());
     this.applied = checkpoint.getEnd().position();
   }
 
@@ -79,19 +82,14 @@ public final class StateStore implements Closeable {
    * @param lengthListener receives, for each record in order, the new length of its list
    */
   public void applyLog(long endOffset, LongConsumer lengthListener) throws IOException {
-    RowSink sink =
-        (key, keyOffset, keyLength, value, valueOffset, valueLength) -> {
-          int keyId = keys.internKey(key, keyOffset, keyLength);
-          activeMemtable.appendValue(keyId, value, valueOffset, valueLength);
-          lengthListener.accept(countRows(keyId));
-        };
+
     try {
       while (ensureMemtableCapacity() && applied.offset() < endOffset) {
         ByteReader frames = log.readBatches(applied.offset(), endOffset);
         while (frames.hasRemaining() && ensureMemtableCapacity()) {
           LogBatch batch = LogBatch.readFrom(frames);
           LogPosition end = batch.computeEnd(applied);
-          batch.readRecords(sink);
+          applyBatch(batch, lengthListener);
           applied = end;
         }
       }
@@ -113,6 +111,7 @@ public final class StateStore implements Closeable {
       checkpoint = segments.removeSegments(checkpoint, position.offset(), encodedKeys);
     }
     activeMemtable.clear();
+    lengths = new ListLengths(checkpoint.index());
     keys = KeyDictionary.decodeKeys(encodedKeys, checkpoint.getEnd().keyCount());
     applied = checkpoint.getEnd().position();
   }
@@ -134,7 +133,7 @@ public final class StateStore implements Closeable {
 
   public long getListLength(byte[] key) {
     int keyId = keys.findKey(key, 0, key.length);
-    return keyId == KeyDictionary.ABSENT ? 0 : countRows(keyId);
+    return keyId == KeyDictionary.ABSENT ? 0 : lengths.getLength(keyId);
   }
 
   /** Reads a list between two inclusive indexes. A negative index counts from the list's end. */
@@ -147,12 +146,8 @@ public final class StateStore implements Closeable {
     }
     int keyId = keys.findKey(key, 0, key.length);
     ListRange range = new ListRange(length, startIndex, endIndex);
-    for (Memtable memtable : List.of(activeMemtable, flushingMemtable)) {
-      ByteWriter values = new ByteWriter();
-      memtable.readValues(
-          keyId, (id, array, offset, size) -> values.writeField(array, offset, size));
-      range.prependValues(memtable.getRowCount(keyId), values.asReader());
-    }
+    activeMemtable.readRange(keyId, range);
+    flushingMemtable.readRange(keyId, range);
     segments.readRange(checkpoint, keyId, range);
     return range;
   }
@@ -197,10 +192,14 @@ public final class StateStore implements Closeable {
     segments.close();
   }
 
-  private long countRows(int keyId) {
-    return checkpoint.index().getRowCount(keyId)
-        + flushingMemtable.getRowCount(keyId)
-        + activeMemtable.getRowCount(keyId);
+  private void applyBatch(LogBatch batch, LongConsumer lengthListener) {
+    records.decodeBatch(batch);
+    int[] keyIds = keys.internKeys(records.getKeys());
+    activeMemtable.appendRows(keyIds, records.getValues());
+    long[] newLengths = lengths.addRows(keyIds, batch.recordCount(), keys.getKeyCount());
+    for (int row = 0; row < batch.recordCount(); row++) {
+      lengthListener.accept(newLengths[row]);
+    }
   }
 
   /** Starts a flush if one is due, and returns whether the active memtable accepts a batch. */

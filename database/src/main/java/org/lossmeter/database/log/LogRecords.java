@@ -1,0 +1,58 @@
+package org.lossmeter.database.log;
+
+import org.lossmeter.core.RowSink;
+import org.lossmeter.database.format.ByteReader;
+import org.lossmeter.database.format.ByteSlices;
+import org.lossmeter.database.format.ByteWriter;
+import org.lossmeter.database.format.SliceCodec;
+
+/**
+ * A reusable buffer for the records of one batch. Their encoding is all keys and then all values,
+ * each by {@link SliceCodec}. Not thread-safe.
+ */
+public final class LogRecords {
+  private final SliceCodec codec = new SliceCodec();
+  private final ByteSlices keys = new ByteSlices();
+  private final ByteSlices values = new ByteSlices();
+
+  public int getCount() {
+    return keys.getCount();
+  }
+
+  public ByteSlices getKeys() {
+    return keys;
+  }
+
+  public ByteSlices getValues() {
+    return values;
+  }
+
+  /** Replaces the content with the records of {@code batch}. */
+  public void decodeBatch(LogBatch batch) {
+    ByteReader input = batch.records().duplicate();
+    codec.decodeSlices(input, batch.recordCount(), keys);
+    codec.decodeSlices(input, batch.recordCount(), values);
+  }
+
+  /** Passes every record to {@code sink}, in log order. */
+  public void readRows(RowSink sink) {
+    int keyOffset = 0;
+    int valueOffset = 0;
+    for (int index = 0, count = getCount(); index < count; index++) {
+      int keyLength = keys.getLength(index);
+      int valueLength = values.getLength(index);
+      sink.acceptRow(
+          keys.getArray(), keyOffset, keyLength, values.getArray(), valueOffset, valueLength);
+      keyOffset += keyLength;
+      valueOffset += valueLength;
+    }
+  }
+
+  /** Encodes the records and removes them. */
+  void drainTo(ByteWriter output) {
+    codec.encodeSlices(keys, output);
+    codec.encodeSlices(values, output);
+    keys.clear();
+    values.clear();
+  }
+}

@@ -1,0 +1,60 @@
+package org.lossmeter.database.format;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Random byte strings and damaged frames for the tests of decoders. */
+public final class TestSlices {
+  private TestSlices() {}
+
+  /** Draws strings of equal or mixed lengths that differ from a template in some of their bits. */
+  public static ByteSlices drawSlices(Random random, int count) {
+    int minimumLength = random.nextInt(45);
+    int lengthCount = 1 + random.nextInt(1 << random.nextInt(8));
+    byte[] template = new byte[minimumLength + lengthCount];
+    random.nextBytes(template);
+    int[] varyingBitCounts =
+        random.ints(template.length, -8, 9).map(bits -> Math.max(0, bits)).toArray();
+    ByteSlices slices = new ByteSlices();
+    for (int index = 0; index < count; index++) {
+      byte[] bytes = new byte[minimumLength + random.nextInt(lengthCount)];
+      for (int offset = 0; offset < bytes.length; offset++) {
+        bytes[offset] = (byte) (template[offset] ^ random.nextInt(1 << varyingBitCounts[offset]));
+      }
+      slices.addSlice(bytes, 0, bytes.length);
+    }
+    return slices;
+  }
+
+  public static List<String> formatSlices(ByteSlices slices) {
+    return IntStream.range(0, slices.getCount())
+        .mapToObj(index -> HexFormat.of().formatHex(slices.copyBytes(index)))
+        .toList();
+  }
+
+  /**
+   * Changes a byte in the body of {@code frame}. {@code decoder} must refuse the result. With the
+   * checksum recomputed, it must either succeed or refuse it, and throw nothing else.
+   */
+  public static void checkDamagedFrame(
+      Random random, ByteReader frame, Consumer<ByteReader> decoder) {
+    ByteWriter damaged = new ByteWriter();
+    damaged.writeBytes(frame.getArray(), frame.getOffset(), frame.getRemaining());
+    damaged.getArray()[random.nextInt(Frames.HEADER_BYTES, damaged.getLength())] ^=
+        (byte) random.nextInt(1, 256);
+    assertThat(catchThrowable(() -> decoder.accept(damaged.asReader())))
+        .isInstanceOf(MalformedDataException.class);
+
+    Frames.finishFrame(damaged, 0);
+    Throwable failure = catchThrowable(() -> decoder.accept(new ByteReader(damaged.toByteArray())));
+    if (failure != null) {
+      assertThat(failure).isInstanceOf(MalformedDataException.class);
+    }
+  }
+}
