@@ -8,7 +8,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import org.lossmeter.core.scan.StripedIdentitySet;
+import org.lossmeter.core.scan.IdentityBuffer;
+import org.lossmeter.core.scan.PagedBitset;
 
 /**
  * Turns the rows of one final read, in any order and from any number of threads, into a {@link
@@ -19,7 +20,8 @@ public final class RowCollector {
   private static final byte[] RESERVED_PREFIX = ProbeCodec.RESERVED_KEY_PREFIX.getBytes(US_ASCII);
 
   private final String attemptId;
-  private final StripedIdentitySet identities = new StripedIdentitySet();
+  private final PagedBitset identities = new PagedBitset();
+  private final PagedBitset duplicates = new PagedBitset();
   private final List<Sink> sinks = new ArrayList<>();
   private final NavigableSet<CorruptRow> corruptRows = new TreeSet<>();
   private long corruptRowCount;
@@ -28,7 +30,7 @@ public final class RowCollector {
     this.attemptId = attemptId;
   }
 
-  /** Returns a sink for one thread. Each sink retains about 200 KB. Thread-safe. */
+  /** Returns a sink for one thread. Each sink retains about 300 KB. Thread-safe. */
   public synchronized RowSink createSink() {
     Sink sink = new Sink();
     sinks.add(sink);
@@ -39,11 +41,11 @@ public final class RowCollector {
   public synchronized RowScan finish() {
     long rowCount = corruptRowCount;
     for (Sink sink : sinks) {
-      rowCount += sink.inserter.flush();
+      rowCount += sink.buffer.flush();
     }
     return new RowScan(
-        identities.getIdentities(),
-        identities.getDuplicates(),
+        identities.convertToRanges(),
+        duplicates.convertToRanges(),
         List.copyOf(corruptRows),
         corruptRowCount,
         rowCount);
@@ -66,7 +68,7 @@ public final class RowCollector {
 
   private final class Sink implements RowSink {
     private final ProbeCodec codec = new ProbeCodec(attemptId);
-    private final StripedIdentitySet.Inserter inserter = identities.createInserter();
+    private final IdentityBuffer buffer = new IdentityBuffer(identities, duplicates);
 
     @Override
     public void acceptRow(
@@ -80,7 +82,7 @@ public final class RowCollector {
       if (sequence >= 0
           && sequence <= RangeSet.MAX_VALUE
           && codec.isValid(key, keyOffset, keyLength, value, valueOffset, valueLength)) {
-        inserter.add(clientId, sequence);
+        buffer.add(clientId, sequence);
       } else {
         int keyEnd = keyOffset + Math.min(keyLength, CorruptRow.MAX_KEY_BYTES);
         addCorruptRow(
