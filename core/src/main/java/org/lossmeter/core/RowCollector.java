@@ -8,8 +8,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import org.lossmeter.core.scan.IdentityBuffer;
-import org.lossmeter.core.scan.PagedBitset;
+import org.lossmeter.core.scan.StripedIdentitySet;
 
 /**
  * Turns the rows of one final read, in any order and from any number of threads, into a {@link
@@ -20,8 +19,7 @@ public final class RowCollector {
   private static final byte[] RESERVED_PREFIX = ProbeCodec.RESERVED_KEY_PREFIX.getBytes(US_ASCII);
 
   private final String attemptId;
-  private final PagedBitset identities = new PagedBitset();
-  private final PagedBitset duplicates = new PagedBitset();
+  private final StripedIdentitySet identities = new StripedIdentitySet();
   private final List<Sink> sinks = new ArrayList<>();
   private final NavigableSet<CorruptRow> corruptRows = new TreeSet<>();
   private long corruptRowCount;
@@ -30,7 +28,7 @@ public final class RowCollector {
     this.attemptId = attemptId;
   }
 
-  /** Returns a sink for one thread. Each sink retains about 300 KB. Thread-safe. */
+  /** Returns a sink for one thread. Each sink retains about 200 KB. Thread-safe. */
   public synchronized RowSink createSink() {
     Sink sink = new Sink();
     sinks.add(sink);
@@ -41,11 +39,11 @@ public final class RowCollector {
   public synchronized RowScan finish() {
     long rowCount = corruptRowCount;
     for (Sink sink : sinks) {
-      rowCount += sink.buffer.flush();
+      rowCount += sink.inserter.flush();
     }
     return new RowScan(
-        identities.convertToRanges(),
-        duplicates.convertToRanges(),
+        identities.getIdentities(),
+        identities.getDuplicates(),
         List.copyOf(corruptRows),
         corruptRowCount,
         rowCount);
@@ -68,7 +66,7 @@ public final class RowCollector {
 
   private final class Sink implements RowSink {
     private final ProbeCodec codec = new ProbeCodec(attemptId);
-    private final IdentityBuffer buffer = new IdentityBuffer(identities, duplicates);
+    private final StripedIdentitySet.Inserter inserter = identities.createInserter();
 
     @Override
     public void acceptRow(
@@ -82,7 +80,7 @@ public final class RowCollector {
       if (sequence >= 0
           && sequence <= RangeSet.MAX_VALUE
           && codec.isValid(key, keyOffset, keyLength, value, valueOffset, valueLength)) {
-        buffer.add(clientId, sequence);
+        inserter.add(clientId, sequence);
       } else {
         int keyEnd = keyOffset + Math.min(keyLength, CorruptRow.MAX_KEY_BYTES);
         addCorruptRow(

@@ -34,10 +34,6 @@ import org.lossmeter.settings.AttemptPlan;
 final class BuiltinRowReader implements RowReader {
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
   private static final int MAX_THREADS = 8;
-
-  /** With many ranges per thread, a slow thread does not delay the end of the read. */
-  private static final int MAX_RANGES = 16 * MAX_THREADS;
-
   private static final int INITIAL_BUFFER_BYTES = 256 << 10;
 
   /** Consumes one frame, passes its rows to the sink and returns their number. */
@@ -106,7 +102,7 @@ final class BuiltinRowReader implements RowReader {
       Supplier<RowSink> sinks)
       throws IOException {
     int partCount = snapshot.boundaries().size() - 1;
-    int rangeCount = Math.min(partCount, MAX_RANGES);
+    int rangeCount = Math.min(partCount, MAX_THREADS);
     List<Callable<Long>> tasks = new ArrayList<>();
     tasks.add(() -> decodeFrames(snapshot.unflushedFrames(), decoders.get(), sinks.get()));
     for (int index = 0; index < rangeCount; index++) {
@@ -119,7 +115,7 @@ final class BuiltinRowReader implements RowReader {
       tasks.add(() -> readRange(node, request, decoders.get(), sinks.get()));
     }
     ExecutorService executor =
-        Executors.newFixedThreadPool(MAX_THREADS, new DefaultThreadFactory("row-reader", true));
+        Executors.newCachedThreadPool(new DefaultThreadFactory("row-reader", true));
     long rowCount = 0;
     try {
       for (Future<Long> result : tasks.stream().map(executor::submit).toList()) {

@@ -1,12 +1,11 @@
 package org.lossmeter.core.scan;
 
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 
 /**
- * One thread's index of the pages of a {@link PagedBitset}. It is one sparse, open-addressed table
- * on the 96-bit key (client ID, page index); nested primitive maps took two dependent lookups per
- * row. Not thread-safe.
+ * Numbers the pages of a {@link PagedBitset} in order of first use. It is one sparse,
+ * open-addressed table on the 96-bit key (client ID, page index); nested primitive maps took two
+ * dependent lookups per row. Not thread-safe.
  */
 final class PageTable {
   /** A page: sequence numbers of one client that share all but their low bits. */
@@ -15,72 +14,60 @@ final class PageTable {
   /** Few keys collide at this density, which keeps the probe loop's branch predictable. */
   private static final int MIN_SLOTS_PER_PAGE = 8;
 
-  private static final int INITIAL_SLOT_COUNT = 1 << 15;
   private static final long FIBONACCI_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
-  private static final class Entry {
-    private final int clientId;
-    private final long pageIndex;
-    private final long[] page;
+  /** Holds a page number plus 1, or 0 for an empty slot. */
+  private int[] slots = new int[MIN_SLOTS_PER_PAGE];
 
-    Entry(int clientId, long pageIndex, long[] page) {
-      this.clientId = clientId;
-      this.pageIndex = pageIndex;
-      this.page = page;
-    }
-  }
-
-  private final Function<PageKey, long[]> pageSource;
-  private @Nullable Entry[] slots = new Entry[INITIAL_SLOT_COUNT];
+  private int[] clientIds = new int[1];
+  private long[] pageIndexes = new long[1];
   private int pageCount;
 
-  PageTable(Function<PageKey, long[]> pageSource) {
-    this.pageSource = pageSource;
+  /** Returns a hash whose upper 32 bits depend on both arguments. */
+  static long hashKey(int clientId, long pageIndex) {
+    return (clientId * FIBONACCI_MULTIPLIER + pageIndex) * FIBONACCI_MULTIPLIER;
   }
 
-  /** Returns the page, taking it from the page source on first use. */
-  long[] resolvePage(int clientId, long pageIndex) {
-    Entry entry = slots[computeHomeSlot(clientId, pageIndex)];
-    return entry != null && entry.clientId == clientId && entry.pageIndex == pageIndex
-        ? entry.page
-        : findOrAddPage(clientId, pageIndex);
+  int getPageCount() {
+    return pageCount;
   }
 
-  private int computeHomeSlot(int clientId, long pageIndex) {
-    long hash = (clientId * FIBONACCI_MULTIPLIER + pageIndex) * FIBONACCI_MULTIPLIER;
-    return (int) (hash >>> Integer.SIZE) & (slots.length - 1);
+  PageKey getKey(int pageNumber) {
+    return new PageKey(clientIds[pageNumber], pageIndexes[pageNumber]);
   }
 
-  private long[] findOrAddPage(int clientId, long pageIndex) {
-    int slot = findSlot(clientId, pageIndex);
-    Entry entry = slots[slot];
-    if (entry == null) {
-      entry = new Entry(clientId, pageIndex, pageSource.apply(new PageKey(clientId, pageIndex)));
-      slots[slot] = entry;
-      if (++pageCount > slots.length / MIN_SLOTS_PER_PAGE) {
-        doubleCapacity();
-      }
-    }
-    return entry.page;
+  /** Returns the page's number, assigning the next one to a new page. */
+  int resolvePage(int clientId, long pageIndex) {
+    int entry = slots[findSlot(clientId, pageIndex)];
+    return entry == 0 ? addPage(clientId, pageIndex) : entry - 1;
   }
 
   private int findSlot(int clientId, long pageIndex) {
-    int slot = computeHomeSlot(clientId, pageIndex);
-    for (Entry entry = slots[slot];
-        entry != null && (entry.clientId != clientId || entry.pageIndex != pageIndex);
-        entry = slots[slot]) {
-      slot = (slot + 1) & (slots.length - 1);
+    int mask = slots.length - 1;
+    int slot = (int) (hashKey(clientId, pageIndex) >>> Integer.SIZE) & mask;
+    while (slots[slot] != 0
+        && (clientIds[slots[slot] - 1] != clientId || pageIndexes[slots[slot] - 1] != pageIndex)) {
+      slot = (slot + 1) & mask;
     }
     return slot;
   }
 
+  private int addPage(int clientId, long pageIndex) {
+    if (pageCount == clientIds.length) {
+      doubleCapacity();
+    }
+    clientIds[pageCount] = clientId;
+    pageIndexes[pageCount] = pageIndex;
+    slots[findSlot(clientId, pageIndex)] = pageCount + 1;
+    return pageCount++;
+  }
+
   private void doubleCapacity() {
-    @Nullable Entry[] oldSlots = slots;
-    slots = new Entry[2 * oldSlots.length];
-    for (Entry entry : oldSlots) {
-      if (entry != null) {
-        slots[findSlot(entry.clientId, entry.pageIndex)] = entry;
-      }
+    clientIds = Arrays.copyOf(clientIds, 2 * pageCount);
+    pageIndexes = Arrays.copyOf(pageIndexes, 2 * pageCount);
+    slots = new int[2 * slots.length];
+    for (int pageNumber = 0; pageNumber < pageCount; pageNumber++) {
+      slots[findSlot(clientIds[pageNumber], pageIndexes[pageNumber])] = pageNumber + 1;
     }
   }
 }

@@ -1,44 +1,59 @@
 package org.lossmeter.core.scan;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
+import java.nio.LongBuffer;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.Map;
+import java.util.List;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import org.lossmeter.core.IdentitySet;
 import org.lossmeter.core.scan.PageTable.PageKey;
 
 /**
- * One bit per identity, in uncompressed pages that are allocated on first use. All threads set bits
- * in the same pages, atomically. See journal/reconciliation.md for the alternatives.
+ * One bit per identity, in uncompressed pages that are allocated on first use within one array. Not
+ * thread-safe. See journal/reconciliation.md for the comparison with compressed bitmaps.
  */
-public final class PagedBitset {
+final class PagedBitset {
   /** A page holds 2^15 sequence numbers of one client in 4 KiB. */
-  private static final int PAGE_SHIFT = 15;
+  static final int PAGE_SHIFT = 15;
 
   private static final int WORD_SHIFT = 6;
   private static final int WORDS_PER_PAGE = 1 << (PAGE_SHIFT - WORD_SHIFT);
-  private static final VarHandle WORD = MethodHandles.arrayElementVarHandle(long[].class);
 
-  private final Map<PageKey, long[]> pages =
-      new TreeMap<>(
-          Comparator.comparingInt(PageKey::clientId).thenComparingLong(PageKey::pageIndex));
+  private final PageTable pageTable = new PageTable();
+  private long[] words = new long[0];
 
-  /** Returns a new inserter, for use by one thread at a time. */
-  public Inserter createInserter() {
-    return new Inserter();
+  /** Sets the identity's bit and returns false if it was already set. */
+  boolean add(int clientId, long sequence) {
+    int pageStart = pageTable.resolvePage(clientId, sequence >>> PAGE_SHIFT) * WORDS_PER_PAGE;
+    if (pageStart == words.length) {
+      words =
+          Arrays.copyOf(
+              words, Math.multiplyExact(pageTable.getPageCount() * 5 / 4, WORDS_PER_PAGE));
+    }
+    int wordIndex = pageStart + ((int) (sequence >>> WORD_SHIFT) & (WORDS_PER_PAGE - 1));
+    long mask = 1L << sequence;
+    long word = words[wordIndex];
+    words[wordIndex] = word | mask;
+    return (word & mask) == 0;
   }
 
-  /** Returns the identities added. The last use of every inserter must happen before this call. */
-  public synchronized IdentitySet convertToRanges() {
+  /** Converts {@code bitsets}, which must have no page in common, to ranges. */
+  static IdentitySet convertToRanges(List<PagedBitset> bitsets) {
+    SortedMap<PageKey, LongBuffer> pages =
+        new TreeMap<>(
+            Comparator.comparingInt(PageKey::clientId).thenComparingLong(PageKey::pageIndex));
+    for (PagedBitset bitset : bitsets) {
+      for (int pageNumber = 0; pageNumber < bitset.pageTable.getPageCount(); pageNumber++) {
+        pages.put(
+            bitset.pageTable.getKey(pageNumber),
+            LongBuffer.wrap(bitset.words, pageNumber * WORDS_PER_PAGE, WORDS_PER_PAGE));
+      }
+    }
     IdentitySet identities = new IdentitySet();
     pages.forEach((key, page) -> addRuns(key, BitSet.valueOf(page), identities));
     return identities;
-  }
-
-  private synchronized long[] resolvePage(PageKey key) {
-    return pages.computeIfAbsent(key, absentKey -> new long[WORDS_PER_PAGE]);
   }
 
   private static void addRuns(PageKey key, BitSet bits, IdentitySet identities) {
@@ -48,21 +63,6 @@ public final class PagedBitset {
       int end = bits.nextClearBit(start);
       identities.add(key.clientId(), baseSequence + start, baseSequence + end - 1);
       start = bits.nextSetBit(end);
-    }
-  }
-
-  /** Remembers the pages that one thread has used, to find them without a lock. Not thread-safe. */
-  public final class Inserter {
-    private final PageTable pageTable = new PageTable(PagedBitset.this::resolvePage);
-
-    private Inserter() {}
-
-    /** Sets the bit of a non-negative {@code sequence} and returns false if it was already set. */
-    public boolean add(int clientId, long sequence) {
-      long[] page = pageTable.resolvePage(clientId, sequence >>> PAGE_SHIFT);
-      int wordIndex = (int) (sequence >>> WORD_SHIFT) & (WORDS_PER_PAGE - 1);
-      long mask = 1L << sequence;
-      return ((long) WORD.getAndBitwiseOr(page, wordIndex, mask) & mask) == 0;
     }
   }
 }
