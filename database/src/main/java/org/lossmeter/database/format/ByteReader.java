@@ -88,6 +88,16 @@ public final class ByteReader {
     return new ByteReader(array, start, offset);
   }
 
+  /**
+   * Like {@link #readSlice}, but copies if needed so that 8 bytes of the array follow the slice.
+   */
+  ByteReader readPaddedSlice(int byteCount) {
+    int start = skipBytes(byteCount);
+    return offset <= array.length - Long.BYTES
+        ? new ByteReader(array, start, offset)
+        : new ByteReader(Arrays.copyOfRange(array, start, offset + Long.BYTES), 0, byteCount);
+  }
+
   /** Returns an independent cursor over the remaining bytes. */
   public ByteReader duplicate() {
     return new ByteReader(array, offset, limit);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
 import java.util.Objects;
+import org.lossmeter.core.RowSink;
 import org.lossmeter.core.Words;
 
 /** A reusable list of byte strings that share one array. Not thread-safe. */
@@ -11,6 +12,22 @@ public final class ByteSlices {
   private final ByteWriter bytes = new ByteWriter();
   private int[] offsets = new int[8];
   private int count;
+
+  /**
+   * Passes one slice of {@code keys} and one of {@code values} to {@code sink}. Both must exist.
+   */
+  public static void passRow(
+      ByteSlices keys, int keyIndex, ByteSlices values, int valueIndex, RowSink sink) {
+    int keyOffset = keys.offsets[keyIndex];
+    int valueOffset = values.offsets[valueIndex];
+    sink.acceptRow(
+        keys.getArray(),
+        keyOffset,
+        keys.offsets[keyIndex + 1] - keyOffset,
+        values.getArray(),
+        valueOffset,
+        values.offsets[valueIndex + 1] - valueOffset);
+  }
 
   public void clear() {
     bytes.clear();
@@ -69,17 +86,17 @@ public final class ByteSlices {
     return new String(getArray(), getOffset(index), getLength(index), UTF_8);
   }
 
-  /** Replaces the content with unfilled slices of the first {@code newCount} lengths. */
-  void resetSlices(int[] lengths, int newCount) {
-    ensureSliceCapacity(newCount);
-    int end = 0;
-    for (int index = 0; index < newCount; index++) {
-      end += lengths[index];
-      offsets[index + 1] = end;
-    }
-    count = newCount;
-    bytes.clear();
-    bytes.reserveBytes(end);
+  /** Clears the list and returns an array for the offsets that {@link #reserveSlices} needs. */
+  int[] resetOffsets(int sliceCount) {
+    clear();
+    ensureSliceCapacity(sliceCount);
+    return offsets;
+  }
+
+  /** Creates unfilled slices at the offsets stored since {@link #resetOffsets}. */
+  void reserveSlices(int sliceCount) {
+    bytes.reserveBytes(offsets[sliceCount]);
+    count = sliceCount;
   }
 
   /** Returns the backing array of offsets: the start of each slice, then the end of the last. */

@@ -3,112 +3,113 @@ package org.lossmeter.database.format;
 import org.lossmeter.core.Words;
 
 /**
- * A columnar encoding of byte strings that omits the high bits which they have in common.
+ * A columnar encoding of byte strings that omits the high bits common to their leading fields.
  *
- * <p>The prefix of a string is as many 4-byte big-endian integers as the shortest string needs, at
- * most {@link #MAX_PREFIX_BYTES}, padded with zeros. The encoding is one {@link IntColumn} of
- * lengths, the suffixes unchanged, and one column for each integer of the prefix, last first. It
- * omits the string count. Not thread-safe.
+ * <p>A column is the 4-byte big-endian integer at one offset of every string. The prefix is up to
+ * {@link #MAX_PREFIX_BYTES} of leading columns; it ends before the first that needs all 32 bits.
+ * The encoding is the lengths, the prefix size, the suffixes unchanged, and the prefix's columns.
+ * Lengths and columns are {@link PackedInts}. The string count is omitted. Not thread-safe.
  */
 public final class SliceCodec {
   private static final int MAX_PREFIX_BYTES = 32;
 
-  private final IntColumn lengthColumn = new IntColumn();
-  private final IntColumn prefixColumn = new IntColumn();
+  private final IntColumn column = new IntColumn();
+  private final ByteWriter encodedColumns = new ByteWriter();
 
   public void encodeSlices(ByteSlices slices, ByteWriter output) {
     int count = slices.getCount();
-    int[] offsets = slices.getOffsets();
-    int[] lengths = lengthColumn.resize(count);
-    for (int index = 0; index < count; index++) {
-      lengths[index] = offsets[index + 1] - offsets[index];
+    int[] elements = column.resize(count);
+    int maxPrefixBytes = gatherLengths(slices, elements);
+    column.writeTo(output);
+    encodedColumns.clear();
+    int prefixBytes = 0;
+    int encodedPrefixBytes = 0;
+    while (prefixBytes + Integer.BYTES <= maxPrefixBytes) {
+      gatherColumn(slices, prefixBytes, elements);
+      if (PackedInts.encodeInts(elements, count, encodedColumns) == Integer.SIZE) {
+        break;
+      }
+      prefixBytes += Integer.BYTES;
+      encodedPrefixBytes = encodedColumns.getLength();
     }
-    lengthColumn.writeTo(output);
-    int prefixBytes = computePrefixBytes(lengths, count);
-    int suffixOffset = output.reserveBytes((int) countSuffixBytes(lengths, count, prefixBytes));
-    if (suffixOffset < output.getLength()) {
-      gatherSuffixes(slices, prefixBytes, output.getArray(), suffixOffset);
-    }
-    for (int end = prefixBytes; end > 0; end -= Integer.BYTES) {
-      gatherColumn(slices, end - Integer.BYTES, prefixColumn.resize(count));
-      prefixColumn.writeTo(output);
+    output.writeVarint(prefixBytes);
+    if (prefixBytes == 0) {
+      output.writeBytes(slices.getArray(), 0, slices.getByteCount());
+    } else {
+      int offset = output.reserveBytes(slices.getByteCount() - count * prefixBytes);
+      gatherSuffixes(slices, prefixBytes, output.getArray(), offset);
+      output.writeBytes(encodedColumns.getArray(), 0, encodedPrefixBytes);
     }
   }
 
   /** Replaces the content of {@code slices} with the next {@code count} strings of the input. */
-  public void decodeSlices(ByteReader input, int count, ByteSlices slices) {
-    int[] lengths = lengthColumn.readFrom(input, count);
-    int prefixBytes = computePrefixBytes(lengths, count);
-    long suffixBytes = countSuffixBytes(lengths, count, prefixBytes);
-    int suffixOffset = input.skipBytes((int) Math.min(suffixBytes, Integer.MAX_VALUE));
-    slices.resetSlices(lengths, count);
-    // A store may overrun into the following strings. Storing suffixes first and columns from last
-    // to first, each in string order, overwrites every such byte afterwards.
-    if (suffixBytes > 0) {
-      scatterSuffixes(input.getArray(), suffixOffset, slices, prefixBytes);
+  public static void decodeSlices(ByteReader input, int count, ByteSlices slices) {
+    PackedInts lengths = new PackedInts(input, count);
+    int prefixBytes = input.readSize();
+    if (prefixBytes > Math.min(MAX_PREFIX_BYTES, lengths.getMinimum())
+        || prefixBytes % Integer.BYTES != 0) {
+      throw new MalformedDataException(
+          "prefix of " + prefixBytes + " bytes is invalid for strings of " + lengths.getMinimum());
     }
-    for (int end = prefixBytes; end > 0; end -= Integer.BYTES) {
-      scatterColumn(prefixColumn.readFrom(input, count), slices, end - Integer.BYTES);
+    long suffixBytes =
+        lengths.unpackTotals(slices.resetOffsets(count), count) - (long) count * prefixBytes;
+    ByteReader suffixes = input.readPaddedSlice((int) Math.min(suffixBytes, Integer.MAX_VALUE));
+    slices.reserveSlices(count);
+    if (prefixBytes == 0) {
+      System.arraycopy(
+          suffixes.getArray(), suffixes.getOffset(), slices.getArray(), 0, suffixes.getRemaining());
+    } else {
+      scatterSuffixes(suffixes.getArray(), suffixes.getOffset(), slices, prefixBytes);
+    }
+    for (int columnOffset = 0; columnOffset < prefixBytes; columnOffset += Integer.BYTES) {
+      new PackedInts(input, count).unpackInto(slices, columnOffset);
     }
   }
 
-  private static int computePrefixBytes(int[] lengths, int count) {
-    int minimum = MAX_PREFIX_BYTES;
-    for (int index = 0; index < count; index++) {
+  /** Fills {@code lengths} and returns the size of the longest possible prefix. */
+  private static int gatherLengths(ByteSlices slices, int[] lengths) {
+    int[] offsets = slices.getOffsets();
+    int minimum = Math.min(MAX_PREFIX_BYTES, slices.getByteCount());
+    for (int index = 0, count = slices.getCount(); index < count; index++) {
+      lengths[index] = offsets[index + 1] - offsets[index];
       minimum = Math.min(minimum, lengths[index]);
     }
-    if (minimum < 0) {
-      throw new MalformedDataException("string length " + minimum + " is negative");
-    }
-    return (minimum + Integer.BYTES - 1) & -Integer.BYTES;
-  }
-
-  private static long countSuffixBytes(int[] lengths, int count, int prefixBytes) {
-    long byteCount = 0;
-    for (int index = 0; index < count; index++) {
-      byteCount += Math.max(0, lengths[index] - prefixBytes);
-    }
-    return byteCount;
+    return minimum;
   }
 
   private static void gatherColumn(ByteSlices slices, int columnOffset, int[] column) {
     byte[] array = slices.getArray();
     int[] offsets = slices.getOffsets();
     for (int index = 0, count = slices.getCount(); index < count; index++) {
-      int offset = offsets[index] + columnOffset;
-      int paddingBits = Byte.SIZE * Math.max(0, offset + Integer.BYTES - offsets[index + 1]);
-      column[index] = (int) ByteWriter.INT.get(array, offset) & (-1 << paddingBits);
-    }
-  }
-
-  private static void scatterColumn(int[] column, ByteSlices slices, int columnOffset) {
-    byte[] array = slices.getArray();
-    int[] offsets = slices.getOffsets();
-    for (int index = 0, count = slices.getCount(); index < count; index++) {
-      ByteWriter.INT.set(array, offsets[index] + columnOffset, column[index]);
+      column[index] = (int) ByteWriter.INT.get(array, offsets[index] + columnOffset);
     }
   }
 
   private static void gatherSuffixes(
       ByteSlices slices, int prefixBytes, byte[] destination, int startOffset) {
+    byte[] source = slices.getArray();
     int[] offsets = slices.getOffsets();
     int offset = startOffset;
     for (int index = 0, count = slices.getCount(); index < count; index++) {
-      int end = offsets[index + 1];
-      int length = Math.max(0, end - offsets[index] - prefixBytes);
-      Words.copyWithOverrun(slices.getArray(), end - length, destination, offset, length);
+      int start = offsets[index] + prefixBytes;
+      int length = offsets[index + 1] - start;
+      Words.copyWithOverrun(source, start, destination, offset, length);
       offset += length;
     }
   }
 
+  /**
+   * Each copy may overrun into the following strings, so this must precede storing the prefixes.
+   */
   private static void scatterSuffixes(
       byte[] source, int startOffset, ByteSlices slices, int prefixBytes) {
+    byte[] destination = slices.getArray();
     int[] offsets = slices.getOffsets();
     int offset = startOffset;
     for (int index = 0, count = slices.getCount(); index < count; index++) {
-      int end = offsets[index + 1];
-      int length = Math.max(0, end - offsets[index] - prefixBytes);
-      Words.copyWithOverrun(source, offset, slices.getArray(), end - length, length);
+      int start = offsets[index] + prefixBytes;
+      int length = offsets[index + 1] - start;
+      Words.copyWithOverrun(source, offset, destination, start, length);
       offset += length;
     }
   }

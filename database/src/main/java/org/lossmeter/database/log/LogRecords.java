@@ -30,21 +30,14 @@ public final class LogRecords {
   /** Replaces the content with the records of {@code batch}. */
   public void decodeBatch(LogBatch batch) {
     ByteReader input = batch.records().duplicate();
-    codec.decodeSlices(input, batch.recordCount(), keys);
-    codec.decodeSlices(input, batch.recordCount(), values);
+    SliceCodec.decodeSlices(input, batch.recordCount(), keys);
+    SliceCodec.decodeSlices(input, batch.recordCount(), values);
   }
 
   /** Passes every record to {@code sink}, in log order. */
   public void readRows(RowSink sink) {
-    int keyOffset = 0;
-    int valueOffset = 0;
     for (int index = 0, count = getCount(); index < count; index++) {
-      int keyLength = keys.getLength(index);
-      int valueLength = values.getLength(index);
-      sink.acceptRow(
-          keys.getArray(), keyOffset, keyLength, values.getArray(), valueOffset, valueLength);
-      keyOffset += keyLength;
-      valueOffset += valueLength;
+      ByteSlices.passRow(keys, index, values, index, sink);
     }
   }
 

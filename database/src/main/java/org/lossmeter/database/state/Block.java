@@ -76,7 +76,7 @@ final class Block {
     for (IntColumn column : runColumns) {
       column.readFrom(body, runCount);
     }
-    codec.decodeSlices(body, sumRowCounts(), values);
+    SliceCodec.decodeSlices(body, sumRowCounts(), values);
   }
 
   private int sumRowCounts() {

@@ -1,13 +1,16 @@
 package org.lossmeter.database.state;
 
+import java.util.Arrays;
 import org.lossmeter.core.RowSink;
 import org.lossmeter.database.format.ByteReader;
 import org.lossmeter.database.format.ByteSlices;
+import org.lossmeter.database.format.IntColumn;
 import org.lossmeter.database.format.MalformedDataException;
 
 /** Decodes exported state blocks into rows. Not thread-safe. */
 public final class StateDecoder {
   private final Block block = new Block();
+  private final IntColumn rowKeyIdDeltas = new IntColumn();
   private final ByteSlices keys;
 
   /** {@code encodedKeys} is the result of {@link StateStore#encodeKeys}. */
@@ -32,25 +35,37 @@ public final class StateDecoder {
   /** Consumes one frame, passes its rows to {@code sink} and returns their number. */
   public int decodeBlock(ByteReader frames, RowSink sink) {
     block.readFrom(frames);
-    ByteSlices values = block.getValues();
+    int rowCount = block.getValues().getCount();
+    int[] keyIdDeltas = rowKeyIdDeltas.resize(rowCount);
+    Arrays.fill(keyIdDeltas, 0, rowCount, 0);
+    markRunStarts(keyIdDeltas);
+    readRows(keyIdDeltas, sink);
+    return rowCount;
+  }
+
+  /**
+   * Stores the change of key ID at each run's first row, so the row loop needs no branch on runs.
+   */
+  private void markRunStarts(int[] keyIdDeltas) {
     int row = 0;
+    int previousKeyId = 0;
     for (int run = 0; run < block.getRunCount(); run++) {
       int keyId = block.getKeyId(run);
       if (keyId < 0 || keyId >= keys.getCount()) {
         throw new MalformedDataException("key ID " + keyId + " is not one of " + keys.getCount());
       }
-      int keyOffset = keys.getOffset(keyId);
-      int keyLength = keys.getLength(keyId);
-      for (int endRow = row + block.getRowCount(run); row < endRow; row++) {
-        sink.acceptRow(
-            keys.getArray(),
-            keyOffset,
-            keyLength,
-            values.getArray(),
-            values.getOffset(row),
-            values.getLength(row));
-      }
+      keyIdDeltas[row] = keyId - previousKeyId;
+      previousKeyId = keyId;
+      row += block.getRowCount(run);
     }
-    return row;
+  }
+
+  private void readRows(int[] keyIdDeltas, RowSink sink) {
+    ByteSlices values = block.getValues();
+    int keyId = 0;
+    for (int row = 0, rowCount = values.getCount(); row < rowCount; row++) {
+      keyId += keyIdDeltas[row];
+      ByteSlices.passRow(keys, keyId, values, row, sink);
+    }
   }
 }

@@ -19,7 +19,7 @@ class SliceCodecTest {
     ByteSlices slices = TestSlices.drawSlices(random, random.nextInt(100));
     ByteReader input = new ByteReader(encodeSlices(slices));
 
-    codec.decodeSlices(input, slices.getCount(), decoded);
+    SliceCodec.decodeSlices(input, slices.getCount(), decoded);
 
     assertThat(TestSlices.formatSlices(decoded)).isEqualTo(TestSlices.formatSlices(slices));
     assertThat(input.hasRemaining()).isFalse();
@@ -31,7 +31,7 @@ class SliceCodecTest {
     byte[] encoded = encodeSlices(TestSlices.drawSlices(random, 10));
     ByteReader input = new ByteReader(encoded, 0, random.nextInt(encoded.length));
 
-    assertThatThrownBy(() -> codec.decodeSlices(input, 10, decoded))
+    assertThatThrownBy(() -> SliceCodec.decodeSlices(input, 10, decoded))
         .isInstanceOf(MalformedDataException.class);
   }
 
