@@ -22,20 +22,19 @@ public final class ProbeCodec {
   /** Keys with this prefix belong to the harness and hold no probes. */
   public static final String RESERVED_KEY_PREFIX = "lossmeter:";
 
+  static final int IDENTITY_BYTES = 12;
+
   private static final int SEQUENCE_OFFSET = 4;
-  private static final int IDENTITY_BYTES = 12;
-  private static final int MAX_SHORT_ROW_BYTES = 48;
+
   private static final VarHandle INT =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
   private static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   private final byte[] attemptId;
-  private final int attemptIdState;
 
   public ProbeCodec(String attemptId) {
     this.attemptId = attemptId.getBytes(UTF_8);
-    this.attemptIdState = ShortCrc32c.updateState(~0, this.attemptId, 0, this.attemptId.length);
   }
 
   /**
@@ -64,14 +63,9 @@ public final class ProbeCodec {
    */
   public boolean isValid(
       byte[] key, int keyOffset, int keyLength, byte[] value, int valueOffset, int valueLength) {
-    if (valueLength < HEADER_BYTES) {
-      return false;
-    }
-    int checksum =
-        keyLength + valueLength <= MAX_SHORT_ROW_BYTES
-            ? computeShortChecksum(key, keyOffset, keyLength, value, valueOffset, valueLength)
-            : computeChecksum(key, keyOffset, keyLength, value, valueOffset, valueLength);
-    return checksum == (int) INT.get(value, valueOffset + IDENTITY_BYTES);
+    return valueLength >= HEADER_BYTES
+        && (int) INT.get(value, valueOffset + IDENTITY_BYTES)
+            == computeChecksum(key, keyOffset, keyLength, value, valueOffset, valueLength);
   }
 
   public static int readClientId(byte[] value, int valueOffset) {
@@ -80,15 +74,6 @@ public final class ProbeCodec {
 
   public static long readSequence(byte[] value, int valueOffset) {
     return (long) LONG.get(value, valueOffset + SEQUENCE_OFFSET);
-  }
-
-  private int computeShortChecksum(
-      byte[] key, int keyOffset, int keyLength, byte[] value, int valueOffset, int valueLength) {
-    int state = ShortCrc32c.updateState(attemptIdState, value, valueOffset, Integer.BYTES);
-    state = ShortCrc32c.updateState(state, value, valueOffset + SEQUENCE_OFFSET, Long.BYTES);
-    state = ShortCrc32c.updateState(state, key, keyOffset, keyLength);
-    return ~ShortCrc32c.updateState(
-        state, value, valueOffset + HEADER_BYTES, valueLength - HEADER_BYTES);
   }
 
   private int computeChecksum(

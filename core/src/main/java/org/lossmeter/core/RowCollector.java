@@ -64,9 +64,41 @@ public final class RowCollector {
         && Arrays.equals(key, keyOffset, keyOffset + length, RESERVED_PREFIX, 0, length);
   }
 
+  private static boolean isInRange(long sequence) {
+    return sequence >= 0 && sequence <= RangeSet.MAX_VALUE;
+  }
+
+  private static boolean hasSequencesInRange(RowBatch rows) {
+    boolean inRange = true;
+    for (int row = 0; row < rows.rowCount; row++) {
+      inRange &= isInRange(ProbeCodec.readSequence(rows.values, rows.valueOffsets[row]));
+    }
+    return inRange;
+  }
+
   private final class Sink implements RowSink {
     private final ProbeCodec codec = new ProbeCodec(attemptId);
+    private final ShortProbeVerifier verifier = new ShortProbeVerifier(attemptId);
     private final StripedIdentitySet.Inserter inserter = identities.createInserter();
+
+    /** The key of a short probe is shorter than the reserved prefix. */
+    @Override
+    public void acceptRows(RowBatch rows) {
+      if (verifier.verifyRows(rows) && hasSequencesInRange(rows)) {
+        addIdentities(rows);
+      } else {
+        rows.readRows(this);
+      }
+    }
+
+    private void addIdentities(RowBatch rows) {
+      for (int row = 0; row < rows.rowCount; row++) {
+        int offset = rows.valueOffsets[row];
+        inserter.add(
+            ProbeCodec.readClientId(rows.values, offset),
+            ProbeCodec.readSequence(rows.values, offset));
+      }
+    }
 
     @Override
     public void acceptRow(
@@ -77,8 +109,7 @@ public final class RowCollector {
       boolean hasHeader = valueLength >= ProbeCodec.HEADER_BYTES;
       int clientId = hasHeader ? ProbeCodec.readClientId(value, valueOffset) : 0;
       long sequence = hasHeader ? ProbeCodec.readSequence(value, valueOffset) : 0;
-      if (sequence >= 0
-          && sequence <= RangeSet.MAX_VALUE
+      if (isInRange(sequence)
           && codec.isValid(key, keyOffset, keyLength, value, valueOffset, valueLength)) {
         inserter.add(clientId, sequence);
       } else {

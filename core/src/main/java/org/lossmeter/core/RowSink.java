@@ -6,4 +6,9 @@ public interface RowSink {
   /** Accepts one row. The caller may reuse both arrays after the call. */
   void acceptRow(
       byte[] key, int keyOffset, int keyLength, byte[] value, int valueOffset, int valueLength);
+
+  /** Has the effect of {@link #acceptRow} for each of {@code rows}. */
+  default void acceptRows(RowBatch rows) {
+    rows.readRows(this);
+  }
 }

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
 import java.util.Objects;
-import org.lossmeter.core.RowSink;
+import org.lossmeter.core.RowBatch;
 import org.lossmeter.core.Words;
 
 /** A reusable list of byte strings that share one array. Not thread-safe. */
@@ -13,20 +13,10 @@ public final class ByteSlices {
   private int[] offsets = new int[8];
   private int count;
 
-  /**
-   * Passes one slice of {@code keys} and one of {@code values} to {@code sink}. Both must exist.
-   */
-  public static void passRow(
-      ByteSlices keys, int keyIndex, ByteSlices values, int valueIndex, RowSink sink) {
-    int keyOffset = keys.offsets[keyIndex];
-    int valueOffset = values.offsets[valueIndex];
-    sink.acceptRow(
-        keys.getArray(),
-        keyOffset,
-        keys.offsets[keyIndex + 1] - keyOffset,
-        values.getArray(),
-        valueOffset,
-        values.offsets[valueIndex + 1] - valueOffset);
+  /** Returns a view in which value {@code n} has the key at {@code keyIndexes[n]}. */
+  public static RowBatch asRows(ByteSlices keys, int[] keyIndexes, ByteSlices values) {
+    return new RowBatch(
+        keys.getArray(), keys.offsets, keyIndexes, values.getArray(), values.offsets, values.count);
   }
 
   public void clear() {

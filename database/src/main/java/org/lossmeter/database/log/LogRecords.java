@@ -1,5 +1,6 @@
 package org.lossmeter.database.log;
 
+import java.util.stream.IntStream;
 import org.lossmeter.core.RowSink;
 import org.lossmeter.database.format.ByteReader;
 import org.lossmeter.database.format.ByteSlices;
@@ -14,6 +15,7 @@ public final class LogRecords {
   private final SliceCodec codec = new SliceCodec();
   private final ByteSlices keys = new ByteSlices();
   private final ByteSlices values = new ByteSlices();
+  private int[] keyIndexes = new int[0];
 
   public int getCount() {
     return keys.getCount();
@@ -36,9 +38,10 @@ public final class LogRecords {
 
   /** Passes every record to {@code sink}, in log order. */
   public void readRows(RowSink sink) {
-    for (int index = 0, count = getCount(); index < count; index++) {
-      ByteSlices.passRow(keys, index, values, index, sink);
+    if (keyIndexes.length < getCount()) {
+      keyIndexes = IntStream.range(0, 2 * getCount()).toArray();
     }
+    sink.acceptRows(ByteSlices.asRows(keys, keyIndexes, values));
   }
 
   /** Encodes the records and removes them. */

@@ -10,7 +10,7 @@ import org.lossmeter.database.format.MalformedDataException;
 /** Decodes exported state blocks into rows. Not thread-safe. */
 public final class StateDecoder {
   private final Block block = new Block();
-  private final IntColumn rowKeyIdDeltas = new IntColumn();
+  private final IntColumn rowKeyIds = new IntColumn();
   private final ByteSlices keys;
 
   /** {@code encodedKeys} is the result of {@link StateStore#encodeKeys}. */
@@ -36,36 +36,32 @@ public final class StateDecoder {
   public int decodeBlock(ByteReader frames, RowSink sink) {
     block.readFrom(frames);
     int rowCount = block.getValues().getCount();
-    int[] keyIdDeltas = rowKeyIdDeltas.resize(rowCount);
-    Arrays.fill(keyIdDeltas, 0, rowCount, 0);
-    markRunStarts(keyIdDeltas);
-    readRows(keyIdDeltas, sink);
+    sink.acceptRows(ByteSlices.asRows(keys, expandRuns(rowCount), block.getValues()));
     return rowCount;
   }
 
   /**
-   * Stores the change of key ID at each run's first row, so the row loop needs no branch on runs.
+   * Returns each row's key ID, as a running total of changes so that no branch depends on a run.
    */
-  private void markRunStarts(int[] keyIdDeltas) {
-    int row = 0;
+  private int[] expandRuns(int rowCount) {
+    int[] keyIds = rowKeyIds.resize(rowCount);
+    Arrays.fill(keyIds, 0, rowCount, 0);
+    int firstRow = 0;
     int previousKeyId = 0;
     for (int run = 0; run < block.getRunCount(); run++) {
       int keyId = block.getKeyId(run);
       if (keyId < 0 || keyId >= keys.getCount()) {
         throw new MalformedDataException("key ID " + keyId + " is not one of " + keys.getCount());
       }
-      keyIdDeltas[row] = keyId - previousKeyId;
+      keyIds[firstRow] = keyId - previousKeyId;
       previousKeyId = keyId;
-      row += block.getRowCount(run);
+      firstRow += block.getRowCount(run);
     }
-  }
-
-  private void readRows(int[] keyIdDeltas, RowSink sink) {
-    ByteSlices values = block.getValues();
-    int keyId = 0;
-    for (int row = 0, rowCount = values.getCount(); row < rowCount; row++) {
-      keyId += keyIdDeltas[row];
-      ByteSlices.passRow(keys, keyId, values, row, sink);
+    int total = 0;
+    for (int row = 0; row < rowCount; row++) {
+      total += keyIds[row];
+      keyIds[row] = total;
     }
+    return keyIds;
   }
 }
