@@ -7,7 +7,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import org.lossmeter.core.IdentitySet;
 import org.lossmeter.core.scan.PageTable.PageKey;
 
@@ -27,42 +26,17 @@ final class PagedBitset {
 
   /** Sets the identity's bit and returns false if it was already set. */
   boolean add(int clientId, long sequence) {
-    int pageStart = resolvePage(clientId, sequence >>> PAGE_SHIFT);
+    int pageStart = pageTable.resolvePage(clientId, sequence >>> PAGE_SHIFT) * WORDS_PER_PAGE;
+    if (pageStart == words.length) {
+      words =
+          Arrays.copyOf(
+              words, Math.multiplyExact(pageTable.getPageCount() * 5 / 4, WORDS_PER_PAGE));
+    }
     int wordIndex = pageStart + ((int) (sequence >>> WORD_SHIFT) & (WORDS_PER_PAGE - 1));
     long mask = 1L << sequence;
     long word = words[wordIndex];
     words[wordIndex] = word | mask;
     return (word & mask) == 0;
-  }
-
-  int getPageCount() {
-    return pageTable.getPageCount();
-  }
-
-  /** Passes a copy of each page's words to {@code action}. */
-  void forEachPage(BiConsumer<PageKey, long[]> action) {
-    for (int pageNumber = 0; pageNumber < getPageCount(); pageNumber++) {
-      int pageStart = pageNumber * WORDS_PER_PAGE;
-      action.accept(
-          pageTable.getKey(pageNumber),
-          Arrays.copyOfRange(words, pageStart, pageStart + WORDS_PER_PAGE));
-    }
-  }
-
-  /**
-   * Sets the bits of {@code pageWords}, leaves in it only those that were already set, and returns
-   * whether there were any.
-   */
-  boolean mergePage(PageKey key, long[] pageWords) {
-    int pageStart = resolvePage(key.clientId(), key.pageIndex());
-    long repeatedBits = 0;
-    for (int index = 0; index < WORDS_PER_PAGE; index++) {
-      long word = words[pageStart + index];
-      words[pageStart + index] = word | pageWords[index];
-      pageWords[index] &= word;
-      repeatedBits |= pageWords[index];
-    }
-    return repeatedBits != 0;
   }
 
   /** Converts {@code bitsets}, which must have no page in common, to ranges. */
@@ -80,17 +54,6 @@ final class PagedBitset {
     IdentitySet identities = new IdentitySet();
     pages.forEach((key, page) -> addRuns(key, BitSet.valueOf(page), identities));
     return identities;
-  }
-
-  /** Returns the index in {@link #words} of the first word of the page. */
-  private int resolvePage(int clientId, long pageIndex) {
-    int pageStart = pageTable.resolvePage(clientId, pageIndex) * WORDS_PER_PAGE;
-    if (pageStart == words.length) {
-      words =
-          Arrays.copyOf(
-              words, Math.multiplyExact(pageTable.getPageCount() * 5 / 4, WORDS_PER_PAGE));
-    }
-    return pageStart;
   }
 
   private static void addRuns(PageKey key, BitSet bits, IdentitySet identities) {

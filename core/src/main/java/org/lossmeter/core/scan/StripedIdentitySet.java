@@ -1,7 +1,6 @@
 package org.lossmeter.core.scan;
 
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.stream.Stream;
 import org.lossmeter.core.IdentitySet;
 import org.lossmeter.core.RangeSet;
@@ -11,8 +10,7 @@ import org.lossmeter.core.RangeSet;
  *
  * <p>Each bitset page belongs to one stripe, chosen by a hash of client ID and page index, so one
  * busy client spreads over all stripes. An {@link Inserter} batches identities by stripe and takes
- * the stripe's lock once per batch. While a thread's identities fall into few pages, it collects
- * them in private pages of a bounded total size instead, and merges those into the stripes.
+ * the stripe's lock once per batch. There is one copy of the bits, whatever the thread count.
  */
 public final class StripedIdentitySet {
   private static final int STRIPE_BITS = 6;
@@ -20,11 +18,6 @@ public final class StripedIdentitySet {
 
   /** Not a power of two, so that the stripes' write positions do not share CPU cache sets. */
   private static final int BATCH_SIZE = 264;
-
-  private static final int MAX_PRIVATE_PAGES = 1024;
-
-  /** At a lower density, merging private pages costs more than batching their identities. */
-  private static final int MIN_IDENTITIES_PER_PRIVATE_PAGE = 512;
 
   private final Stripe[] stripes =
       Stream.generate(Stripe::new).limit(STRIPE_COUNT).toArray(Stripe[]::new);
@@ -46,21 +39,9 @@ public final class StripedIdentitySet {
         Arrays.stream(stripes).map(stripe -> stripe.duplicates).toList());
   }
 
-  private static int selectStripe(int clientId, long pageIndex) {
-    return (int) (PageTable.hashKey(clientId, pageIndex) >>> (Long.SIZE - STRIPE_BITS));
-  }
-
   private static final class Stripe {
     private final PagedBitset identities = new PagedBitset();
     private final PagedBitset duplicates = new PagedBitset();
-    private long repeatCount;
-
-    void add(int clientId, long sequence) {
-      if (!identities.add(clientId, sequence)) {
-        duplicates.add(clientId, sequence);
-        repeatCount++;
-      }
-    }
   }
 
   /** One thread's batches. Not thread-safe. */
@@ -69,26 +50,16 @@ public final class StripedIdentitySet {
     private final long[] sequences = new long[STRIPE_COUNT * BATCH_SIZE];
     private final int[] batchLengths = new int[STRIPE_COUNT];
 
-    private Stripe privatePages = new Stripe();
-    private boolean scattered;
     private long insertedCount;
 
     private Inserter() {}
 
     /** Adds an identity whose {@code sequence} is between 0 and {@link RangeSet#MAX_VALUE}. */
     public void add(int clientId, long sequence) {
-      if (scattered) {
-        addToBatch(clientId, sequence);
-        return;
-      }
-      privatePages.add(clientId, sequence);
-      if (privatePages.identities.getPageCount() == MAX_PRIVATE_PAGES) {
-        scattered = mergePrivatePages() < MAX_PRIVATE_PAGES * MIN_IDENTITIES_PER_PRIVATE_PAGE;
-      }
-    }
-
-    private void addToBatch(int clientId, long sequence) {
-      int stripeIndex = selectStripe(clientId, sequence >>> PagedBitset.PAGE_SHIFT);
+      int stripeIndex =
+          (int)
+              (PageTable.hashKey(clientId, sequence >>> PagedBitset.PAGE_SHIFT)
+                  >>> (Long.SIZE - STRIPE_BITS));
       int index = stripeIndex * BATCH_SIZE + batchLengths[stripeIndex];
       clientIds[index] = clientId;
       sequences[index] = sequence;
@@ -99,36 +70,10 @@ public final class StripedIdentitySet {
 
     /** Inserts the pending batches and returns the number of identities added so far. */
     public long flush() {
-      mergePrivatePages();
       for (int stripeIndex = 0; stripeIndex < STRIPE_COUNT; stripeIndex++) {
         flushBatch(stripeIndex);
       }
       return insertedCount;
-    }
-
-    /** Returns the number of identities that had been added to the private pages. */
-    private long mergePrivatePages() {
-      long previousCount = insertedCount;
-      privatePages.identities.forEachPage(
-          (key, words) -> {
-            Stripe stripe = stripes[selectStripe(key.clientId(), key.pageIndex())];
-            insertedCount += BitSet.valueOf(words).cardinality();
-            synchronized (stripe) {
-              if (stripe.identities.mergePage(key, words)) {
-                stripe.duplicates.mergePage(key, words);
-              }
-            }
-          });
-      privatePages.duplicates.forEachPage(
-          (key, words) -> {
-            Stripe stripe = stripes[selectStripe(key.clientId(), key.pageIndex())];
-            synchronized (stripe) {
-              stripe.duplicates.mergePage(key, words);
-            }
-          });
-      insertedCount += privatePages.repeatCount;
-      privatePages = new Stripe();
-      return insertedCount - previousCount;
     }
 
     private void flushBatch(int stripeIndex) {
@@ -137,7 +82,9 @@ public final class StripedIdentitySet {
       Stripe stripe = stripes[stripeIndex];
       synchronized (stripe) {
         for (int index = start; index < start + length; index++) {
-          stripe.add(clientIds[index], sequences[index]);
+          if (!stripe.identities.add(clientIds[index], sequences[index])) {
+            stripe.duplicates.add(clientIds[index], sequences[index]);
+          }
         }
       }
       insertedCount += length;
