@@ -28,10 +28,6 @@ final class PageTable {
     return (clientId * FIBONACCI_MULTIPLIER + pageIndex) * FIBONACCI_MULTIPLIER;
   }
 
-  int getPageCount() {
-    return pageCount;
-  }
-
   PageKey getKey(int pageNumber) {
     return new PageKey(clientIds[pageNumber], pageIndexes[pageNumber]);
   }

@@ -1,6 +1,5 @@
 package org.lossmeter.core.scan;
 
-import java.nio.LongBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -11,8 +10,8 @@ import org.lossmeter.core.IdentitySet;
 import org.lossmeter.core.scan.PageTable.PageKey;
 
 /**
- * One bit per identity, in uncompressed pages that are allocated on first use within one array. Not
- * thread-safe. See journal/reconciliation.md for the comparison with compressed bitmaps.
+ * One bit per identity, in uncompressed pages that are allocated on first use. Not thread-safe. See
+ * journal/reconciliation.md for the comparison with compressed bitmaps.
  */
 final class PagedBitset {
   /** A page holds 2^15 sequence numbers of one client in 4 KiB. */
@@ -22,17 +21,17 @@ final class PagedBitset {
   private static final int WORDS_PER_PAGE = 1 << (PAGE_SHIFT - WORD_SHIFT);
 
   private final PageTable pageTable = new PageTable();
-  private long[] words = new long[0];
+  private long[][] pages = new long[1][];
+  private int pageCount;
 
   /** Sets the identity's bit and returns false if it was already set. */
   boolean add(int clientId, long sequence) {
-    int pageStart = pageTable.resolvePage(clientId, sequence >>> PAGE_SHIFT) * WORDS_PER_PAGE;
-    if (pageStart == words.length) {
-      words =
-          Arrays.copyOf(
-              words, Math.multiplyExact(pageTable.getPageCount() * 5 / 4, WORDS_PER_PAGE));
+    int pageNumber = pageTable.resolvePage(clientId, sequence >>> PAGE_SHIFT);
+    if (pageNumber == pageCount) {
+      allocatePage();
     }
-    int wordIndex = pageStart + ((int) (sequence >>> WORD_SHIFT) & (WORDS_PER_PAGE - 1));
+    long[] words = pages[pageNumber];
+    int wordIndex = (int) (sequence >>> WORD_SHIFT) & (WORDS_PER_PAGE - 1);
     long mask = 1L << sequence;
     long word = words[wordIndex];
     words[wordIndex] = word | mask;
@@ -41,19 +40,24 @@ final class PagedBitset {
 
   /** Converts {@code bitsets}, which must have no page in common, to ranges. */
   static IdentitySet convertToRanges(List<PagedBitset> bitsets) {
-    SortedMap<PageKey, LongBuffer> pages =
+    SortedMap<PageKey, long[]> pages =
         new TreeMap<>(
             Comparator.comparingInt(PageKey::clientId).thenComparingLong(PageKey::pageIndex));
     for (PagedBitset bitset : bitsets) {
-      for (int pageNumber = 0; pageNumber < bitset.pageTable.getPageCount(); pageNumber++) {
-        pages.put(
-            bitset.pageTable.getKey(pageNumber),
-            LongBuffer.wrap(bitset.words, pageNumber * WORDS_PER_PAGE, WORDS_PER_PAGE));
+      for (int pageNumber = 0; pageNumber < bitset.pageCount; pageNumber++) {
+        pages.put(bitset.pageTable.getKey(pageNumber), bitset.pages[pageNumber]);
       }
     }
     IdentitySet identities = new IdentitySet();
     pages.forEach((key, page) -> addRuns(key, BitSet.valueOf(page), identities));
     return identities;
+  }
+
+  private void allocatePage() {
+    if (pageCount == pages.length) {
+      pages = Arrays.copyOf(pages, 2 * pageCount);
+    }
+    pages[pageCount++] = new long[WORDS_PER_PAGE];
   }
 
   private static void addRuns(PageKey key, BitSet bits, IdentitySet identities) {
