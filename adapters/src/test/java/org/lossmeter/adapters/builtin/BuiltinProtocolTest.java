@@ -33,8 +33,11 @@ import org.lossmeter.adapter.WriteClient;
 import org.lossmeter.adapter.WriteConnection;
 import org.lossmeter.adapters.resp.RecordingListener;
 import org.lossmeter.core.RowSink;
+import org.lossmeter.database.format.ByteReader;
 import org.lossmeter.database.protocol.Resp;
+import org.lossmeter.database.protocol.Snapshot;
 import org.lossmeter.database.server.Calibration;
+import org.lossmeter.database.state.StateDecoder;
 import org.lossmeter.database.state.StateStore;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.Endpoint;
@@ -112,10 +115,15 @@ class BuiltinProtocolTest {
       List<Object> replies = pipeline.syncAndReturnAll();
 
       assertThat(replies).hasSize(4).startsWith(1L).endsWith(1L, 2L);
-      assertThat((byte[]) replies.get(1))
-          .asString(UTF_8)
-          .contains("earlier")
-          .doesNotContain("later");
+      Snapshot snapshot = Snapshot.readFrom(new ByteReader((byte[]) replies.get(1)));
+      List<String> values = new ArrayList<>();
+      new StateDecoder(snapshot.keys())
+          .decodeBlock(
+              snapshot.unflushedFrames(),
+              (key, keyOffset, keyLength, value, valueOffset, valueLength) ->
+                  values.add(new String(value, valueOffset, valueLength, UTF_8)));
+      assertThat(values).containsExactly("earlier");
+      assertThat(snapshot.unflushedFrames().hasRemaining()).isFalse();
     }
   }
 
