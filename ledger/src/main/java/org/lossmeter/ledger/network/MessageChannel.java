@@ -1,6 +1,7 @@
 package org.lossmeter.ledger.network;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
@@ -40,10 +41,21 @@ abstract class MessageChannel extends SimpleChannelInboundHandler<ByteBuf> imple
 
   @Override
   public final void send(Message message) {
+    sendFrame(encodeFrame(message));
+  }
+
+  static ByteBuf encodeFrame(Message message) {
+    ByteBuf frame = ByteBufAllocator.DEFAULT.ioBuffer(MessageCodec.estimateSize(message));
+    MessageCodec.encode(message, frame);
+    return frame;
+  }
+
+  /** Takes the ownership of {@code frame}. */
+  final void sendFrame(ByteBuf frame) {
     if (channel.isActive() && channel.isWritable()) {
-      ByteBuf frame = channel.alloc().ioBuffer(MessageCodec.estimateSize(message));
-      MessageCodec.encode(message, frame);
       channel.writeAndFlush(frame).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+    } else {
+      frame.release();
     }
   }
 

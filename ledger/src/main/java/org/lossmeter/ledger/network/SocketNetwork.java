@@ -1,5 +1,6 @@
 package org.lossmeter.ledger.network;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -12,7 +13,6 @@ import java.util.TreeMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.lossmeter.ledger.protocol.Connection;
 import org.lossmeter.ledger.protocol.Limits;
 import org.lossmeter.ledger.protocol.Membership;
 import org.lossmeter.ledger.protocol.Message;
@@ -60,15 +60,17 @@ public final class SocketNetwork implements Network {
   public void send(int nodeIndex, Message message) {
     Link link = links.get(nodeIndex);
     if (link != null) {
-      link.send(message);
+      link.sendFrame(MessageChannel.encodeFrame(message));
     }
   }
 
   @Override
   public void broadcast(Message message) {
+    ByteBuf frame = MessageChannel.encodeFrame(message);
     for (Link link : links.values()) {
-      link.send(message);
+      link.sendFrame(frame.retainedDuplicate());
     }
+    frame.release();
   }
 
   /** Closes the connections. The participant gets no further call. */
@@ -109,7 +111,7 @@ public final class SocketNetwork implements Network {
     private final int nodeIndex;
     private final Participant participant;
     private @Nullable ChannelFuture connectResult;
-    private @Nullable Connection connection;
+    private @Nullable MessageChannel connection;
 
     Link(ProcessPlan node, Participant participant) {
       this.nodeName = node.name();
@@ -127,9 +129,11 @@ public final class SocketNetwork implements Network {
       }
     }
 
-    void send(Message message) {
+    void sendFrame(ByteBuf frame) {
       if (connection != null && connectResult != null && connectResult.isSuccess()) {
-        connection.send(message);
+        connection.sendFrame(frame);
+      } else {
+        frame.release();
       }
     }
 
