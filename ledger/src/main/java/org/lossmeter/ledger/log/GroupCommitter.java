@@ -24,7 +24,7 @@ final class GroupCommitter {
   private @Nullable IOException failure;
 
   private static final class Batch {
-    final ByteBuf bytes = Unpooled.directBuffer();
+    final ByteBuf bytes = Unpooled.buffer();
     final Map<Object, Runnable> callbacks = new LinkedHashMap<>();
   }
 
