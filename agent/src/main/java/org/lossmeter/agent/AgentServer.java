@@ -10,10 +10,10 @@ import java.time.Duration;
 import org.lossmeter.agent.service.AgentMetrics;
 import org.lossmeter.agent.service.AgentService;
 import org.lossmeter.agent.service.AttemptRegistry;
-import org.lossmeter.core.Polling;
 import org.lossmeter.core.UsageException;
 import org.lossmeter.settings.Endpoint;
 import org.lossmeter.settings.LocalConfiguration;
+import org.lossmeter.transport.Polling;
 import org.lossmeter.transport.RpcServer;
 
 /** A listening agent. Closing it kills every process that it started. */

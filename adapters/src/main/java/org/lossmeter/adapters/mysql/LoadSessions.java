@@ -7,7 +7,7 @@ import java.util.List;
 import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.sql.SqlRow;
 import org.lossmeter.adapters.sql.SqlSession;
-import org.lossmeter.core.Polling;
+import org.lossmeter.transport.Polling;
 
 /**
  * Identifies an attempt's load sessions by named locks, so that no other session is ever killed.

@@ -7,7 +7,7 @@ import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapter.Position;
 import org.lossmeter.adapters.sql.SqlRow;
 import org.lossmeter.adapters.sql.SqlSession;
-import org.lossmeter.core.Polling;
+import org.lossmeter.transport.Polling;
 
 /** The administrative steps on one node, over one connection. Not thread-safe. */
 record NodeSession(String node, SqlSession session, Flavor flavor) {

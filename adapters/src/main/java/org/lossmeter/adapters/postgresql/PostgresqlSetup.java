@@ -9,11 +9,11 @@ import org.lossmeter.adapters.server.ServerDirectory;
 import org.lossmeter.adapters.server.ServerPrograms;
 import org.lossmeter.adapters.server.ServerSetup;
 import org.lossmeter.adapters.sql.ProbeTable;
-import org.lossmeter.core.Polling;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.Endpoint;
 import org.lossmeter.settings.ProcessConfiguration;
 import org.lossmeter.settings.Role;
+import org.lossmeter.transport.Polling;
 
 /**
  * Creates a node's data directory. The nodes must share a system identifier, so the first node runs

@@ -8,10 +8,10 @@ import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.sql.SqlRow;
 import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.adapters.sql.TermRecord;
-import org.lossmeter.core.Polling;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.Role;
 import org.lossmeter.settings.TrialSettings;
+import org.lossmeter.transport.Polling;
 import org.postgresql.PGConnection;
 
 /** The administrative operations on one server. Not thread-safe. */

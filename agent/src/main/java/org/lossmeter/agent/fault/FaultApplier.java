@@ -20,12 +20,12 @@ import org.lossmeter.agent.process.Incarnation;
 import org.lossmeter.agent.process.ManagedProcess;
 import org.lossmeter.agent.service.BlockingTasks;
 import org.lossmeter.core.EventKinds;
-import org.lossmeter.core.Polling;
 import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.Role;
 import org.lossmeter.settings.Signal;
 import org.lossmeter.storage.StorageControl;
 import org.lossmeter.transport.LinkRule;
+import org.lossmeter.transport.Polling;
 
 /** Applies the local part of each fault step, and remembers its effect. Thread-safe. */
 public final class FaultApplier {

@@ -17,10 +17,10 @@ import java.util.stream.Collectors;
 import org.lossmeter.agent.BoundStep;
 import org.lossmeter.agent.process.Incarnation;
 import org.lossmeter.core.Durations;
-import org.lossmeter.core.Polling;
 import org.lossmeter.transport.LinkControl;
 import org.lossmeter.transport.LinkRule;
 import org.lossmeter.transport.LinkTable;
+import org.lossmeter.transport.Polling;
 
 /**
  * Keeps the link rules of an attempt's local proxies and harness processes the same. Thread-safe.

@@ -14,8 +14,8 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.lossmeter.core.Durations;
-import org.lossmeter.core.Polling;
 import org.lossmeter.settings.Signal;
+import org.lossmeter.transport.Polling;
 
 /**
  * Signals and measures Linux processes. A handle carries the start time, which is compared before

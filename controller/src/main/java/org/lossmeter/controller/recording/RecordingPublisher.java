@@ -10,9 +10,9 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.lossmeter.agent.AgentClient;
 import org.lossmeter.controller.remote.Tasks;
-import org.lossmeter.core.Polling;
 import org.lossmeter.core.Recording;
 import org.lossmeter.core.RecordingWriter;
+import org.lossmeter.transport.Polling;
 
 /** Makes a recording durable on a majority of the attempt's ledger machines. */
 public final class RecordingPublisher {

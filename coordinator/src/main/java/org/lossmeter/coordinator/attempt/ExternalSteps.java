@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 import org.lossmeter.core.DurableFiles;
 import org.lossmeter.core.Durations;
 import org.lossmeter.core.Json;
-import org.lossmeter.core.Polling;
 import org.lossmeter.core.UsageException;
+import org.lossmeter.transport.Polling;
 
 /**
  * Passes an operator's confirmation of an external fault step to the coordinator. It travels

@@ -1,8 +1,9 @@
-package org.lossmeter.core;
+package org.lossmeter.transport;
 
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import org.lossmeter.core.Durations;
 
 /** Waits for conditions that nothing signals. The interval between checks doubles up to 20 ms. */
 public final class Polling {

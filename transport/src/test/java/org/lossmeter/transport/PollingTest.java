@@ -1,4 +1,4 @@
-package org.lossmeter.core;
+package org.lossmeter.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
