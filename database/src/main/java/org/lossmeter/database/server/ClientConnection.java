@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.unix.UnixChannel;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -29,6 +30,7 @@ import org.lossmeter.database.state.ListRange;
 public final class ClientConnection extends ChannelInboundHandlerAdapter implements WriteSession {
   private static final int MAX_UNAUTHENTICATED_REQUEST_BYTES = 16 << 10;
   private static final int REPLY_CHUNK_BYTES = 64 << 10;
+  private static final int POLL_BUFFER_BYTES = 1 << 10;
 
   private final Channel channel;
   private final ServerLoop loop;
@@ -84,6 +86,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter impleme
   public void handlerRemoved(ChannelHandlerContext context) {
     finished = true;
     dispatcher.removeConnection(this);
+    loop.removeProbeConnection(this);
     unparsedInput.forEach(ByteBuf::release);
     unparsedInput.clear();
   }
@@ -116,6 +119,33 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter impleme
     flushOutput();
     if (!finished && channel.config().isAutoRead() != unparsedInput.isEmpty()) {
       channel.config().setAutoRead(unparsedInput.isEmpty());
+    }
+  }
+
+  /**
+   * Reads and executes requests without waiting for a readiness event. Needs the epoll transport.
+   */
+  void pollSocket() throws IOException {
+    if (finished
+        || !channel.isActive()
+        || !unparsedInput.isEmpty()
+        || !(channel instanceof UnixChannel socket)) {
+      return;
+    }
+    ByteBuf input = channel.alloc().directBuffer(POLL_BUFFER_BYTES);
+    try {
+      // The end of the stream is left to the readiness event.
+      input.writerIndex(
+          Math.max(
+              0, socket.fd().read(input.nioBuffer(0, POLL_BUFFER_BYTES), 0, POLL_BUFFER_BYTES)));
+    } catch (IOException e) {
+      close();
+    }
+    if (input.isReadable()) {
+      unparsedInput.add(input);
+      processRequests();
+    } else {
+      input.release();
     }
   }
 

@@ -94,7 +94,11 @@ public final class CommandDispatcher {
       }
       case ROLE -> roleCommands.writeRole(connection.getOutput());
       case INFO -> roleCommands.writeInfo(connection.getOutput());
-      case STATUS, FENCE, PROMOTE, REPOINT, STALLAPPLY ->
+      case STATUS -> {
+        loop.addProbeConnection(connection);
+        roleCommands.executeAdminCommand(command, request, connection.getOutput());
+      }
+      case FENCE, PROMOTE, REPOINT, STALLAPPLY ->
           roleCommands.executeAdminCommand(command, request, connection.getOutput());
       case DISCONNECT -> disconnectClients(connection, request.getText(1));
       case REPLICATE -> {

@@ -6,8 +6,10 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -25,6 +27,7 @@ import org.lossmeter.transport.EventLoops;
  */
 public final class ServerLoop implements Scheduler, AutoCloseable {
   private static final int MAX_EXPORT_THREADS = 8;
+  private static final long PROBE_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private volatile BooleanSupplier inputCanWait = () -> false;
   private final EventLoopGroup group =
@@ -32,8 +35,11 @@ public final class ServerLoop implements Scheduler, AutoCloseable {
   private final EventLoop eventLoop = group.next();
   private final List<ExecutorService> executors = new CopyOnWriteArrayList<>();
   private final ArrayDeque<ClientConnection> connectionsToResume = new ArrayDeque<>();
+  private final Set<ClientConnection> probeConnections = new CopyOnWriteArraySet<>();
   private volatile @Nullable EventLoopGroup exportGroup;
   private volatile boolean stopped;
+  private long lastProbePollNanos = System.nanoTime();
+  private int taskDepth;
 
   /** Leaves the sockets unread until the next timer while {@code condition} holds. */
   public void deferInputWhile(BooleanSupplier condition) {
@@ -85,18 +91,32 @@ public final class ServerLoop implements Scheduler, AutoCloseable {
     if (stopped) {
       return;
     }
+    taskDepth++;
     try {
       task.run();
+      pollProbesIfDue();
       ClientConnection connection;
       while ((connection = connectionsToResume.poll()) != null) {
         connection.processRequests();
+        pollProbesIfDue();
       }
     } catch (IOException | RuntimeException | Error failure) {
       // Netty would log the failure and continue with a node whose files are in an unknown state.
       Thread thread = Thread.currentThread();
       thread.getUncaughtExceptionHandler().uncaughtException(thread, failure);
       stop();
+    } finally {
+      taskDepth--;
     }
+  }
+
+  /** Serves {@code connection} ahead of the others whenever the event loop falls behind. */
+  void addProbeConnection(ClientConnection connection) {
+    probeConnections.add(connection);
+  }
+
+  void removeProbeConnection(ClientConnection connection) {
+    probeConnections.remove(connection);
   }
 
   /** Has {@code connection} send its replies once, after the current task. */
@@ -111,6 +131,21 @@ public final class ServerLoop implements Scheduler, AutoCloseable {
       exportGroup = exportLoops;
     }
     return exportLoops.next();
+  }
+
+  /**
+   * On a saturated core, one pass over hundreds of ready sockets takes seconds, and a probe that
+   * waited for its turn would report a working node as unreachable. A nested task does not poll,
+   * because a command must not run in the middle of another.
+   */
+  private void pollProbesIfDue() throws IOException {
+    long nowNanos = System.nanoTime();
+    if (taskDepth == 1 && nowNanos - lastProbePollNanos >= PROBE_POLL_INTERVAL_NANOS) {
+      lastProbePollNanos = nowNanos;
+      for (ClientConnection connection : probeConnections) {
+        connection.pollSocket();
+      }
+    }
   }
 
   private void stop() {
