@@ -19,13 +19,25 @@ public final class BalancedPlacer {
   /** Node 1 is the first primary, and node 2 takes precedence among equal candidates. */
   private static final int LIKELY_PRIMARY_COUNT = 2;
 
+  /**
+   * Factors on reserved cores when machines are compared. A reservation is the mean over a primary
+   * and its replicas, without the network's cost per packet. journal/scale.md has the measurements.
+   */
+  private static final double CLIENT_TRAFFIC_WEIGHT = 2;
+
+  private static final double REPLICA_WEIGHT = 0.5;
+
   private static final Comparator<Candidate> PREFERENCE =
       Comparator.comparingLong(Candidate::penalty)
-          .thenComparingDouble(candidate -> candidate.machine.computeUtilization());
+          .thenComparingDouble(Candidate::weightedUtilization);
 
   /** The reservations of {@code machine} include {@code process}. */
   private record Candidate(
-      int machineIndex, MachineLoad machine, ProcessDemand process, long penalty) {}
+      int machineIndex,
+      MachineLoad machine,
+      ProcessDemand process,
+      long penalty,
+      double weightedUtilization) {}
 
   private record Trial(
       List<ProcessDemand> processes, Map<Endpoint, List<ProcessDemand>> processesByAgent) {}
@@ -43,11 +55,13 @@ public final class BalancedPlacer {
             .map(processes -> new Trial(orderProcesses(processes), new LinkedHashMap<>()))
             .toList();
     List<MachineLoad> loads = new ArrayList<>(machines);
+    double[] weightedUtilizations =
+        machines.stream().mapToDouble(MachineLoad::computeUtilization).toArray();
     int maxProcessCount = trials.stream().mapToInt(List::size).max().orElse(0);
     for (int index = 0; index < maxProcessCount; index++) {
       for (Trial trial : ordered) {
         if (index < trial.processes.size()
-            && !placeProcess(trial.processes.get(index), trial, loads)) {
+            && !placeProcess(trial.processes.get(index), trial, loads, weightedUtilizations)) {
           return Optional.empty();
         }
       }
@@ -79,6 +93,13 @@ public final class BalancedPlacer {
         .toList();
   }
 
+  private static double getWeight(ProcessDemand process) {
+    if (hasClientTraffic(process)) {
+      return CLIENT_TRAFFIC_WEIGHT;
+    }
+    return process.role() == Role.DATABASE ? REPLICA_WEIGHT : 1;
+  }
+
   private static boolean hasClientTraffic(ProcessDemand process) {
     return process.role() == Role.WORKER
         || (process.role() == Role.DATABASE && process.number() <= LIKELY_PRIMARY_COUNT);
@@ -87,7 +108,8 @@ public final class BalancedPlacer {
   /**
    * Adds {@code process} to {@code trial} and to {@code loads}. Returns false if it fits nowhere.
    */
-  private static boolean placeProcess(ProcessDemand process, Trial trial, List<MachineLoad> loads) {
+  private static boolean placeProcess(
+      ProcessDemand process, Trial trial, List<MachineLoad> loads, double[] weightedUtilizations) {
     Candidate best = null;
     for (int index = 0; index < loads.size(); index++) {
       MachineLoad machine = loads.get(index);
@@ -97,7 +119,14 @@ public final class BalancedPlacer {
       MachineLoad loaded = machine.withReserved(machine.reserved().plus(demand.resources()));
       Candidate candidate =
           new Candidate(
-              index, loaded, demand, FailureDomains.computePenalty(process.role(), colocated));
+              index,
+              loaded,
+              demand,
+              FailureDomains.computePenalty(process.role(), colocated),
+              weightedUtilizations[index]
+                  + getWeight(process)
+                      * demand.resources().millicores()
+                      / machine.capacity().millicores());
       if (loaded.hasEnoughMemoryAndDisk()
           && loaded.hasEnoughCores()
           && (best == null || PREFERENCE.compare(candidate, best) < 0)) {
@@ -108,6 +137,7 @@ public final class BalancedPlacer {
       return false;
     }
     loads.set(best.machineIndex, best.machine);
+    weightedUtilizations[best.machineIndex] = best.weightedUtilization;
     trial
         .processesByAgent
         .computeIfAbsent(best.machine.agent(), agent -> new ArrayList<>())

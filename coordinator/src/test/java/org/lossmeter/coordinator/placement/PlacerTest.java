@@ -56,7 +56,7 @@ class PlacerTest {
       workerAgents.addAll(listAgents(placement, "worker-.*"));
     }
     assertThat(machines)
-        .allSatisfy(machine -> assertThat(machine.reserved().millicores()).isBetween(450L, 700L));
+        .allSatisfy(machine -> assertThat(machine.reserved().millicores()).isBetween(400L, 850L));
     assertThat(primaryAgents)
         .hasSize(600)
         .doesNotHaveDuplicates()
