@@ -64,6 +64,54 @@ latency, and a closed-loop client gets at most 50 writes/s per connection.
 Workers slower than 15,000 writes/s tick every 2 to 5 ms. That was reasoned from the cost of a
 wake-up and not measured by itself.
 
-Shared connections miss their target, because three replicas, three ledger nodes and the link proxy
-cost the same however clients connect. One fsync and wake-up budget for all ledger nodes of a machine
-would help, but it would join failure domains that the ledger exists to separate.
+## Shared connections
+
+Eight shared connections cost 0.67 times a connection per client, and the requirement is 0.5. The
+sockets account for about 12 µs of the difference, so the rest had to fall from 19 µs to under 12.
+
+Per-thread scheduler statistics showed 6,000 wake-ups a second at about 140 µs each. No function had
+more than 4% of the samples: a thread that slept for milliseconds starts with cold caches and TLB.
+JIT compilation was still running after a minute, because code that runs 50 times a second needs
+minutes to reach its thresholds.
+
+Four variants ran at once on three or four cores each of a 32-core machine, in three rounds, with 8
+connections. Figures are µs per write for the whole load, warm-up included. The first five rows are
+75 s trials and the others 180 s, with the cores rotated. The rows that name a share were in one
+build, and are told apart by the process that they affect.
+
+| Change, by itself | Before | After | Kept |
+|---|---|---|---|
+| Long poll instead of ten status requests a second (agent's share) | 2.06, 1.98, 2.12 | 1.35, 1.31, 1.43 | yes |
+| Ledger heartbeats every 200 ms, `f9fcc92` (ledger's share) | 3.35, 3.34, 3.92 | 3.20, 3.23, 3.80 | no: a coarser bound on contact gaps for 0.1 µs |
+| Worker tick 1 to 5 ms (workers' share) | 6.47, 5.87, 6.58 | 4.28, 3.63, 4.04 | see below |
+| Transparent huge pages | 16.5, 15.9, 17.2 | 15.9, 15.2, 16.5 | yes |
+| Netty's pooled allocator | 16.5, 15.9, 17.2 | 16.7, 16.2, 17.1 | no |
+| Optimizing compiler in the ledger nodes | 11.4, 12.2, 11.3 | 11.3, 12.2, 11.4 | from 3 minutes on; one 7-minute run gave 11.4 and 10.9 |
+| Compile thresholds times 0.2 | 11.3, 12.2, 11.4 | 10.7, 11.8, 11.0 | from 3 minutes on |
+| Compile thresholds times 0.05 | 11.3, 12.2, 11.4 | 12.5, 12.7, 13.2 | no |
+| Less inlining and loop optimization (one 7-minute run) | 10.9 | 10.9 | no |
+| Worker tick 1 to 5 ms, after the above | 13.2, 12.4, 12.8 | 11.1, 10.3, 10.9 | yes |
+| The same with a connection per client, `6b89ae0` | 23.1, 22.3, 23.1 | 19.8, 18.8, 20.1 | no |
+
+[Applying the log in batches](state-store.md) saved about 1 µs more.
+
+The 5 ms tick applies only to shared connections with the built-in database, whose primary collects
+writes for 20 ms anyway. A real server could drain its replication between bursts, which would hide
+loss; that was reasoned and not measured. With a connection per client the longer tick saves 14%,
+but only by merging a client's writes, and the echo pair's tick is 1 ms. So the two modes have
+different ticks, and in these 180 s trials the ratio is under 0.5 only because of that: with equal
+ticks it was 0.55 to 0.57.
+
+Huge pages had been rejected above. Their gain is 4%, and the earlier runs were too noisy to show it.
+
+Zero-filled files were expected to halve the cost of an fsync. A C program that wrote once every
+15 ms measured this CPU time per write and fsync, in µs, of which the sleep alone is 38:
+
+| File | 700 bytes, as a ledger node | 30,000 bytes, as a database node |
+|---|---|---|
+| Growing | 171, 178, 180 | 265, 275, 277 |
+| Zero-filled | 153, 166, 172 | 181, 193, 196 |
+| Zero-filled, `O_DIRECT` and `O_DSYNC` | 153, 154, 156 | 146, 157, 164 |
+
+That extrapolates to at most 0.4 µs per write, before the cost of writing the zeros. The power-cut
+emulation depends on file lengths, so it was not built.
