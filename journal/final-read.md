@@ -69,3 +69,39 @@ During a load on 16 cores, a script evicted the database's files with `POSIX_FAD
 showed 145 MiB of 34 GB resident at the seal. It then pinned every process to 2 cores. The read took
 12.3 s and the verdict 13.0 s, against a limit of 3 minutes. That is 0.93 GB/s from a virtual disk
 whose host cache we could not control. It is one run.
+
+## Packed frames
+
+Everything above is for plain frames. [Packing](state-store.md#packed-columns-and-batch-apply) cut the
+transfer to 7.6 GB, and we expected a shorter read. It was longer: the kernel had been only a sixth of
+the CPU time, and decoding now cost more. The changes below recovered that and little more.
+
+Each row compares three alternating runs of the reader, with the method above, on 200 million rows.
+Other work kept the machine's load average between 12 and 30, so compare only within a row.
+
+| Change | Before (s) | After (s) | Kept |
+|---|---|---|---|
+| Table-driven CRC32C, `ed4f089` (two runs) | 5.67, 6.71 | 5.06, 5.94 | replaced |
+| Atomic bit updates instead of stripes, `a2c7dd4` | 6.22, 6.25, 6.92 | 5.88, 6.21, 7.60 | no |
+| 128 ranges instead of 8, in the same commit | 5.88, 6.21, 7.60 | 6.16, 6.45, 6.52 | no |
+| Batches with one 32-byte CRC32C call per row, instead of the table | 5.30, 5.50, 5.52 | 4.44, 4.51, 5.14 | yes |
+| Private bitset pages per thread, `c561709` | 4.44, 4.51, 5.14 | 4.85, 5.17, 5.98 | no |
+| One array per bitset page; median GC pauses fell from 0.43 to 0.31 s | 5.02, 5.02, 5.29 | 4.66, 4.93, 5.13 | yes |
+| `-Xms128m` | 4.66, 4.93, 5.13 | 4.86, 4.96, 5.33 | no |
+| `-XX:CICompilerCount=6` | the same | 4.48, 4.74, 5.23 | no |
+| `-XX:-UseOnStackReplacement` | the same | 5.21, 5.56, 5.87 | no |
+| `-XX:-TieredCompilation` | the same | 4.63, 4.70, 5.04 | no |
+| One thread reads the first four parts alone (50 million rows) | 2.11, 2.38, 2.46 | 1.83, 1.90, 1.97 | yes |
+
+A profile by time showed that the first 0.8 s ran unoptimized code on all threads, which share its
+profiling counters. The last change avoids that, and cut the median CPU time from 16.1 to 9.6 s. Without
+it, plain and packed frames tied on 100 million rows: 3.20, 3.52, 3.70 s against 3.21, 3.47, 3.56 s.
+
+The single CRC32C call that had failed earlier now gains, probably because its length is constant and
+rows are copied in a separate pass. Alone, the call takes 3 to 7 ns and the table 13 to 21 ns.
+
+Three rounds of `benchmarks/run verdict`, at a load average of up to 54, took 7.01, 7.08 and 7.13 s. That
+is 0.81, 0.81 and 0.83 times DuckDB's anti-join, so the goal is still missed. The plain version was not
+run under that load, so the better ratio is not evidence of a gain. In an earlier trial of 5.8 s, the
+read took 5.4 s, the drain and seal 0.17 s and the recording 0.14 s. Decoding, checksums and the bitset
+each take roughly a quarter of the read's CPU time, so no single change can halve it.
