@@ -78,3 +78,7 @@ A profile of one slow run had most of its samples in `flushBatch`. Three guesses
   runs again. We kept it as the simpler code. The two-loop version is commit 3258c2e.
 
 The collector needs the optimizing compiler. With `-XX:TieredStopAtLevel=1`, scattered rows took 17.5 s.
+
+Pages have since become separate arrays again, behind the flat page table, because growing one array per stripe
+lengthened garbage collection. [final-read.md](final-read.md#packed-frames) has that comparison on real rows, and two
+more alternatives to the stripes.

@@ -54,5 +54,41 @@ within a row.
 
 Disk fell from 58.1 to between 36.0 and 37.5 bytes per write, which would meet the goal of 40, although 12 bytes of each
 value are random. CPU rose in every pair, by a median of 0.6 µs per write, and the reads took a median of 21% longer.
-CPU per write decides how many machines a night needs, and 58 bytes is within the limit, so frames stay plain. Restore
-that commit if disks, not cores, limit a fleet.
+CPU per write decides how many machines a night needs, so zstd was removed.
+
+## Packed columns and batch apply
+
+The figures above are for plain frames. A profile of that version showed about 0.6 µs per row and node in the key
+dictionary, the memtable and the flush. Nearly all of it was cache misses, because a node wakes up every 20 ms with cold
+caches. Commits `9dcf938` and `7ebb201` changed three things. They share their data structures, so their CPU was
+measured by thread and not one change at a time.
+
+- A frame stores lengths, run headers and the leading 4-byte fields of its strings as bit-packed differences from the
+  frame's minimum. No code knows what a probe is.
+- A batch is applied in passes over arrays. Keys of up to 7 bytes are inline in the hash slot, and the first probe has no
+  branch, so that misses can overlap.
+- The memtable is in log order. The flush groups rows with a counting sort, and `LRANGE` builds its links on demand.
+
+Old and new ran side by side on 4 cores each, three times, at 60,000 writes/s over 8 connections. Thread figures cover 10 s after the
+first minute.
+
+| µs per write | Plain | Packed |
+|---|---|---|
+| Event loops of two replicas | 1.51, 1.59, 1.60 | 1.01, 1.06, 1.12 |
+| Event loop of the primary, which also encodes | 1.47, 1.55, 1.63 | 1.22, 1.24, 1.36 |
+| Three flush threads | 0.57, 0.59, 0.62 | 0.45, 0.46, 0.47 |
+| Three nodes, whole 73 s load with JIT warm-up | 7.34, 7.40, 7.91 | 6.67, 6.79, 7.03 |
+
+| Encoding, 200 million rows, one trial each | Bytes per write |
+|---|---|
+| Plain | 57.2 |
+| Every field packed, and keys padded to a whole field (`9dcf938`) | 35.8 |
+| **Packing ends at the first field that needs 32 bits** | 38.0 |
+
+Reading and decoding the first packed format took 16 and 20 s of user CPU, and the second 11 s on a less busy machine,
+so part of that difference is noise. With payloads of 8, 1,024 and 16,384 bytes (90%, 9.9%, 0.1%), one pair of
+trials gave 284 and 272 bytes, and 10.6 and 10.3 µs, per write.
+
+We expected the flush to gain much more. Half of it was in `System.arraycopy`, fetching values in key order. Copying
+8 bytes at a time instead changed two replicas' flush threads from 1.0 to 0.8 times the plain version's (one pair each).
+Replicas still count list lengths, which costs 0.02 µs per row.

@@ -34,6 +34,13 @@ import org.lossmeter.settings.AttemptPlan;
 final class BuiltinRowReader implements RowReader {
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
   private static final int MAX_THREADS = 8;
+
+  /**
+   * One thread reads the first parts alone. Until the optimizing compiler has run, more threads
+   * only contend for the JVM's profiling counters.
+   */
+  private static final int MAX_WARM_UP_PARTS = 4;
+
   private static final int INITIAL_BUFFER_BYTES = 256 << 10;
 
   /** Consumes one frame, passes its rows to the sink and returns their number. */
@@ -101,26 +108,27 @@ final class BuiltinRowReader implements RowReader {
       Supplier<FrameDecoder> decoders,
       Supplier<RowSink> sinks)
       throws IOException {
-    int partCount = snapshot.boundaries().size() - 1;
-    int rangeCount = Math.min(partCount, MAX_THREADS);
     List<Callable<Long>> tasks = new ArrayList<>();
-    tasks.add(() -> decodeFrames(snapshot.unflushedFrames(), decoders.get(), sinks.get()));
-    for (int index = 0; index < rangeCount; index++) {
+    List<Long> offsets = selectRangeOffsets(snapshot.boundaries());
+    for (int index = 1; index < offsets.size(); index++) {
       List<String> request =
           List.of(
               Command.EXPORT.name(),
               fileName,
-              snapshot.boundaries().get(index * partCount / rangeCount).toString(),
-              snapshot.boundaries().get((index + 1) * partCount / rangeCount).toString());
+              offsets.get(index - 1).toString(),
+              offsets.get(index).toString());
       tasks.add(() -> readRange(node, request, decoders.get(), sinks.get()));
     }
     ExecutorService executor =
         Executors.newCachedThreadPool(new DefaultThreadFactory("row-reader", true));
     long rowCount = 0;
     try {
-      for (Future<Long> result : tasks.stream().map(executor::submit).toList()) {
-        rowCount += IoFutures.awaitResult(result);
-      }
+      rowCount +=
+          runTasks(
+              executor,
+              List.of(() -> decodeFrames(snapshot.unflushedFrames(), decoders.get(), sinks.get())));
+      rowCount += runTasks(executor, tasks.subList(0, 1));
+      rowCount += runTasks(executor, tasks.subList(1, tasks.size()));
     } finally {
       executor.shutdownNow();
     }
@@ -163,6 +171,29 @@ final class BuiltinRowReader implements RowReader {
       }
       return rowCount;
     }
+  }
+
+  /** Returns the limits of a warm-up range, which may be empty, and of one range per thread. */
+  private static List<Long> selectRangeOffsets(List<Long> boundaries) {
+    int warmUpPartCount = Math.min(MAX_WARM_UP_PARTS, (boundaries.size() - 1) / 3);
+    int partCount = boundaries.size() - 1 - warmUpPartCount;
+    int rangeCount = Math.min(partCount, MAX_THREADS);
+    List<Long> offsets =
+        new ArrayList<>(List.of(boundaries.get(0), boundaries.get(warmUpPartCount)));
+    for (int index = 1; index <= rangeCount; index++) {
+      offsets.add(boundaries.get(warmUpPartCount + index * partCount / rangeCount));
+    }
+    return offsets;
+  }
+
+  /** Runs {@code tasks} concurrently and returns the sum of their row counts. */
+  private static long runTasks(ExecutorService executor, List<Callable<Long>> tasks)
+      throws IOException {
+    long rowCount = 0;
+    for (Future<Long> result : tasks.stream().map(executor::submit).toList()) {
+      rowCount += IoFutures.awaitResult(result);
+    }
+    return rowCount;
   }
 
   private static long decodeFrames(ByteReader frames, FrameDecoder decoder, RowSink sink) {
