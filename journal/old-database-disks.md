@@ -14,8 +14,8 @@ snapshots (`DiskRollbacks`).
   always end in `no_primary`.
 - **Store the process's incarnation on the disk.** Reasoned, not built. It misses the usual case, a
   snapshot of the process that just died.
-- **Compare with the manager's last probe.** Chosen. A node that is behind it, or that a new manager
-  never saw, has no vote until it has caught up. A restarted replica waits to be repointed.
+- **Compare with the manager's last probe.** Chosen. A node that is behind it, or of which the manager
+  has no record, has no vote until it has caught up. A restarted replica waits to be repointed.
 
 A snapshot newer than the last probe (200 ms by default) stays undetectable while the primary is
 down: the surviving processes are in the same state as after a plain crash.
@@ -29,5 +29,8 @@ down: the surviving processes are in the same state as after a plain crash.
   still lost a write. A `FENCE` or `PROMOTE` can reach the new process before any probe does, so the
   check now ignores the node's term, and a restarted node refuses a promotion whose fence is not on
   its disk. The two were fixed together, and which one that seed needed was not established.
+- The manager first kept its probes in memory only. Killing it during `cluster-power-cut` then gave
+  `no_primary` instead of a count, so it now saves them in a file.
 
-The result passes 100,000 seeds with 348,874 restored snapshots.
+The result passes 100,000 seeds with 349,273 restored snapshots. The simulated manager always loses
+its file; unit tests cover the restart with one.

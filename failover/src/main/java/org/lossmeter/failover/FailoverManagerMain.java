@@ -1,6 +1,8 @@
 package org.lossmeter.failover;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.Adapters;
 import org.lossmeter.adapter.ClusterAdmin;
@@ -32,6 +34,10 @@ public final class FailoverManagerMain {
         Handshake.of(plan),
         null,
         ManagerApi.class,
-        new FailoverManager(plan, admin, context.getEventLog()));
+        new FailoverManager(
+            plan,
+            admin,
+            context.getEventLog(),
+            Files.createDirectories(Path.of(context.getConfiguration().dataDirectory()))));
   }
 }

@@ -86,6 +86,11 @@ public final class FailoverStateMachine {
             MIN_TICK_INTERVAL.toNanos(), Math.min(intervalNanos, MAX_TICK_INTERVAL.toNanos())));
   }
 
+  /** Returns the only state that a new manager cannot recover from the nodes. */
+  DiskMonitor getDiskMonitor() {
+    return disks;
+  }
+
   /** Checks the timeouts, and probes every node that has no command in flight. */
   public void handleTick(long nowNanos) {
     clock.advanceTo(nowNanos);

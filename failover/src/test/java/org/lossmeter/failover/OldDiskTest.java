@@ -2,7 +2,13 @@ package org.lossmeter.failover;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.adapter.Position;
 
 class OldDiskTest {
@@ -29,12 +35,38 @@ class OldDiskTest {
   }
 
   @Test
-  void waitsForOldPrimaryWhenManagerAndReplicaRestartTogether() {
+  void waitsForOldPrimaryWhenNewManagerHasNoStatusOfRestartedReplica() {
     cluster.oldPrimary.reachable = false;
     restartNode(cluster.firstReplica);
     cluster.restartManager();
 
     assertPromotionWaitsForOldPrimary();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, true", "50, false"})
+  void comparesRestartedReplicaWithStatusesOfEarlierManager(
+      long offset, boolean expectedPromotion, @TempDir Path directory) {
+    StatusFile file = new StatusFile(directory);
+    file.writeStatuses(cluster.manager.getDiskMonitor().listTrustedStatuses());
+    cluster.oldPrimary.reachable = false;
+    restartNode(cluster.firstReplica);
+    cluster.firstReplica.received = new Position(1, offset);
+    cluster.firstReplica.synced = cluster.firstReplica.received;
+
+    cluster.restartManager();
+    cluster.manager.getDiskMonitor().restoreStatuses(file.readStatuses());
+    cluster.advanceSeconds(60);
+
+    assertThat(cluster.commands.stream().anyMatch(NodeCommand.Promote.class::isInstance))
+        .isEqualTo(expectedPromotion);
+  }
+
+  @Test
+  void ignoresTruncatedStatusFile(@TempDir Path directory) throws IOException {
+    Files.writeString(directory.resolve("statuses.json"), "[{\"node\":");
+
+    assertThat(new StatusFile(directory).readStatuses()).isEmpty();
   }
 
   @Test

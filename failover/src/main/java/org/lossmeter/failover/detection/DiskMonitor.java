@@ -2,6 +2,7 @@ package org.lossmeter.failover.detection;
 
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.lossmeter.adapter.NodeStatus;
@@ -13,6 +14,7 @@ import org.lossmeter.adapter.NodeStatus;
 public final class DiskMonitor {
   private final int nodeCount;
   private final Map<String, NodeStatus> lastStatuses = new HashMap<>();
+  private final Set<String> contactedNodes = new HashSet<>();
   private final Set<String> suspectNodes = new HashSet<>();
   private final Set<String> nodesWithTrustedTerm = new HashSet<>();
 
@@ -20,8 +22,18 @@ public final class DiskMonitor {
     this.nodeCount = nodeCount;
   }
 
+  /** Continues from an earlier manager's {@link #listTrustedStatuses}. */
+  public void restoreStatuses(List<NodeStatus> statuses) {
+    statuses.forEach(status -> lastStatuses.put(status.node(), status));
+  }
+
+  public List<NodeStatus> listTrustedStatuses() {
+    return lastStatuses.values().stream().filter(status -> isTrusted(status.node())).toList();
+  }
+
   /** Records a node's statuses, which must arrive in order. */
   public void recordStatus(NodeStatus status) {
+    contactedNodes.add(status.node());
     NodeStatus previous = lastStatuses.put(status.node(), status);
     if (!status.diskUnverified()) {
       suspectNodes.remove(status.node());
@@ -40,7 +52,7 @@ public final class DiskMonitor {
 
   /** Returns whether the statuses so far include the latest term that can have a primary. */
   public boolean isLatestTermKnown() {
-    return nodesWithTrustedTerm.size() > nodeCount / 2 || lastStatuses.size() == nodeCount;
+    return nodesWithTrustedTerm.size() > nodeCount / 2 || contactedNodes.size() == nodeCount;
   }
 
   /** A replica that truncated a divergent tail also counts as behind, which costs only time. */
