@@ -21,7 +21,7 @@ public record RunOptions(
     long dataBudgetBytes,
     Cancellation cancellation,
     Consumer<String> log) {
-  private static final String DATA_DIRECTORY_NAME = "data";
+  static final String DATA_DIRECTORY_NAME = "data";
 
   /** Returns the data directory of the agent that a run without an inventory starts. */
   private Path getLocalDataDirectory() {

@@ -115,6 +115,12 @@ public final class TrialRun {
         List.of());
     TrialResult result = TrialAnalyzer.analyze(directory.resolve(TrialFiles.RECORDING));
     TrialReport.write(directory, result);
+    options
+        .log()
+        .accept(
+            "The failed agent's logs and data files remain in "
+                + directory.resolve(RunOptions.DATA_DIRECTORY_NAME)
+                + ".");
     return result;
   }
 
