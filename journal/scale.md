@@ -21,8 +21,76 @@ unplanned failover, 11 of them after the planned one.
 
 All 20 early failovers had the cause `unreachable`. They were eight times as frequent where the
 primary shared its core with at least four other processes (11 of 37, against 9 of 263). Placement
-used only 826 of the 997 machines, so spreading further is the first thing to try. Whether the
-database, the agent's proxy or the tunnel stalled for 3 s was not established.
+used only 826 of the 997 machines, so spreading further seemed the first thing to try. Whether the
+database, the agent's proxy or the tunnel stalled for 3 s was not established then.
 
 No count suffered: such a trial is inconclusive, and three of them were calibration trials that
 still found exactly their planted writes.
+
+## Finding the cause
+
+Pinning did not reproduce it: five trials on four agents, each pinned to one core of a large machine,
+were all conclusive at 0.8 cores a trial. Real one-core machines did, at the large run's density: 5
+of 50 trials on 83 machines. Kernel counters were sampled there every second, and socket queues
+every 3 s in 25 of the trials. In the seconds before a false failover, the primary's machine showed:
+
+| Guess | Evidence | Result |
+|---|---|---|
+| Packet loss and retransmission backoff | No drops, no retransmission timeouts | Wrong |
+| A queue in the tunnel | TCP round trips of at most 76 ms on any machine | Wrong |
+| Disk, or lazily loaded images | No I/O wait, and at most 2 major faults a second | Wrong |
+| JVM start-up | Failovers also came a minute into the load | Contributes only |
+| The primary gets too little CPU | No idle time; 4 to 10% of the core for the primary; up to 1 MB unread in the sockets | Right |
+
+400 open-loop clients send about 8,000 packets a second whether or not the primary reads them. The
+tunnel, at a higher priority, took 20 to 30% of the core for that, and steal time another 25 to 30%.
+A primary thus cost its machine about 0.7 cores where placement reserved 0.33. It kept acknowledging,
+with a p99 latency of 1.8 to 2.9 s, and the manager's probe waited behind 400 sockets on the same
+event loop. The wait itself was inferred from these figures, not traced.
+
+Three smaller causes appeared:
+
+- A probe timed out after a fixed 2 s, and so discarded replies within the 3 s detection timeout.
+- `SNAPSHOT` encoded the memtables on the event loop. Two failovers came during a final read.
+- A ledger node that was still starting answered its first heartbeat after about 2 s. That counted
+  as a majority gap and made three trials invalid.
+
+## What was tried
+
+Latency is the first worker's p99 write latency, as the median and the maximum over the trials
+without a lag or stall fault. A campaign had 25 trials on 83 machines, or 45 on 149.
+
+| Build | Machines | Invalid or inconclusive | Unplanned failover, invalid, `under_load` | Latency |
+|---|--:|--:|---|---|
+| Before (aef2055) | 83 | 5 of 50 | 5, 0, 0 | 0.50 s, 2.9 s |
+| Before | 149 | 5 of 45 | 4, 1, 0 | 0.59 s, 2.1 s |
+| Even placement only (a7d18ca) | 83 | 5 of 50 | 5, 0, 0 | 0.66 s, 3.4 s |
+| Coalesced flushes only, every 200 ms | 83 | 4 of 50 | 2, 2, 0 | 0.41 s, 0.9 s |
+| Both | 83 | 0 of 50 | | 0.40 s, 1.2 s |
+| Both, up to 500 ms, and the three smaller fixes (fc78212) | 149 | 3 of 315 | 0, 0, 3 | 0.45 s, 2.9 s |
+| No coalescing; probes first, weighted placement, the smaller fixes (df3a7fd) | 149 | 2 of 315 | 0, 0, 2 | 0.61 s, 3.6 s |
+
+The rows come from four sets of machines, and the last two include unrelated CPU optimizations. The
+old build did not run on the last row's machines. Probes first, the weights and the smaller fixes
+were not measured one by one.
+
+**Using the idle machines** was expected to be most of the fix, and alone changed nothing: a primary
+and two ledger nodes already saturate a slow core.
+
+**Coalesced flushes** (8e3bc4b, removed in 5ae17b6) held a connection's writes while its replies were
+over 100 ms late. That cut a lagging primary's packets from 8,000 to 2,500 a second. It was rejected
+because clients must send on schedule: it withheld writes exactly during lag faults, where that can
+hide loss without showing as `under_load`. The oracle found no violation in 48 trials, but it checks
+only the writes that were sent.
+
+**Probes first** is the chosen fix. Between two client connections, at most every 100 ms, the
+database's event loop reads the connections that have sent `STATUS`. Answering from another thread
+was not built, because a blocked event loop would then look healthy. The overload remains and shows as
+latency and a lower rate: the slowest trial acknowledged 7,409 writes/s.
+
+**Weighted placement** counts likely primaries and workers double and the third database node half
+when it compares machines. Machine utilization suggested 0.7 cores for a primary, 0.4 for a worker
+and 0.1 for a replica or ledger node, against reservations of 0.33, 0.2, 0.33 and 0.13. Without
+weights, all three `under_load` attempts had workers on machines with another worker and a ledger
+node. The two that remain offered 96.9% and 95.2% of their schedule; their workers' machines were not
+examined. The goal of 0.1% is not met.
