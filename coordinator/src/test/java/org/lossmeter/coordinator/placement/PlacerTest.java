@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -47,16 +48,25 @@ class PlacerTest {
     assertThat(placements)
         .hasSize(300)
         .allMatch(placement -> FailureDomains.computePenalty(placement) == 0);
+    Map<Endpoint, Long> weightedMillicores = new HashMap<>();
     List<Endpoint> primaryAgents = new ArrayList<>();
     List<Endpoint> workerAgents = new ArrayList<>();
     for (Placement placement : placements) {
       assertThat(placement.sumResources()).isEqualTo(new Resources(1890, 10, 10));
-      machines = placement.addReservations(machines);
+      placement
+          .processesByAgent()
+          .forEach(
+              (agent, processes) ->
+                  processes.forEach(
+                      process ->
+                          weightedMillicores.merge(
+                              agent, getWeightedMillicores(process), Long::sum)));
       primaryAgents.addAll(listAgents(placement, "database-[12]"));
       workerAgents.addAll(listAgents(placement, "worker-.*"));
     }
-    assertThat(machines)
-        .allSatisfy(machine -> assertThat(machine.reserved().millicores()).isBetween(400L, 850L));
+    assertThat(weightedMillicores.values())
+        .hasSize(997)
+        .allSatisfy(millicores -> assertThat(millicores).isBetween(750L, 950L));
     assertThat(primaryAgents)
         .hasSize(600)
         .doesNotHaveDuplicates()
@@ -136,6 +146,15 @@ class PlacerTest {
     assertThatThrownBy(() -> Placer.requirePlacement(createTrial(500, 2, 250), List.of(machine)))
         .isInstanceOf(UsageException.class)
         .hasMessageContaining("not enough disk space");
+  }
+
+  private static long getWeightedMillicores(ProcessDemand process) {
+    long millicores = process.resources().millicores();
+    return switch (process.getName()) {
+      case "database-1", "database-2", "worker-1", "worker-2" -> 2 * millicores;
+      case "database-3" -> millicores / 2;
+      default -> millicores;
+    };
   }
 
   private static List<Endpoint> listAgents(Placement placement, String namePattern) {
