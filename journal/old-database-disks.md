@@ -17,7 +17,7 @@ snapshots (`DiskRollbacks`).
 - **Compare with the manager's last probe.** Chosen. A node that is behind it, or of which the manager
   has no record, has no vote until it has caught up. A restarted replica waits to be repointed.
 
-A snapshot newer than the last probe (200 ms by default) stays undetectable while the primary is
+A snapshot newer than the last probe (200 ms while the manager runs) stays undetectable while the primary is
 down: the surviving processes are in the same state as after a plain crash.
 
 ## Wrong guesses
@@ -31,6 +31,10 @@ down: the surviving processes are in the same state as after a plain crash.
   its disk. The two were fixed together, and which one that seed needed was not established.
 - The manager first kept its probes in memory only. Killing it during `cluster-power-cut` then gave
   `no_primary` instead of a count, so it now saves them in a file.
+- Trusting that file at once lost 1,692 writes: the snapshot was taken while the manager was down, and
+  the primary returned 7 s too late. After any gap in its observations, the manager now waits half the
+  failover deadline for the missing node. Waiting forever would be safe, but the two presets above
+  would again give no count. A primary that stays down for longer can still mean loss.
 
 The result passes 100,000 seeds with 349,273 restored snapshots. The simulated manager always loses
 its file; unit tests cover the restart with one.

@@ -75,7 +75,7 @@ public final class FailoverStateMachine {
     detectionTimeout = settings.failover().detectionTimeout();
     clock = new ActiveClock(getTickInterval().multipliedBy(2));
     cluster = new ClusterView(settings, clock);
-    disks = new DiskMonitor(nodes.size());
+    disks = new DiskMonitor(nodes.size(), clock, settings.failover().deadline().dividedBy(2));
   }
 
   /** Returns how often {@link #handleTick} must be called. Longer gaps count as a pause. */
@@ -93,14 +93,14 @@ public final class FailoverStateMachine {
 
   /** Checks the timeouts, and probes every node that has no command in flight. */
   public void handleTick(long nowNanos) {
-    clock.advanceTo(nowNanos);
+    advanceClock(nowNanos);
     advanceState();
     nodes.forEach(this::probeIfIdle);
   }
 
   /** Handles the success of {@code command}; {@code status} is null for a promote or repoint. */
   public void handleReply(NodeCommand command, @Nullable NodeStatus status, long nowNanos) {
-    clock.advanceTo(nowNanos);
+    advanceClock(nowNanos);
     finishCommand(command);
     if (status != null) {
       recordStatus(command, status);
@@ -132,6 +132,12 @@ public final class FailoverStateMachine {
     }
   }
 
+  private void advanceClock(long nowNanos) {
+    if (clock.advanceTo(nowNanos).compareTo(getTickInterval()) > 0) {
+      disks.recordObservationGap();
+    }
+  }
+
   private void finishCommand(NodeCommand command) {
     busyNodes.remove(command.node());
     currentStatuses.remove(command.node());
@@ -145,8 +151,8 @@ public final class FailoverStateMachine {
 
   private void recordStatus(NodeCommand command, NodeStatus status) {
     currentStatuses.put(command.node(), status);
+    disks.recordStatus(status, cluster.isResponsive(status.node()));
     cluster.recordStatus(status);
-    disks.recordStatus(status);
     if (election != null && election.isSupersededBy(status)) {
       startElection(election.getCause());
     } else if (election != null) {
@@ -201,7 +207,7 @@ public final class FailoverStateMachine {
   }
 
   private void advanceElection(Election current) {
-    NodeCommand.Promote promote = current.decidePromotion(cluster::isResponsive, disks::isTrusted);
+    NodeCommand.Promote promote = current.decidePromotion(cluster::isResponsive, disks::canVote);
     if (promote == null) {
       for (String node : nodes) {
         if (findIdleStatus(node) != null && current.findReport(node) == null) {

@@ -5,14 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapter.Position;
 
 class OldDiskTest {
-  private final FakeCluster cluster = new FakeCluster();
+  private final FakeCluster cluster = new FakeCluster("failover.deadline=60s");
 
   @Test
   void promotesRestartedReplicaWhoseDiskIsCurrent() {
@@ -60,6 +64,32 @@ class OldDiskTest {
 
     assertThat(cluster.commands.stream().anyMatch(NodeCommand.Promote.class::isInstance))
         .isEqualTo(expectedPromotion);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"restart", "pause", "partition"})
+  void waitsHalfTheDeadlineForOldPrimaryAfterObservationGap(String cause) {
+    switch (cause) {
+      case "restart" -> {
+        List<NodeStatus> statuses = cluster.manager.getDiskMonitor().listTrustedStatuses();
+        cluster.restartManager();
+        cluster.manager.getDiskMonitor().restoreStatuses(statuses);
+      }
+      case "pause" -> cluster.nowNanos += TimeUnit.SECONDS.toNanos(2);
+      default -> {
+        cluster.nodes.forEach(node -> node.reachable = false);
+        cluster.advanceSeconds(2);
+        cluster.secondReplica.reachable = true;
+      }
+    }
+    cluster.oldPrimary.reachable = false;
+    restartNode(cluster.firstReplica);
+
+    cluster.advanceSeconds(29);
+    assertThat(cluster.firstReplica.primary).isFalse();
+
+    cluster.advanceSeconds(2);
+    assertThat(cluster.firstReplica.primary).isTrue();
   }
 
   @Test

@@ -16,13 +16,16 @@ public final class ActiveClock {
     this.maxStepNanos = maxStep.toNanos();
   }
 
-  /** Adds the time since the previous monotonic reading, up to {@code maxStep}. */
-  public void advanceTo(long nowNanos) {
-    if (started) {
-      activeNanos += Math.min(nowNanos - lastReadingNanos, maxStepNanos);
-    }
+  /**
+   * Adds the time since the previous monotonic reading, up to {@code maxStep}, and returns the
+   * remainder.
+   */
+  public Duration advanceTo(long nowNanos) {
+    long stepNanos = started ? nowNanos - lastReadingNanos : 0;
+    activeNanos += Math.min(stepNanos, maxStepNanos);
     started = true;
     lastReadingNanos = nowNanos;
+    return Duration.ofNanos(Math.max(0, stepNanos - maxStepNanos));
   }
 
   public long getNanos() {

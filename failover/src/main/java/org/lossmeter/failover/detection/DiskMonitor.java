@@ -1,10 +1,12 @@
 package org.lossmeter.failover.detection;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.NodeStatus;
 
 /**
@@ -13,30 +15,59 @@ import org.lossmeter.adapter.NodeStatus;
  */
 public final class DiskMonitor {
   private final int nodeCount;
+  private final ActiveClock clock;
+  private final Duration gracePeriod;
   private final Map<String, NodeStatus> lastStatuses = new HashMap<>();
   private final Set<String> contactedNodes = new HashSet<>();
   private final Set<String> suspectNodes = new HashSet<>();
   private final Set<String> nodesWithTrustedTerm = new HashSet<>();
 
-  public DiskMonitor(int nodeCount) {
+  private final Set<String> nodesVerifiedSinceGap = new HashSet<>();
+  private @Nullable Long observationGapNanos;
+
+  /** {@code gracePeriod} is how long restarted nodes have no vote after an observation gap. */
+  public DiskMonitor(int nodeCount, ActiveClock clock, Duration gracePeriod) {
     this.nodeCount = nodeCount;
+    this.clock = clock;
+    this.gracePeriod = gracePeriod;
+  }
+
+  /**
+   * Records that nodes may have confirmed writes unobserved, so an old disk could pass the check.
+   */
+  public void recordObservationGap() {
+    observationGapNanos = clock.getNanos();
+    nodesVerifiedSinceGap.clear();
   }
 
   /** Continues from an earlier manager's {@link #listTrustedStatuses}. */
   public void restoreStatuses(List<NodeStatus> statuses) {
     statuses.forEach(status -> lastStatuses.put(status.node(), status));
+    if (!statuses.isEmpty()) {
+      recordObservationGap();
+    }
   }
 
   public List<NodeStatus> listTrustedStatuses() {
     return lastStatuses.values().stream().filter(status -> isTrusted(status.node())).toList();
   }
 
-  /** Records a node's statuses, which must arrive in order. */
-  public void recordStatus(NodeStatus status) {
+  /**
+   * Records a node's statuses, which must arrive in order.
+   *
+   * @param wasResponsive whether the node was answering probes until this status
+   */
+  public void recordStatus(NodeStatus status, boolean wasResponsive) {
     contactedNodes.add(status.node());
     NodeStatus previous = lastStatuses.put(status.node(), status);
+    if (!wasResponsive
+        && previous != null
+        && previous.processIdentity().equals(status.processIdentity())) {
+      recordObservationGap();
+    }
     if (!status.diskUnverified()) {
       suspectNodes.remove(status.node());
+      nodesVerifiedSinceGap.add(status.node());
     } else if (previous == null || isBehind(status, previous)) {
       suspectNodes.add(status.node());
     }
@@ -48,6 +79,17 @@ public final class DiskMonitor {
   /** Returns false if {@code node} may have lost a term or a write, until it has caught up. */
   public boolean isTrusted(String node) {
     return !suspectNodes.contains(node);
+  }
+
+  /** Returns whether the position of {@code node} counts towards a quorum. */
+  public boolean canVote(String node) {
+    NodeStatus status = lastStatuses.get(node);
+    return status != null
+        && isTrusted(node)
+        && (!status.diskUnverified()
+            || nodesVerifiedSinceGap.contains(node)
+            || observationGapNanos == null
+            || clock.hasElapsed(observationGapNanos, gracePeriod));
   }
 
   /** Returns whether the statuses so far include the latest term that can have a primary. */
