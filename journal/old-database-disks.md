@@ -35,6 +35,8 @@ down: the surviving processes are in the same state as after a plain crash.
   the primary returned 7 s too late. After any gap in its observations, the manager now waits half the
   failover deadline for the missing node. Waiting forever would be safe, but the two presets above
   would again give no count. A primary that stays down for longer can still mean loss.
+- A manager that was cut off from that one replica saw no gap, and 1,816 writes were lost. Peers that
+  advance while a node is silent now count as a gap too.
 
 The result passes 100,000 seeds with 349,273 restored snapshots. The simulated manager always loses
 its file; unit tests cover the restart with one.

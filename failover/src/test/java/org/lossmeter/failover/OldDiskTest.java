@@ -67,7 +67,7 @@ class OldDiskTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"restart", "pause", "partition"})
+  @ValueSource(strings = {"restart", "pause", "partition", "one link"})
   void waitsHalfTheDeadlineForOldPrimaryAfterObservationGap(String cause) {
     switch (cause) {
       case "restart" -> {
@@ -76,6 +76,14 @@ class OldDiskTest {
         cluster.manager.getDiskMonitor().restoreStatuses(statuses);
       }
       case "pause" -> cluster.nowNanos += TimeUnit.SECONDS.toNanos(2);
+      case "one link" -> {
+        cluster.firstReplica.reachable = false;
+        cluster.commandHook =
+            command ->
+                cluster.oldPrimary.received =
+                    new Position(1, cluster.oldPrimary.received.offset() + 1);
+        cluster.advanceSeconds(1);
+      }
       default -> {
         cluster.nodes.forEach(node -> node.reachable = false);
         cluster.advanceSeconds(2);

@@ -1,6 +1,7 @@
 package org.lossmeter.failover.detection;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -14,6 +15,9 @@ import org.lossmeter.adapter.NodeStatus;
  * status is compared with the one that the manager saw before.
  */
 public final class DiskMonitor {
+  /** A node's record is outdated once its peers have reported this many advances since. */
+  private static final int OUTDATED_ADVANCE_COUNT = 4;
+
   private final int nodeCount;
   private final ActiveClock clock;
   private final Duration gracePeriod;
@@ -23,6 +27,8 @@ public final class DiskMonitor {
   private final Set<String> nodesWithTrustedTerm = new HashSet<>();
 
   private final Set<String> nodesVerifiedSinceGap = new HashSet<>();
+  private final Map<String, Long> advanceCountByNode = new HashMap<>();
+  private long advanceCount;
   private @Nullable Long observationGapNanos;
 
   /** {@code gracePeriod} is how long restarted nodes have no vote after an observation gap. */
@@ -60,9 +66,16 @@ public final class DiskMonitor {
   public void recordStatus(NodeStatus status, boolean wasResponsive) {
     contactedNodes.add(status.node());
     NodeStatus previous = lastStatuses.put(status.node(), status);
-    if (!wasResponsive
-        && previous != null
-        && previous.processIdentity().equals(status.processIdentity())) {
+    boolean advanced = previous != null && status.received().compareTo(previous.received()) > 0;
+    if (advanced) {
+      advanceCount++;
+    }
+    advanceCountByNode.put(status.node(), advanceCount);
+    boolean reconnected =
+        !wasResponsive
+            && previous != null
+            && previous.processIdentity().equals(status.processIdentity());
+    if (reconnected || (advanced && hasOutdatedRecord())) {
       recordObservationGap();
     }
     if (!status.diskUnverified()) {
@@ -95,6 +108,10 @@ public final class DiskMonitor {
   /** Returns whether the statuses so far include the latest term that can have a primary. */
   public boolean isLatestTermKnown() {
     return nodesWithTrustedTerm.size() > nodeCount / 2 || contactedNodes.size() == nodeCount;
+  }
+
+  private boolean hasOutdatedRecord() {
+    return advanceCount - Collections.min(advanceCountByNode.values()) >= OUTDATED_ADVANCE_COUNT;
   }
 
   /** A replica that truncated a divergent tail also counts as behind, which costs only time. */
