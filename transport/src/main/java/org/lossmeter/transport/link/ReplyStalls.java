@@ -27,8 +27,25 @@ public final class ReplyStalls {
     this.random = random;
   }
 
-  /** Schedules the stall of {@code channel}, whose pipeline is unchanged until then. */
+  /**
+   * Schedules the stall of {@code channel}, counting from its first reply. A stall before the reply
+   * to the handshake would time out no write, and delay the set-up by the connect timeout.
+   */
   public void scheduleStall(Channel channel) {
+    channel
+        .pipeline()
+        .addFirst(
+            new ChannelInboundHandlerAdapter() {
+              @Override
+              public void channelRead(ChannelHandlerContext context, Object message) {
+                startTimer(channel);
+                context.pipeline().remove(this);
+                context.fireChannelRead(message);
+              }
+            });
+  }
+
+  private void startTimer(Channel channel) {
     Future<?> timer =
         channel
             .eventLoop()

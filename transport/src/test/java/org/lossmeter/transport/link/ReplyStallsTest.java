@@ -2,12 +2,26 @@ package org.lossmeter.transport.link;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.channel.embedded.EmbeddedChannel;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ReplyStallsTest {
+  @Test
+  void deliversTheFirstReplyAndDropsLaterOnes() {
+    EmbeddedChannel channel = new EmbeddedChannel();
+    new ReplyStalls(1, Duration.ofSeconds(5), new SplittableRandom(1)).scheduleStall(channel);
+    channel.runPendingTasks();
+
+    channel.writeInbound("handshake");
+    channel.runPendingTasks();
+    channel.writeInbound("ack");
+
+    assertThat(channel.inboundMessages()).containsExactly("handshake");
+  }
+
   @Test
   void stallsConnectionsForTheConfiguredShareOfTime() {
     Duration timeout = Duration.ofSeconds(5);
