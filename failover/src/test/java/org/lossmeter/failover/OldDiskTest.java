@@ -67,22 +67,15 @@ class OldDiskTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"restart", "pause", "partition", "one link"})
+  @ValueSource(strings = {"restart", "pause", "partition", "one link", "one link after restart"})
   void waitsHalfTheDeadlineForOldPrimaryAfterObservationGap(String cause) {
     switch (cause) {
-      case "restart" -> {
-        List<NodeStatus> statuses = cluster.manager.getDiskMonitor().listTrustedStatuses();
-        cluster.restartManager();
-        cluster.manager.getDiskMonitor().restoreStatuses(statuses);
-      }
+      case "restart" -> restartManagerWithStatuses();
       case "pause" -> cluster.nowNanos += TimeUnit.SECONDS.toNanos(2);
-      case "one link" -> {
-        cluster.firstReplica.reachable = false;
-        cluster.commandHook =
-            command ->
-                cluster.oldPrimary.received =
-                    new Position(1, cluster.oldPrimary.received.offset() + 1);
-        cluster.advanceSeconds(1);
+      case "one link" -> writeWhileReplicaIsUnreachable(1);
+      case "one link after restart" -> {
+        restartManagerWithStatuses();
+        writeWhileReplicaIsUnreachable(40);
       }
       default -> {
         cluster.nodes.forEach(node -> node.reachable = false);
@@ -130,6 +123,22 @@ class OldDiskTest {
     restartNode(cluster.oldPrimary);
     cluster.advanceSeconds(1);
     assertThat(cluster.oldPrimary.primary).isTrue();
+  }
+
+  private void restartManagerWithStatuses() {
+    List<NodeStatus> statuses = cluster.manager.getDiskMonitor().listTrustedStatuses();
+    cluster.restartManager();
+    cluster.manager.getDiskMonitor().restoreStatuses(statuses);
+  }
+
+  private void writeWhileReplicaIsUnreachable(int seconds) {
+    cluster.firstReplica.reachable = false;
+    cluster.commandHook =
+        command -> {
+          cluster.oldPrimary.received = new Position(1, cluster.oldPrimary.received.offset() + 1);
+          cluster.oldPrimary.synced = cluster.oldPrimary.received;
+        };
+    cluster.advanceSeconds(seconds);
   }
 
   private static void restartNode(FakeNode node) {

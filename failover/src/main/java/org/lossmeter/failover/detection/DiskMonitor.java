@@ -48,8 +48,9 @@ public final class DiskMonitor {
 
   /** Continues from an earlier manager's {@link #listTrustedStatuses}. */
   public void restoreStatuses(List<NodeStatus> statuses) {
-    statuses.forEach(status -> lastStatuses.put(status.node(), status));
-    if (!statuses.isEmpty()) {
+    for (NodeStatus status : statuses) {
+      lastStatuses.put(status.node(), status);
+      advanceCountByNode.put(status.node(), advanceCount);
       recordObservationGap();
     }
   }
