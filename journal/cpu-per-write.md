@@ -100,7 +100,9 @@ writes for 20 ms anyway. A real server could drain its replication between burst
 loss; that was reasoned and not measured. With a connection per client the longer tick saves 14%,
 but only by merging a client's writes, and the echo pair's tick is 1 ms. So the two modes have
 different ticks, and in these 180 s trials the ratio is under 0.5 only because of that: with equal
-ticks it was 0.55 to 0.57.
+ticks it was 0.55 to 0.57. On other machines the finished build still gave 0.44, 0.52 and 0.55 in 180 s
+trials, then 0.40 to 0.41 in 15 minutes and 0.37 at full size. Adding the tick's 2.1 µs to the last
+extrapolates to 0.45 with equal ticks.
 
 Huge pages had been rejected above. Their gain is 4%, and the earlier runs were too noisy to show it.
 

@@ -105,3 +105,7 @@ is 0.81, 0.81 and 0.83 times DuckDB's anti-join, so the goal is still missed. Th
 run under that load, so the better ratio is not evidence of a gain. In an earlier trial of 5.8 s, the
 read took 5.4 s, the drain and seal 0.17 s and the recording 0.14 s. Decoding, checksums and the bitset
 each take roughly a quarter of the read's CPU time, so no single change can halve it.
+
+A cold read on 2 cores took 41 s with packed frames, against 13 s before (one run each). The later trial
+started on 8 cores and was pinned to two when its load ended, so the runs are not comparable, and the
+cause of the difference was not established.

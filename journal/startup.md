@@ -51,3 +51,11 @@ would have collected class lists forever.
 
 The serial collector, two compiler threads, a 24 MiB initial heap and no performance data file were
 there from the first version. The command's own JVM does not use the archive.
+
+## Reply stalls
+
+A full-size trial took 14.2 s to set up. The first guess was a busy disk. The cause was
+`conditions.timeout_share`: a stall could begin before a connection's handshake was answered, and the
+worker then waited for its 10 s connect timeout. With 400 connections and 1.5%, 24 of 140 set-ups took
+over 11 s. The stall's timer now starts at the first reply, and the slowest of 80 took 4.0 s. A protocol
+whose handshake has several round trips, such as MySQL's, can still meet a stall in a later one.

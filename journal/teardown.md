@@ -44,3 +44,5 @@ No full-size trial was run for this comparison. Extrapolated to 34 GB, teardown 
 trials' rate, and 7 to 9.5 s at the script's. So a full-size trial misses the goal, and meets the limit only
 while the disk discards quickly. What remains is fewer bytes per write, or a mount without `discard`, which
 was not measured.
+
+Packed frames later cut a full-size trial to 23 GB, and two such trials took 3.4 and 3.9 s to tear down.
