@@ -5,7 +5,6 @@ import org.lossmeter.adapter.LaunchCommand.JavaMain;
 import org.lossmeter.ledger.LedgerNodeMain;
 import org.lossmeter.load.WorkerMain;
 import org.lossmeter.settings.LoadSettings;
-import org.lossmeter.settings.PayloadSize;
 import org.lossmeter.settings.Role;
 
 /** The main class and the heap and direct memory limits of each harness role. */
@@ -42,14 +41,14 @@ final class RoleCommands {
     }
     boolean heavyLoad =
         load.getPeakRate() > MAX_UNOPTIMIZED_RATE
-            || load.computeSlotsThrough(duration.toNanos()) > MAX_UNOPTIMIZED_WRITES;
+            || load.computeWriteCount() > MAX_UNOPTIMIZED_WRITES;
     return handlesEachWrite && heavyLoad ? JitMode.OPTIMIZING : JitMode.QUICK;
   }
 
   static JavaMain createWorker(LoadSettings load) {
     long clientCount = load.clients() / load.workers() + 1L;
     long connectionCount = clientCount / load.clientsPerConnection() + 1;
-    long payloadBytes = load.payloadBytes().stream().mapToLong(PayloadSize::bytes).max().orElse(0);
+    long payloadBytes = load.computeMaxPayloadBytes();
     return new JavaMain(
         WorkerMain.class.getName(),
         computeWorkerLimitMiB(clientCount * HEAP_BYTES_PER_CLIENT),
