@@ -1,0 +1,26 @@
+package org.lossmeter.controller.port;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.lossmeter.adapter.NodeStatus;
+
+/**
+ * The system under test: the asynchronous forms of {@link org.lossmeter.adapter.ClusterAdmin} and
+ * {@link org.lossmeter.adapter.ManagerApi}.
+ */
+public interface ClusterPort {
+  CompletableFuture<Void> initializeCluster();
+
+  CompletableFuture<Void> confirmReplication(String primary);
+
+  CompletableFuture<NodeStatus> getStatus(String node);
+
+  /** Fails if the failover tool cannot be asked. */
+  CompletableFuture<Boolean> isElectionInProgress();
+
+  CompletableFuture<Void> setApplyStalled(String node, boolean stalled);
+
+  CompletableFuture<Void> requestSwitchover();
+
+  CompletableFuture<Void> prepareFinalRead(String node, Duration timeout);
+}

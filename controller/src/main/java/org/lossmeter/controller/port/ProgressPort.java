@@ -1,0 +1,13 @@
+package org.lossmeter.controller.port;
+
+import java.util.Map;
+import org.lossmeter.agent.AttemptProgress;
+
+/** Output that needs no reply. */
+public interface ProgressPort {
+  /** May lose {@code progress}; the next call replaces it. */
+  void publishProgress(AttemptProgress progress);
+
+  /** Records an event; see {@link org.lossmeter.core.EventKinds}. */
+  void recordEvent(String kind, String node, Map<String, String> details);
+}
