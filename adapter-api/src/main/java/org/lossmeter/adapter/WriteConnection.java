@@ -21,6 +21,14 @@ public interface WriteConnection {
   }
 
   /**
+   * Returns whether {@code conditions.timeout_share} has begun to withhold this connection's
+   * replies. It stays true after the close.
+   */
+  default boolean isStalled() {
+    return false;
+  }
+
+  /**
    * Starts to close the connection, without waiting for the node. Idempotent. Replies may still
    * arrive until {@link WriteListener#onClosed}.
    */

@@ -12,11 +12,23 @@ public interface WorkerApi {
    */
   CompletableFuture<Void> startLoad(long elapsedMillis);
 
-  /** Notes each client's last sequence number that reached its socket. The load does not pause. */
-  CompletableFuture<Void> markBefore(String step);
+  /**
+   * Replaces the rate changes, unless the worker already has more of them. A restarted worker needs
+   * them before {@link #startLoad}.
+   */
+  CompletableFuture<Void> setRateSchedule(RateSchedule schedule);
 
-  /** Records both markers of {@code step}, provided that this process took the first one. */
-  CompletableFuture<Void> markAfter(String step);
+  /**
+   * Notes each client's last sequence number that reached its socket. The load does not pause.
+   * Returns the counters at that instant.
+   */
+  CompletableFuture<WorkerStatus> markBefore(String step);
+
+  /**
+   * Records both markers of {@code step}, provided that this process took the first one. Returns
+   * the counters at that instant.
+   */
+  CompletableFuture<WorkerStatus> markAfter(String step);
 
   /**
    * Drains the connections, releases the unsent reservations, and completes once that is committed.

@@ -4,7 +4,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The counters of one worker process.
+ * The counters of one worker process, all taken at one instant.
  *
  * @param elapsedMillis the position in the load's schedule; 0 before the start
  * @param scheduledSlots this worker's slots since the load started, also before this process did
@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param ledgerStallMillis how long some client could not send because its reservation was
  *     uncommitted
  * @param ackToCommit per ledger entry, the time from its oldest outcome to its commit
+ * @param inFlight the writes that await a reply, except those that {@code conditions} stall
  */
 public record WorkerStatus(
     int incarnation,
@@ -29,7 +30,47 @@ public record WorkerStatus(
     long ledgerStallMillis,
     long ledgerBacklogBytes,
     @Nullable LatencySummary ackToCommit,
-    @Nullable LatencySummary writeLatency) {
+    @Nullable LatencySummary writeLatency,
+    SlotCounters slots,
+    long inFlight,
+    RateSchedule rateSchedule) {
+  public WorkerStatus(
+      int incarnation,
+      State state,
+      long elapsedMillis,
+      long scheduledSlots,
+      long offeredSlots,
+      long sent,
+      long acknowledged,
+      long unanswered,
+      long rejected,
+      long skipped,
+      Map<String, Long> acknowledgedByNode,
+      long ledgerStallMillis,
+      long ledgerBacklogBytes,
+      @Nullable LatencySummary ackToCommit,
+      @Nullable LatencySummary writeLatency) {
+    this(
+        incarnation,
+        state,
+        elapsedMillis,
+        scheduledSlots,
+        offeredSlots,
+        sent,
+        acknowledged,
+        unanswered,
+        rejected,
+        skipped,
+        acknowledgedByNode,
+        ledgerStallMillis,
+        ledgerBacklogBytes,
+        ackToCommit,
+        writeLatency,
+        SlotCounters.ZERO,
+        0,
+        RateSchedule.UNCHANGED);
+  }
+
   public enum State {
     CONNECTING,
     READY,

@@ -43,11 +43,22 @@ final class ClientConnection implements WriteListener {
     closed |= newConnection == null;
   }
 
+  /** Returns whether the connection is established and is not being closed. */
+  boolean isOpen() {
+    return connection != null && !draining && !closed;
+  }
+
   /** Returns the connection if it can take a write now. */
   @Nullable WriteConnection findWritable() {
-    return connection != null && !draining && !closed && connection.isWritable()
-        ? connection
-        : null;
+    return connection != null && isOpen() && connection.isWritable() ? connection : null;
+  }
+
+  boolean isStalled() {
+    return connection != null && connection.isStalled();
+  }
+
+  int getInFlightCount() {
+    return inFlight.size();
   }
 
   /**
@@ -133,6 +144,9 @@ final class ClientConnection implements WriteListener {
 
   private void resolveOldestWrite(Outcome outcome, long nowMicros) {
     long write = inFlight.removeLong();
+    if (outcome == Outcome.UNANSWERED && isStalled()) {
+      recorder.countStalledWrite();
+    }
     recorder.recordOutcome(
         extractClientIndex(write), outcome, node, write >> CLIENT_INDEX_BITS, nowMicros);
   }

@@ -26,11 +26,18 @@ final class ConnectionPool {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
 
+  /** A reconnect after a deliberate stall that takes longer is the database's failure. */
+  private static final long MAX_STALL_RECONNECT_MICROS = 1_000_000;
+
   private final WriteClient writeClient;
   private final EventLoop loop;
   private final List<String> nodes;
   private final Function<String, ClientConnection> connectionFactory;
   private final @Nullable ClientConnection[] connections;
+
+  /** By connection index, when a deliberate stall stops being the cause of a missing connection. */
+  private final long[] stallEndMicros;
+
   private final Set<String> probedNodes = new HashSet<>();
   private boolean draining;
 
@@ -45,20 +52,42 @@ final class ConnectionPool {
     this.nodes = nodes;
     this.connectionFactory = connectionFactory;
     this.connections = new ClientConnection[connectionCount];
+    this.stallEndMicros = new long[connectionCount];
   }
 
   @Nullable ClientConnection findConnection(int clientIndex) {
     return connections[clientIndex % connections.length];
   }
 
+  /** Returns whether {@code conditions} stall the client's connection or caused its reconnect. */
+  boolean isStalled(int clientIndex, long nowMicros) {
+    ClientConnection connection = findConnection(clientIndex);
+    if (connection != null && (connection.isStalled() || connection.isOpen())) {
+      return connection.isStalled();
+    }
+    return nowMicros < stallEndMicros[clientIndex % connections.length];
+  }
+
+  /** Returns the number of writes in flight on the connections that {@code conditions} stall. */
+  long countStalledWrites() {
+    return Arrays.stream(connections)
+        .filter(Objects::nonNull)
+        .filter(ClientConnection::isStalled)
+        .mapToLong(ClientConnection::getInFlightCount)
+        .sum();
+  }
+
   /**
    * Closes the connections that timed out or drained, and looks for a primary if any is missing.
    */
-  void maintainConnections(long oldestAllowedMicros) {
+  void maintainConnections(long nowMicros, long oldestAllowedMicros) {
     boolean missing = false;
     for (int index = 0; index < connections.length; index++) {
       ClientConnection connection = connections[index];
       if (connection == null || connection.isClosed()) {
+        if (connection != null && connection.isStalled()) {
+          stallEndMicros[index] = nowMicros + MAX_STALL_RECONNECT_MICROS;
+        }
         connections[index] = null;
         missing = true;
       } else {

@@ -10,6 +10,8 @@ import org.apache.commons.rng.sampling.distribution.AliasMethodDiscreteSampler;
 import org.apache.commons.rng.sampling.distribution.DiscreteSampler;
 import org.apache.commons.rng.simple.RandomSource;
 import org.lossmeter.adapter.WriteConnection;
+import org.lossmeter.load.RateSchedule;
+import org.lossmeter.load.SlotCounters;
 import org.lossmeter.load.stream.ClientJournal;
 import org.lossmeter.load.stream.MarkFile;
 import org.lossmeter.load.stream.StreamNames;
@@ -19,12 +21,10 @@ import org.lossmeter.settings.TrialSettings;
 
 /** The open loop: gives each due slot to a random client, whatever became of its earlier writes. */
 final class LoadGenerator {
-  /** Older slots are dropped and count as not offered, so a pause causes no unbounded burst. */
+  /** Older slots are dropped, so a pause causes no unbounded burst. */
   private static final long MAX_LATENESS_MICROS = 250_000;
 
-  /**
-   * Bounds the memory for a database that reads without replying. Further slots are not offered.
-   */
+  /** Bounds the memory for a database that reads without replying. Further slots are skipped. */
   private static final long MAX_WRITES_IN_FLIGHT = 4_000_000;
 
   private final LoadSettings load;
@@ -36,11 +36,20 @@ final class LoadGenerator {
   private final MarkFile markFile;
   private final ConnectionPool pool;
   private final List<ClientConnection> unflushed = new ArrayList<>();
+  private RateSchedule schedule = RateSchedule.UNCHANGED;
   private long elapsedMicros;
+  private long scheduledBeforeJoinCount;
   private long scheduledCount;
   private long sentCount;
-  private long skippedCount;
+  private long disconnectedCount;
+  private long backpressureCount;
+  private long lateCount;
+  private long unreservedCount;
+  private long stalledSkipCount;
   private long stallMicros;
+
+  /** Keeps the slot count continuous when a rate change arrives after its time. */
+  private long slotOffset;
 
   LoadGenerator(
       ProcessConfiguration worker,
@@ -63,12 +72,21 @@ final class LoadGenerator {
     this.pool = pool;
   }
 
-  /**
-   * Joins the schedule at {@code startMicros}. Earlier slots count as scheduled and not offered.
-   */
   void joinSchedule(long startMicros) {
     elapsedMicros = startMicros;
     scheduledCount = countSlots(startMicros);
+    scheduledBeforeJoinCount = scheduledCount;
+  }
+
+  RateSchedule getSchedule() {
+    return schedule;
+  }
+
+  /** Applies {@code newSchedule} to the slots that are not due yet. */
+  void setSchedule(RateSchedule newSchedule) {
+    long previousCount = countSlots(elapsedMicros);
+    schedule = newSchedule;
+    slotOffset += previousCount - countSlots(elapsedMicros);
   }
 
   /**
@@ -86,15 +104,20 @@ final class LoadGenerator {
     }
     long firstSlot =
         Math.max(scheduledCount, countSlots(Math.max(0, newElapsedMicros - MAX_LATENESS_MICROS)));
-    boolean stalled = false;
-    for (long slot = firstSlot;
-        slot < dueCount && sentCount - resolvedCount < MAX_WRITES_IN_FLIGHT;
-        slot++) {
-      stalled |= !ledgerWritable || !offerSlot(clientSampler.sample(), nowMicros);
+    lateCount += firstSlot - scheduledCount;
+    long previousUnreservedCount = unreservedCount;
+    for (long slot = firstSlot; slot < dueCount; slot++) {
+      if (sentCount - resolvedCount >= MAX_WRITES_IN_FLIGHT) {
+        backpressureCount++;
+      } else if (ledgerWritable) {
+        offerSlot(clientSampler.sample(), nowMicros);
+      } else {
+        unreservedCount++;
+      }
     }
     unflushed.forEach(ClientConnection::flushWrites);
     unflushed.clear();
-    if (stalled) {
+    if (unreservedCount > previousUnreservedCount) {
       // The time of the slots that were dropped as late is not the ledger's.
       stallMicros +=
           firstSlot > scheduledCount ? MAX_LATENESS_MICROS : newElapsedMicros - elapsedMicros;
@@ -111,25 +134,41 @@ final class LoadGenerator {
     return sentCount;
   }
 
-  long getSkippedCount() {
-    return skippedCount;
+  /** {@code stalledWriteCount} is the number of sent writes that {@code conditions} stalled. */
+  SlotCounters createCounters(long acknowledgedCount, long stalledWriteCount) {
+    return new SlotCounters(
+        scheduledCount - scheduledBeforeJoinCount,
+        sentCount,
+        disconnectedCount,
+        backpressureCount,
+        lateCount,
+        unreservedCount,
+        acknowledgedCount,
+        stalledWriteCount + stalledSkipCount);
   }
 
   long getStallMillis() {
     return TimeUnit.MICROSECONDS.toMillis(stallMicros);
   }
 
-  /** Returns false if the ledger's backpressure kept the client from using the slot. */
-  private boolean offerSlot(int clientIndex, long nowMicros) {
+  private void offerSlot(int clientIndex, long nowMicros) {
     ClientConnection connection = pool.findConnection(clientIndex);
     WriteConnection writable = connection == null ? null : connection.findWritable();
     if (connection == null || writable == null) {
-      skippedCount++;
-      return true;
+      if (connection != null && connection.isOpen()) {
+        backpressureCount++;
+      } else {
+        disconnectedCount++;
+      }
+      if (pool.isStalled(clientIndex, nowMicros)) {
+        stalledSkipCount++;
+      }
+      return;
     }
     long sequence = journal.issueSequence(clientIndex);
     if (sequence == ClientJournal.NOT_RESERVED) {
-      return false;
+      unreservedCount++;
+      return;
     }
     markFile.storeMark(clientIndex, sequence);
     if (connection.addWrite(clientIndex, nowMicros)) {
@@ -137,10 +176,12 @@ final class LoadGenerator {
     }
     connection.addUnflushedBytes(probes.sendProbe(writable, clientIds[clientIndex], sequence));
     sentCount++;
-    return true;
   }
 
   private long countSlots(long micros) {
-    return (long) (workerShare * load.computeSlotsThrough(TimeUnit.MICROSECONDS.toNanos(micros)));
+    return slotOffset
+        + (long)
+            (workerShare
+                * schedule.computeSlotsThrough(load, TimeUnit.MICROSECONDS.toNanos(micros)));
   }
 }

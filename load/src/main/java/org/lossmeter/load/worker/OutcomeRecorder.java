@@ -24,6 +24,7 @@ final class OutcomeRecorder {
   private final Histogram commitMicros = new Histogram(SIGNIFICANT_DIGITS);
   private final Deque<OldestOutcome> uncommitted = new ArrayDeque<>();
   private long resolvedCount;
+  private long stalledCount;
   private long lastTimedEntryIndex = -1;
 
   private record OldestOutcome(long entryIndex, long micros) {}
@@ -45,6 +46,15 @@ final class OutcomeRecorder {
       lastTimedEntryIndex = journal.getEntryCount();
       uncommitted.add(new OldestOutcome(lastTimedEntryIndex, nowMicros));
     }
+  }
+
+  /** Counts a write that {@code conditions} left unanswered. */
+  void countStalledWrite() {
+    stalledCount++;
+  }
+
+  long getStalledCount() {
+    return stalledCount;
   }
 
   void handleCommit(long entryCount, long nowMicros) {

@@ -6,9 +6,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.WriteClient;
 import org.lossmeter.core.Outcome;
 import org.lossmeter.ledger.LedgerWriter;
+import org.lossmeter.load.RateSchedule;
+import org.lossmeter.load.SlotCounters;
 import org.lossmeter.load.WorkerApi;
 import org.lossmeter.load.WorkerStatus;
 import org.lossmeter.load.stream.ClientJournal;
@@ -42,6 +45,7 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
   private long nextBatchMicros;
   private long lastMaintenanceMicros = -MAINTENANCE_INTERVAL_MICROS;
   private boolean released;
+  private @Nullable IllegalStateException sendFailure;
 
   /**
    * {@code clockNanos} must be monotonic. The caller calls {@link #handleTick} every few
@@ -116,6 +120,7 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
 
   @Override
   public CompletableFuture<WorkerStatus> getStatus() {
+    sendDueWrites(readClockMicros());
     return CompletableFuture.completedFuture(createStatus());
   }
 
@@ -131,21 +136,33 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
   }
 
   @Override
-  public CompletableFuture<Void> markBefore(String step) {
-    journal.markBefore(step, pool.countQueuedWrites(clientCount));
-    return CompletableFuture.completedFuture(null);
-  }
-
-  @Override
-  public CompletableFuture<Void> markAfter(String step) {
-    if (!released) {
-      journal.markAfter(step);
+  public CompletableFuture<Void> setRateSchedule(RateSchedule schedule) {
+    if (schedule.changes().size() >= generator.getSchedule().changes().size()) {
+      sendDueWrites(readClockMicros());
+      generator.setSchedule(schedule);
     }
     return CompletableFuture.completedFuture(null);
   }
 
   @Override
+  public CompletableFuture<WorkerStatus> markBefore(String step) {
+    sendDueWrites(readClockMicros());
+    journal.markBefore(step, pool.countQueuedWrites(clientCount));
+    return CompletableFuture.completedFuture(createStatus());
+  }
+
+  @Override
+  public CompletableFuture<WorkerStatus> markAfter(String step) {
+    sendDueWrites(readClockMicros());
+    if (!released) {
+      journal.markAfter(step);
+    }
+    return CompletableFuture.completedFuture(createStatus());
+  }
+
+  @Override
   public CompletableFuture<WorkerStatus> stopLoad() {
+    sendDueWrites(readClockMicros());
     state = WorkerStatus.State.STOPPED;
     pool.startDraining();
     return stopped;
@@ -158,6 +175,7 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
 
   @Override
   public void onFenced() {
+    state = WorkerStatus.State.STOPPED;
     stopLoad()
         .completeExceptionally(
             new IOException("the ledger was sealed before the worker had drained"));
@@ -165,22 +183,38 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
 
   void handleTick() {
     long nowMicros = readClockMicros();
-    if (state == WorkerStatus.State.RUNNING) {
-      elapsedMicros = nowMicros - loadStartMicros;
-      generator.sendDueWrites(
-          elapsedMicros, nowMicros, recorder.getResolvedCount(), ledger.isWritable());
+    if (sendFailure != null) {
+      throw sendFailure;
     }
+    sendDueWrites(nowMicros);
     long maintenanceAgeMicros = nowMicros - lastMaintenanceMicros;
     if (maintenanceAgeMicros >= MAINTENANCE_INTERVAL_MICROS) {
       // After a pause of this process, the replies in its sockets are read before any timeout.
       boolean paused = maintenanceAgeMicros > 2 * MAINTENANCE_INTERVAL_MICROS;
-      pool.maintainConnections((paused ? lastMaintenanceMicros : nowMicros) - timeoutMicros);
+      pool.maintainConnections(
+          nowMicros, (paused ? lastMaintenanceMicros : nowMicros) - timeoutMicros);
       lastMaintenanceMicros = nowMicros;
     }
     if (nowMicros >= nextBatchMicros) {
       nextBatchMicros = (nowMicros / batchIntervalMicros + 1) * batchIntervalMicros;
       journal.flushEntries();
       advanceState();
+    }
+  }
+
+  /** RPC calls run this too, so that their counters include every slot that is due. */
+  private void sendDueWrites(long nowMicros) {
+    if (state != WorkerStatus.State.RUNNING || sendFailure != null) {
+      return;
+    }
+    elapsedMicros = nowMicros - loadStartMicros;
+    try {
+      generator.sendDueWrites(
+          elapsedMicros, nowMicros, recorder.getResolvedCount(), ledger.isWritable());
+    } catch (RuntimeException | Error e) {
+      // The RPC server would only report it, so the next tick ends the process.
+      sendFailure = new IllegalStateException("sending the due writes failed", e);
+      throw sendFailure;
     }
   }
 
@@ -204,22 +238,31 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
   }
 
   private WorkerStatus createStatus() {
+    long stalledInFlightCount = pool.countStalledWrites();
+    SlotCounters slots =
+        generator.createCounters(
+            recorder.getCount(Outcome.ACKNOWLEDGED),
+            recorder.getStalledCount() + stalledInFlightCount);
+    long skippedCount = slots.skippedDisconnected() + slots.skippedBackpressure();
     return new WorkerStatus(
         incarnation,
         state,
         TimeUnit.MICROSECONDS.toMillis(elapsedMicros),
         generator.getScheduledCount(),
-        generator.getSentCount() + generator.getSkippedCount(),
-        generator.getSentCount(),
-        recorder.getCount(Outcome.ACKNOWLEDGED),
+        slots.sent() + skippedCount,
+        slots.sent(),
+        slots.acknowledged(),
         recorder.getCount(Outcome.UNANSWERED),
         recorder.getCount(Outcome.REJECTED),
-        generator.getSkippedCount(),
+        skippedCount,
         recorder.getAcknowledgedByNode(),
         generator.getStallMillis(),
         ledger.getBacklogBytes(),
         recorder.summarizeCommitLatency(),
-        recorder.summarizeWriteLatency());
+        recorder.summarizeWriteLatency(),
+        slots,
+        slots.sent() - recorder.getResolvedCount() - stalledInFlightCount,
+        generator.getSchedule());
   }
 
   private long readClockMicros() {
