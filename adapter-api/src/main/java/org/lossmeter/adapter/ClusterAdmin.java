@@ -6,16 +6,29 @@ import java.util.List;
 
 /**
  * Reads and changes the nodes' roles. Thread-safe. Every call blocks, with a timeout, and is
- * idempotent.
+ * idempotent. Any call may throw a {@link PermanentSetupException}.
  */
 public interface ClusterAdmin extends AutoCloseable {
   /** Makes the first node the primary of term 1, with the others as its replicas. */
   void initializeCluster() throws IOException;
 
-  /** Throws unless the requested replication mode is active towards both replicas. */
+  /**
+   * Throws unless the requested replication mode is active towards every replica.
+   *
+   * @throws PermanentSetupException if any node's settings contradict the trial's
+   */
   void confirmReplication(String primary) throws IOException;
 
   NodeStatus getStatus(String node) throws IOException;
+
+  /**
+   * Asks the failover tool whether it regards the primary as failed or is replacing it. Returns
+   * false for a tool that cannot be asked. An election that shows in the nodes' terms is found by
+   * {@link NodeStatus#hasTermWithoutPrimary} instead.
+   */
+  default boolean isElectionUnderWay() throws IOException {
+    return false;
+  }
 
   /**
    * Makes {@code node} durably adopt {@code term} and refuse older terms, then returns its status.
@@ -31,11 +44,12 @@ public interface ClusterAdmin extends AutoCloseable {
 
   void repoint(String node, long term, String primary) throws IOException;
 
+  /** No role change ends a stall; a restart of the node does. */
   void setApplyStalled(String node, boolean stalled) throws IOException;
 
   /**
-   * Ends the node's load connections, commits a barrier write and waits until its own log is
-   * applied.
+   * Ends the node's load connections and waits until it has applied its own log. It writes nothing,
+   * so it needs no replica, and it starts no stopped applier.
    */
   void prepareFinalRead(String node, Duration timeout) throws IOException;
 

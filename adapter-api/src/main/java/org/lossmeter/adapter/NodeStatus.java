@@ -1,5 +1,6 @@
 package org.lossmeter.adapter;
 
+import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -7,11 +8,15 @@ import org.jspecify.annotations.Nullable;
  * A node's own account of its role. It steers a failover and never changes a count.
  *
  * @param processIdentity changes with every restart
+ * @param primary whether the node accepts clients' writes, whatever role a manager gave it. Its
+ *     commits may still wait for a replica
  * @param upstream the node that this one replicates from, if any
  * @param replicaSet on a primary, the replicas whose confirmations count in this term
  * @param diskUnverified whether the process has not caught up with a primary since it started, so
  *     that its disk may be an old copy. Only for databases whose {@code term} and {@code synced}
  *     survive every restart
+ * @param diskIncomplete whether the node started from an empty or corrupt disk and has not caught
+ *     up since
  */
 public record NodeStatus(
     String node,
@@ -23,7 +28,8 @@ public record NodeStatus(
     Position received,
     Position synced,
     Position applied,
-    boolean diskUnverified) {
+    boolean diskUnverified,
+    boolean diskIncomplete) {
   /** Creates the status of a node whose disk the failover manager does not check. */
   public NodeStatus(
       String node,
@@ -45,6 +51,32 @@ public record NodeStatus(
         received,
         synced,
         applied,
+        false,
+        false);
+  }
+
+  public NodeStatus(
+      String node,
+      String processIdentity,
+      boolean primary,
+      long term,
+      @Nullable String upstream,
+      List<String> replicaSet,
+      Position received,
+      Position synced,
+      Position applied,
+      boolean diskUnverified) {
+    this(
+        node,
+        processIdentity,
+        primary,
+        term,
+        upstream,
+        replicaSet,
+        received,
+        synced,
+        applied,
+        diskUnverified,
         false);
   }
 
@@ -53,6 +85,17 @@ public record NodeStatus(
     Position unknown = new Position(0, 0);
     return new NodeStatus(
         node, processIdentity, primary, 0, null, List.of(), unknown, unknown, unknown);
+  }
+
+  /**
+   * Returns whether one of {@code statuses} is fenced in a term above that of every primary, so
+   * that an election has begun and not ended.
+   */
+  public static boolean hasTermWithoutPrimary(Collection<NodeStatus> statuses) {
+    long primaryTerm =
+        statuses.stream().filter(NodeStatus::primary).mapToLong(NodeStatus::term).max().orElse(0);
+    return statuses.stream()
+        .anyMatch(status -> status.upstream == null && status.term > primaryTerm);
   }
 
   public NodeStatus withTerm(long newTerm) {
@@ -66,6 +109,7 @@ public record NodeStatus(
         received,
         synced,
         applied,
-        diskUnverified);
+        diskUnverified,
+        diskIncomplete);
   }
 }

@@ -11,7 +11,7 @@ public interface RowReader extends AutoCloseable {
   void readState(String node, Supplier<RowSink> sinks) throws IOException;
 
   /** Reads the node's own commit log. Called only if {@link #isLogReadable}. */
-  void readLog(String node, Supplier<RowSink> sinks) throws IOException;
+  LogCoverage readLog(String node, Supplier<RowSink> sinks) throws IOException;
 
   @Override
   void close();

@@ -11,6 +11,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
+import org.lossmeter.adapter.LogCoverage;
 import org.lossmeter.adapter.RowReader;
 import org.lossmeter.adapters.resp.RespClient;
 import org.lossmeter.core.RowSink;
@@ -67,7 +68,7 @@ final class BuiltinRowReader implements RowReader {
   }
 
   @Override
-  public void readLog(String node, Supplier<RowSink> sinks) throws IOException {
+  public LogCoverage readLog(String node, Supplier<RowSink> sinks) throws IOException {
 
     readFile(
         node,
@@ -75,6 +76,7 @@ final class BuiltinRowReader implements RowReader {
         requestSnapshot(node, WriteAheadLog.FILE_NAME),
         BuiltinRowReader::createLogDecoder,
         sinks);
+    return LogCoverage.COMPLETE;
   }
 
   @Override

@@ -20,7 +20,8 @@ public final class NodeReports {
         convertPosition(report.received()),
         convertPosition(report.synced()),
         convertPosition(report.applied()),
-        report.diskUnverified());
+        report.diskUnverified(),
+        !report.caughtUp());
   }
 
   private static Position convertPosition(LogPosition position) {

@@ -51,6 +51,11 @@ final class BinlogFileReader extends BinaryLogClient.AbstractLifecycleListener {
     tableName = ProbeTable.forAttempt(plan.attemptId()).name();
   }
 
+  /** Returns whether the server wrote no file before this one. */
+  boolean isFirstFile() {
+    return fileName.endsWith(".000001");
+  }
+
   void readRows(String node, RowSink sink) throws IOException {
     try (Socket socket = new Socket()) {
       socket.setSoTimeout(READ_TIMEOUT_MILLIS);

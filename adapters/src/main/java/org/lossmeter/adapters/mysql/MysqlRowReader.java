@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.lossmeter.adapter.AdapterContext;
+import org.lossmeter.adapter.LogCoverage;
 import org.lossmeter.adapter.RowReader;
 import org.lossmeter.adapters.sql.ParallelReads;
 import org.lossmeter.adapters.sql.ProbeTable;
@@ -42,7 +43,7 @@ record MysqlRowReader(AdapterContext context) implements RowReader {
   }
 
   @Override
-  public void readLog(String node, Supplier<RowSink> sinks) throws IOException {
+  public LogCoverage readLog(String node, Supplier<RowSink> sinks) throws IOException {
     List<BinlogFileReader> files = new ArrayList<>();
     try (SqlSessionPool pool = new SqlSessionPool(createConnector())) {
       pool.runUpdate(
@@ -66,6 +67,7 @@ record MysqlRowReader(AdapterContext context) implements RowReader {
             files.get(index).readRows(node, sink);
           }
         });
+    return files.get(0).isFirstFile() ? LogCoverage.COMPLETE : LogCoverage.PURGED;
   }
 
   @Override

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import org.lossmeter.adapter.LogCoverage;
 import org.lossmeter.adapter.RowReader;
 import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.sql.SqlConnector;
@@ -48,7 +49,7 @@ record PostgresqlRowReader(SqlConnector connector, ProbeTable table) implements 
   }
 
   @Override
-  public void readLog(String node, Supplier<RowSink> sinks) throws IOException {
+  public LogCoverage readLog(String node, Supplier<RowSink> sinks) throws IOException {
     throw new IOException("the WAL of " + node + " is not readable");
   }
 

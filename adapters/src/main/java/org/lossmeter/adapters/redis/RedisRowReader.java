@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.lossmeter.adapter.AdapterContext;
+import org.lossmeter.adapter.LogCoverage;
 import org.lossmeter.adapter.RowReader;
 import org.lossmeter.adapters.sql.ParallelReads;
 import org.lossmeter.core.RowSink;
@@ -66,7 +67,7 @@ final class RedisRowReader implements RowReader {
   }
 
   @Override
-  public void readLog(String node, Supplier<RowSink> sinks) throws IOException {
+  public LogCoverage readLog(String node, Supplier<RowSink> sinks) throws IOException {
     throw new IOException("the append-only file of " + node + " is not readable");
   }
 
