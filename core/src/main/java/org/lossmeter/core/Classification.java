@@ -1,5 +1,10 @@
 package org.lossmeter.core;
 
+import static org.lossmeter.core.Outcome.ACKNOWLEDGED;
+import static org.lossmeter.core.Outcome.REJECTED;
+import static org.lossmeter.core.Outcome.UNANSWERED;
+import static org.lossmeter.core.Outcome.UNCOVERED;
+
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
@@ -9,6 +14,7 @@ public final class Classification {
   private final Map<Outcome, IdentitySet> identitiesByOutcome = new EnumMap<>(Outcome.class);
   private final IdentitySet issued;
   private final IdentitySet present;
+  private final IdentitySet logOnly;
   private final IdentitySet lost;
   private final IdentitySet indeterminate;
 
@@ -18,11 +24,11 @@ public final class Classification {
       identitiesByOutcome.put(outcome, recording.outcomes().getIdentities(outcome));
     }
     issued = recording.outcomes().getIssued();
-    IdentitySet stored = recording.state().valid().union(recording.log().valid());
-    IdentitySet acknowledged = getIdentities(Outcome.ACKNOWLEDGED);
-    present = issued.intersect(stored);
-    lost = acknowledged.subtract(stored);
-    indeterminate = issued.subtract(acknowledged).subtract(stored);
+    present = issued.intersect(recording.state().valid());
+    IdentitySet absent = issued.subtract(recording.state().valid());
+    logOnly = absent.intersect(recording.log().valid());
+    lost = absent.intersect(getIdentities(ACKNOWLEDGED)).subtract(logOnly);
+    indeterminate = absent.subtract(getIdentities(ACKNOWLEDGED)).union(logOnly);
   }
 
   /** Returns the writes of {@code writeClass}. Callers must not modify the set. */
@@ -39,6 +45,11 @@ public final class Classification {
     return Objects.requireNonNull(identitiesByOutcome.get(outcome));
   }
 
+  /** Returns the indeterminate writes that are in the log. Callers must not modify the set. */
+  public IdentitySet getLogOnly() {
+    return logOnly;
+  }
+
   /**
    * Counts one client's writes. Each field comes from its own set, so that {@link Counts} checks
    * the partition.
@@ -49,13 +60,17 @@ public final class Classification {
         present.getRanges(clientId).getCardinality(),
         lost.getRanges(clientId).getCardinality(),
         indeterminate.getRanges(clientId).getCardinality(),
-        countCell(clientId, Outcome.ACKNOWLEDGED, present),
-        countCell(clientId, Outcome.UNANSWERED, present),
-        countCell(clientId, Outcome.UNANSWERED, indeterminate),
-        countCell(clientId, Outcome.REJECTED, present),
-        countCell(clientId, Outcome.REJECTED, indeterminate),
-        countCell(clientId, Outcome.UNCOVERED, present),
-        countCell(clientId, Outcome.UNCOVERED, indeterminate));
+        countCell(clientId, ACKNOWLEDGED, present),
+        countCell(clientId, ACKNOWLEDGED, logOnly),
+        countCell(clientId, UNANSWERED, present),
+        countCell(clientId, UNANSWERED, indeterminate),
+        countCell(clientId, UNANSWERED, logOnly),
+        countCell(clientId, REJECTED, present),
+        countCell(clientId, REJECTED, indeterminate),
+        countCell(clientId, REJECTED, logOnly),
+        countCell(clientId, UNCOVERED, present),
+        countCell(clientId, UNCOVERED, indeterminate),
+        countCell(clientId, UNCOVERED, logOnly));
   }
 
   private long countCell(int clientId, Outcome outcome, IdentitySet identities) {

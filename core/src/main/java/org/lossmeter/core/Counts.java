@@ -2,10 +2,14 @@ package org.lossmeter.core;
 
 /**
  * Every issued write, counted once by its outcome in the ledger and its presence on the new
- * primary. The constructor checks that the totals equal the sums of the cells.
+ * primary. Present means in the state, and absent means not in the state. The constructor checks
+ * that the totals equal the sums of the cells.
  *
- * @param lost acknowledged and absent
- * @param indeterminate absent, with no ack in the ledger
+ * @param lost acknowledged, and in neither the state nor the log
+ * @param indeterminate absent and not lost
+ * @param acknowledgedLogOnly acknowledged and only in the log, so neither present nor lost
+ * @param unansweredLogOnly the part of {@code unansweredAbsent} that is in the log; likewise {@code
+ *     rejectedLogOnly} and {@code uncoveredLogOnly}
  */
 public record Counts(
     long issued,
@@ -13,13 +17,17 @@ public record Counts(
     long lost,
     long indeterminate,
     long acknowledgedPresent,
+    long acknowledgedLogOnly,
     long unansweredPresent,
     long unansweredAbsent,
+    long unansweredLogOnly,
     long rejectedPresent,
     long rejectedAbsent,
+    long rejectedLogOnly,
     long uncoveredPresent,
-    long uncoveredAbsent) {
-  public static final Counts ZERO = new Counts(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+    long uncoveredAbsent,
+    long uncoveredLogOnly) {
+  public static final Counts ZERO = new Counts(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
 
   public Counts {
     requireSum("issued", issued, present + lost + indeterminate);
@@ -27,19 +35,26 @@ public record Counts(
         "present",
         present,
         acknowledgedPresent + unansweredPresent + rejectedPresent + uncoveredPresent);
-    requireSum("indeterminate", indeterminate, unansweredAbsent + rejectedAbsent + uncoveredAbsent);
+    requireSum(
+        "indeterminate",
+        indeterminate,
+        acknowledgedLogOnly + unansweredAbsent + rejectedAbsent + uncoveredAbsent);
   }
 
   public long countAcknowledged() {
-    return acknowledgedPresent + lost;
+    return acknowledgedPresent + acknowledgedLogOnly + lost;
   }
 
   public long countUncovered() {
     return uncoveredPresent + uncoveredAbsent;
   }
 
+  public long countLogOnly() {
+    return acknowledgedLogOnly + unansweredLogOnly + rejectedLogOnly + uncoveredLogOnly;
+  }
+
   public LossBounds computeLossBounds() {
-    return new LossBounds(lost, lost + uncoveredAbsent);
+    return new LossBounds(lost, lost + acknowledgedLogOnly + uncoveredAbsent);
   }
 
   public Counts add(Counts other) {
@@ -49,12 +64,16 @@ public record Counts(
         lost + other.lost,
         indeterminate + other.indeterminate,
         acknowledgedPresent + other.acknowledgedPresent,
+        acknowledgedLogOnly + other.acknowledgedLogOnly,
         unansweredPresent + other.unansweredPresent,
         unansweredAbsent + other.unansweredAbsent,
+        unansweredLogOnly + other.unansweredLogOnly,
         rejectedPresent + other.rejectedPresent,
         rejectedAbsent + other.rejectedAbsent,
+        rejectedLogOnly + other.rejectedLogOnly,
         uncoveredPresent + other.uncoveredPresent,
-        uncoveredAbsent + other.uncoveredAbsent);
+        uncoveredAbsent + other.uncoveredAbsent,
+        uncoveredLogOnly + other.uncoveredLogOnly);
   }
 
   private static void requireSum(String name, long total, long sum) {

@@ -1,4 +1,4 @@
 package org.lossmeter.core;
 
-/** Inclusive bounds on the writes that a client saw acknowledged and that the new primary lacks. */
+/** Inclusive bounds on the acknowledged writes that no query of the new primary returns. */
 public record LossBounds(long lower, long upper) {}

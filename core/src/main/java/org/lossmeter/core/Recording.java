@@ -30,12 +30,17 @@ public record Recording(
 
   /** Returns a recording without writes, for a {@code trial} that states its invalidity. */
   public static Recording createInvalid(TrialRecord trial, List<Event> events) {
+    return createInvalid(trial, events, new Outcomes(), List.of());
+  }
+
+  /** Returns an invalid recording that keeps the sealed ledger's content. It gives no count. */
+  public static Recording createInvalid(
+      TrialRecord trial, List<Event> events, Outcomes outcomes, List<Marker> markers) {
     if (trial.invalidity() == null) {
       throw new IllegalArgumentException(
           "trial.invalidity is null for attempt " + trial.attemptId());
     }
-    return new Recording(
-        trial, events, new Outcomes(), List.of(), RowScan.empty(), RowScan.empty());
+    return new Recording(trial, events, outcomes, markers, RowScan.empty(), RowScan.empty());
   }
 
   /**

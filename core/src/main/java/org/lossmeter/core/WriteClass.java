@@ -2,10 +2,10 @@ package org.lossmeter.core;
 
 /** The three classes that partition the issued writes. */
 public enum WriteClass {
-  /** In the new primary's state or log, whatever the outcome. */
+  /** In the new primary's state, whatever the outcome. */
   PRESENT,
-  /** Acknowledged and absent. */
+  /** Acknowledged, and in neither the state nor the log. */
   LOST,
-  /** Absent, with no ack in the ledger. */
+  /** Only in the log, or in neither the state nor the log with no ack in the ledger. */
   INDETERMINATE
 }

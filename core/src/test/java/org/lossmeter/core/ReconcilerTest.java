@@ -12,16 +12,26 @@ import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.core.LossWindow.LostRange;
 
 class ReconcilerTest {
+  private enum Location {
+    STATE,
+    LOG_ONLY,
+    NEITHER
+  }
+
   /** One write of the naive model, which keeps no ranges. */
-  private record ModelWrite(int clientId, long sequence, Outcome outcome, boolean stored) {
+  private record ModelWrite(int clientId, long sequence, Outcome outcome, Location location) {
     WriteClass classifyWrite() {
-      if (stored) {
-        return WriteClass.PRESENT;
-      }
-      return outcome == Outcome.ACKNOWLEDGED ? WriteClass.LOST : WriteClass.INDETERMINATE;
+      return switch (location) {
+        case STATE -> WriteClass.PRESENT;
+        case LOG_ONLY -> WriteClass.INDETERMINATE;
+        case NEITHER ->
+            outcome == Outcome.ACKNOWLEDGED ? WriteClass.LOST : WriteClass.INDETERMINATE;
+      };
     }
   }
 
@@ -46,8 +56,7 @@ class ReconcilerTest {
     assertThat(result.counts()).isEqualTo(countModel(writes));
     assertThat(result.lossBounds().upper())
         .isEqualTo(
-            countCell(writes, Outcome.ACKNOWLEDGED, false)
-                + countCell(writes, Outcome.UNCOVERED, false));
+            countAbsent(writes, Outcome.ACKNOWLEDGED) + countAbsent(writes, Outcome.UNCOVERED));
     for (TrialResult.ClientCounts client : result.clients()) {
       assertThat(client.counts())
           .isEqualTo(
@@ -57,6 +66,23 @@ class ReconcilerTest {
     assertThat(result.lossWindows().stream().flatMap(ReconcilerTest::expandWindow))
         .containsExactlyInAnyOrderElementsOf(
             writes.stream().filter(write -> write.classifyWrite() == WriteClass.LOST).toList());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ACKNOWLEDGED,4", "UNCOVERED,4", "UNANSWERED,0", "REJECTED,0"})
+  void countsLogOnlyWritesAsIndeterminate(Outcome outcome, long expectedUpperBound) {
+    RecordingBuilder builder =
+        new RecordingBuilder()
+            .addPresent(1, 1, 96, Outcome.ACKNOWLEDGED)
+            .addAbsent(1, 97, 100, outcome);
+    builder.log.add(1, 97, 100);
+
+    TrialResult result = builder.reconcile();
+
+    assertThat(result.verdict()).isEqualTo(Verdict.INCONCLUSIVE);
+    assertThat(result.counts().indeterminate()).isEqualTo(4);
+    assertThat(result.lossBounds()).isEqualTo(new LossBounds(0, expectedUpperBound));
+    assertThat(result.anomalies()).extracting(Anomaly::kind).containsExactly(Anomaly.Kind.LOG_ONLY);
   }
 
   @Test
@@ -147,7 +173,9 @@ class ReconcilerTest {
     return window.ranges().stream()
         .flatMapToLong(range -> LongStream.rangeClosed(range.firstSequence(), range.lastSequence()))
         .mapToObj(
-            sequence -> new ModelWrite(window.clientId(), sequence, Outcome.ACKNOWLEDGED, false));
+            sequence ->
+                new ModelWrite(
+                    window.clientId(), sequence, Outcome.ACKNOWLEDGED, Location.NEITHER));
   }
 
   private static List<ModelWrite> generateWrites(Random random, RecordingBuilder builder) {
@@ -170,7 +198,7 @@ class ReconcilerTest {
                   random.nextBoolean()
                       ? Outcome.ACKNOWLEDGED
                       : List.of(Outcome.values()).get(random.nextInt(4)),
-                  inState || inLog));
+                  inState ? Location.STATE : inLog ? Location.LOG_ONLY : Location.NEITHER));
         }
       }
     }
@@ -193,18 +221,27 @@ class ReconcilerTest {
         Collections.frequency(classes, WriteClass.PRESENT),
         Collections.frequency(classes, WriteClass.LOST),
         Collections.frequency(classes, WriteClass.INDETERMINATE),
-        countCell(writes, Outcome.ACKNOWLEDGED, true),
-        countCell(writes, Outcome.UNANSWERED, true),
-        countCell(writes, Outcome.UNANSWERED, false),
-        countCell(writes, Outcome.REJECTED, true),
-        countCell(writes, Outcome.REJECTED, false),
-        countCell(writes, Outcome.UNCOVERED, true),
-        countCell(writes, Outcome.UNCOVERED, false));
+        countCell(writes, Outcome.ACKNOWLEDGED, Location.STATE),
+        countCell(writes, Outcome.ACKNOWLEDGED, Location.LOG_ONLY),
+        countCell(writes, Outcome.UNANSWERED, Location.STATE),
+        countAbsent(writes, Outcome.UNANSWERED),
+        countCell(writes, Outcome.UNANSWERED, Location.LOG_ONLY),
+        countCell(writes, Outcome.REJECTED, Location.STATE),
+        countAbsent(writes, Outcome.REJECTED),
+        countCell(writes, Outcome.REJECTED, Location.LOG_ONLY),
+        countCell(writes, Outcome.UNCOVERED, Location.STATE),
+        countAbsent(writes, Outcome.UNCOVERED),
+        countCell(writes, Outcome.UNCOVERED, Location.LOG_ONLY));
   }
 
-  private static long countCell(List<ModelWrite> writes, Outcome outcome, boolean stored) {
+  private static long countAbsent(List<ModelWrite> writes, Outcome outcome) {
+    return countCell(writes, outcome, Location.LOG_ONLY)
+        + countCell(writes, outcome, Location.NEITHER);
+  }
+
+  private static long countCell(List<ModelWrite> writes, Outcome outcome, Location location) {
     return writes.stream()
-        .filter(write -> write.outcome() == outcome && write.stored() == stored)
+        .filter(write -> write.outcome() == outcome && write.location() == location)
         .count();
   }
 }

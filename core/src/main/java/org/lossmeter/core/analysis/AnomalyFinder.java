@@ -29,7 +29,7 @@ public final class AnomalyFinder {
             collectCorruptRows(state, log),
             createAnomaly(
                 Anomaly.Kind.REJECTED_PRESENT,
-                recording.outcomes().getIdentities(Outcome.REJECTED).intersect(stored)))
+                recording.outcomes().getIdentities(Outcome.REJECTED).intersect(state.valid())))
         .filter(anomaly -> anomaly.count() > 0)
         .toList();
   }
