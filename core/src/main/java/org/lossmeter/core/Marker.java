@@ -11,6 +11,9 @@ public record Marker(int clientId, String step, long before, long after) {
   /** The step whose {@code before} marker is offset 0 of a loss window. */
   public static final String REFERENCE_STEP = "fault";
 
+  /** Marks the start of the interval before a fault in which the load must be acknowledged. */
+  public static final String WINDOW_STEP = "lossmeter:window";
+
   public Marker {
     if (before < 0 || after < before) {
       throw new IllegalArgumentException(

@@ -22,7 +22,10 @@ public enum Reason {
   NO_FAILOVER,
   UNPLANNED_DATABASE_FAULT,
   NO_ACKS_BEFORE_FAULT,
-  UNDER_LOAD;
+  UNDER_LOAD,
+  INSUFFICIENT_ACKS,
+  NOT_SETTLED,
+  UNREAD_PRIMARY;
 
   /** Returns the lowercase name used in files and reports. */
   @JsonValue

@@ -4,6 +4,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.core.analysis.EvidenceSummaries;
+import org.lossmeter.core.observation.Observations;
 
 /**
  * The content of {@code trial.json}. Absent evidence never supports zero loss.
@@ -12,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * @param settings the resolved trial settings
  * @param placement machine by process name
  * @param logReadable false if the database has no readable log, so that presence rests on its state
+ * @param faultEvidence like {@code failover} and {@code load}, the evidence of format 1. Later
+ *     formats hold them as summaries of {@code observations}, and no rule reads them
+ * @param observations null in format 1, and if the controller reported none
  */
 public record TrialRecord(
     int formatVersion,
@@ -27,7 +32,8 @@ public record TrialRecord(
     @Nullable FaultEvidence faultEvidence,
     @Nullable FailoverEvidence failover,
     @Nullable LoadEvidence load,
-    boolean logReadable) {
+    boolean logReadable,
+    @Nullable Observations observations) {
   public static final int FORMAT_VERSION = 1;
 
   public TrialRecord {
@@ -37,5 +43,59 @@ public record TrialRecord(
     Objects.requireNonNull(settings, "settings");
     labels = Map.copyOf(labels);
     placement = Map.copyOf(placement);
+  }
+
+  /** Creates a record without observations. */
+  public TrialRecord(
+      int formatVersion,
+      String buildVersion,
+      String attemptId,
+      Map<String, String> labels,
+      String fault,
+      long seed,
+      JsonNode settings,
+      Map<String, String> placement,
+      @Nullable Invalidity invalidity,
+      @Nullable SealEvidence seal,
+      @Nullable FaultEvidence faultEvidence,
+      @Nullable FailoverEvidence failover,
+      @Nullable LoadEvidence load,
+      boolean logReadable) {
+    this(
+        formatVersion,
+        buildVersion,
+        attemptId,
+        labels,
+        fault,
+        seed,
+        settings,
+        placement,
+        invalidity,
+        seal,
+        faultEvidence,
+        failover,
+        load,
+        logReadable,
+        null);
+  }
+
+  /** Returns this record with {@code observed} and its summaries. */
+  public TrialRecord withObservations(Observations observed) {
+    return new TrialRecord(
+        formatVersion,
+        buildVersion,
+        attemptId,
+        labels,
+        fault,
+        seed,
+        settings,
+        placement,
+        invalidity,
+        seal,
+        EvidenceSummaries.summarizeFault(observed),
+        EvidenceSummaries.summarizeFailover(observed),
+        EvidenceSummaries.summarizeLoad(observed),
+        logReadable,
+        observed);
   }
 }

@@ -1,0 +1,98 @@
+package org.lossmeter.core.analysis;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.lossmeter.core.Durations;
+import org.lossmeter.core.Marker;
+import org.lossmeter.core.Outcome;
+import org.lossmeter.core.Reason;
+import org.lossmeter.core.Recording;
+import org.lossmeter.core.observation.LoadObservation;
+import org.lossmeter.core.observation.ReadObservation;
+import org.lossmeter.core.observation.RoleHistory;
+import org.lossmeter.core.observation.RoleObservation;
+import org.lossmeter.core.observation.RoundObservation;
+
+/** Decides whether the node that a round read is the settled result of a failover. */
+public final class FailoverRules {
+  private FailoverRules() {}
+
+  /** Returns whether the round read the node that was primary at its reference step. */
+  public static boolean isRecovery(RoundObservation round, RoleHistory history) {
+    ReadObservation read = round.read();
+    return read != null
+        && findOldPrimary(round, history)
+            .filter(primary -> primary.node().equals(read.node()))
+            .isPresent();
+  }
+
+  /** A promotion that preceded the reference step is no reaction to it. */
+  static Optional<RoleObservation> findOldPrimary(RoundObservation round, RoleHistory history) {
+    return round.steps().stream()
+        .filter(step -> step.name().equals(Marker.REFERENCE_STEP))
+        .findFirst()
+        .or(round::findFirstInjection)
+        .flatMap(step -> history.findLastPrimary(step.startMillis()));
+  }
+
+  static boolean hasAcknowledgedAfterPromotion(RoundObservation round, String node) {
+    LoadObservation promotion = round.promotion();
+    LoadObservation end = round.end();
+    return promotion != null
+        && end != null
+        && end.countAcknowledgedBy(node) > promotion.countAcknowledgedBy(node);
+  }
+
+  static void checkFailover(
+      Recording recording,
+      RoundObservation round,
+      long faultMillis,
+      RoleHistory history,
+      Map<Reason, String> reasons) {
+    ReadObservation read = round.read();
+    if (read == null) {
+      reasons.put(Reason.UNREAD_PRIMARY, "no read followed the fault");
+      return;
+    }
+    JsonNode settings = recording.trial().settings();
+    if (isRecovery(round, history) && settings.at("/fault/requires_failover").asBoolean(true)) {
+      reasons.put(
+          Reason.NO_FAILOVER, "no other node took over: " + read.node() + " is still primary");
+    } else if (!hasAcknowledgedAfterPromotion(round, read.node())
+        || !recording
+            .outcomes()
+            .getIdentitiesByNode(Outcome.ACKNOWLEDGED)
+            .containsKey(read.node())) {
+      reasons.put(Reason.NO_FAILOVER, read.node() + " was promoted but acknowledged no write");
+    }
+    String settleTime = settings.at("/failover/settle_time").textValue();
+    Long effectsEndMillis = round.effectsEndMillis();
+    if (settleTime == null
+        || effectsEndMillis == null
+        || !hasSettled(history, read, effectsEndMillis, Durations.parse(settleTime).toMillis())) {
+      reasons.put(
+          Reason.NOT_SETTLED,
+          read.node()
+              + " was not the only primary, with no election, from failover.settle_time before the read to its end");
+    }
+    List<String> succession = history.listSuccession(faultMillis, read.endMillis());
+    if (Set.copyOf(succession).size() < succession.size()) {
+      reasons.put(
+          Reason.UNREAD_PRIMARY,
+          "a former primary returned before its successor was read; the primaries were "
+              + String.join(", ", succession));
+    }
+  }
+
+  private static boolean hasSettled(
+      RoleHistory history, ReadObservation read, long effectsEndMillis, long settleMillis) {
+    Optional<RoleObservation> settled =
+        history.findSettledPrimary(effectsEndMillis, read.startMillis(), settleMillis);
+    return settled.filter(primary -> primary.node().equals(read.node())).isPresent()
+        && settled.equals(
+            history.findSettledPrimary(effectsEndMillis, read.endMillis(), settleMillis));
+  }
+}
