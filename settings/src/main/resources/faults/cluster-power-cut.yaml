@@ -1,3 +1,6 @@
 # All three nodes lose power, and only the replicas return.
 - {name: fault, action: power-cut, target: databases}
 - {name: restart, action: restart, target: replicas}
+# Under safe settings the built-in database gives restarted nodes no vote, and waits for the primary.
+- {name: promotion, action: wait, until: promotion, duration: "${quorum_wait}"}
+- {name: restart-primary, action: restart, target: primary, unless: promotion} # after ${quorum_wait}

@@ -2,5 +2,8 @@
 - {name: lag, action: link-stall, target: primary, peers: replica-1}
 - {name: fall-behind, action: wait, duration: 1s}
 - {name: fault, action: signal, signal: kill, targets: [primary, replica-2]}
-- {name: hold, action: wait, duration: "${fault.duration:-6s}"}
+- {name: hold, action: wait, duration: "${fault.duration:-${past_detection}}"}
 - {name: restart, action: restart, target: replica-2}
+# Under safe settings the built-in database gives restarted nodes no vote, and waits for the primary.
+- {name: promotion, action: wait, until: promotion, duration: "${quorum_wait}"}
+- {name: restart-primary, action: restart, target: primary, unless: promotion} # after ${quorum_wait}

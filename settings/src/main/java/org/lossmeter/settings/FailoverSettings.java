@@ -10,4 +10,5 @@ public record FailoverSettings(
     boolean requireQuorum,
     boolean restartAsPrimary,
     Duration detectionTimeout,
-    Duration deadline) {}
+    Duration deadline,
+    Duration settleTime) {}

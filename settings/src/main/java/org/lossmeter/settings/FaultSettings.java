@@ -10,4 +10,5 @@ public record FaultSettings(
     List<FaultStep> steps,
     @Nullable Direction direction,
     @Nullable Duration duration,
-    @Nullable Duration at) {}
+    @Nullable Duration at,
+    boolean requiresFailover) {}

@@ -4,7 +4,11 @@ import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One primitive of a fault, with its targets still unbound. */
+/**
+ * One primitive of a fault, with its targets still unbound.
+ *
+ * @param unless the step is skipped if the latest wait for this condition saw it
+ */
 public record FaultStep(
     Action action,
     String name,
@@ -17,7 +21,8 @@ public record FaultStep(
     @Nullable WaitCondition until,
     boolean autoRestart,
     WipeMode wipe,
-    @Nullable String hook) {
+    @Nullable String hook,
+    @Nullable WaitCondition unless) {
   /** Returns a step with default values and no targets. */
   public static FaultStep of(Action action) {
     return new FaultStep(
@@ -32,6 +37,7 @@ public record FaultStep(
         null,
         true,
         WipeMode.EMPTY,
+        null,
         null);
   }
 
@@ -48,6 +54,7 @@ public record FaultStep(
         until,
         autoRestart,
         wipe,
-        hook);
+        hook,
+        unless);
   }
 }

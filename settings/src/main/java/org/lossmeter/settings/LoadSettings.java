@@ -1,25 +1,54 @@
 package org.lossmeter.settings;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The {@code load.*} settings. */
+/**
+ * The {@code load.*} settings.
+ *
+ * @param autoRate whether the rate is still to be measured, with {@code rate} as its upper limit
+ * @param onTimeout null for the database's default: both if it can cancel a statement, or else
+ *     close
+ */
 public record LoadSettings(
     int clients,
     int workers,
     long rate,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean autoRate,
     @Nullable Duration duration,
     @Nullable Long writes,
     List<LoadStage> stages,
     Duration timeout,
+    @Nullable TimeoutAction onTimeout,
     int keys,
     double keySkew,
     double clientSkew,
     List<PayloadSize> payloadBytes,
     int clientsPerConnection,
     @Nullable Endpoint tap) {
+  /** Returns these settings with a fixed rate. */
+  public LoadSettings withRate(long newRate) {
+    return new LoadSettings(
+        clients,
+        workers,
+        newRate,
+        false,
+        duration,
+        writes,
+        stages,
+        timeout,
+        onTimeout,
+        keys,
+        keySkew,
+        clientSkew,
+        payloadBytes,
+        clientsPerConnection,
+        tap);
+  }
+
   /** Returns the configured length of the load. */
   public Duration computeDuration() {
     if (duration != null) {

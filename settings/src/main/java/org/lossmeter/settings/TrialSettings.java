@@ -15,7 +15,8 @@ public record TrialSettings(
     LoadSettings load,
     FaultSettings fault,
     List<HarnessFault> harnessFaults,
-    Conditions conditions) {
+    Conditions conditions,
+    PlacementMode placement) {
   static final int DATABASE_NODES = 3;
 
   /** The load that precedes a drawn fault, where the trial is long enough. */
@@ -23,7 +24,31 @@ public record TrialSettings(
 
   public TrialSettings withSeed(long newSeed) {
     return new TrialSettings(
-        newSeed, database, replication, failover, ledger, load, fault, harnessFaults, conditions);
+        newSeed,
+        database,
+        replication,
+        failover,
+        ledger,
+        load,
+        fault,
+        harnessFaults,
+        conditions,
+        placement);
+  }
+
+  /** Returns these settings with a fixed {@code load.rate}. */
+  public TrialSettings withRate(long rate) {
+    return new TrialSettings(
+        seed,
+        database,
+        replication,
+        failover,
+        ledger,
+        load.withRate(rate),
+        fault,
+        harnessFaults,
+        conditions,
+        placement);
   }
 
   public int countProcesses(Role role) {

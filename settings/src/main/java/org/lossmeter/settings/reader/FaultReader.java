@@ -1,18 +1,13 @@
 package org.lossmeter.settings.reader;
 
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import org.apache.commons.text.StringSubstitutor;
+import java.util.function.Predicate;
 import org.lossmeter.core.Durations;
 import org.lossmeter.core.Marker;
 import org.lossmeter.settings.Direction;
@@ -47,10 +42,12 @@ public final class FaultReader {
       List.of("fault.direction", "fault.duration");
 
   private final StepReader stepReader;
+  private final Map<String, String> derivedDurations;
   private final Map<Value, Duration> offsets = new LinkedHashMap<>();
   private final List<Value> concurrentHarnessFaults = new ArrayList<>();
 
-  FaultReader(StepReader stepReader) {
+  FaultReader(StepReader stepReader, Map<String, String> derivedDurations) {
+    this.derivedDurations = derivedDurations;
     this.stepReader = stepReader;
   }
 
@@ -66,6 +63,8 @@ public final class FaultReader {
     Duration offset = section.findValue("fault.at").map(this::readOffset).orElse(null);
     type.ifPresent(Value::asName);
     String label = type.map(Value::asLabel).orElse(steps.isPresent() ? "custom" : PRESETS.get(0));
+    boolean requiresFailover =
+        section.getBoolean("fault.requires_failover", requiresFailover(label));
     if (!label.equals(NO_FAULT) && !PRESETS.contains(label)) {
       Value customSteps =
           steps.orElseThrow(
@@ -75,13 +74,13 @@ public final class FaultReader {
                           "one of "
                               + String.join(", ", PRESETS)
                               + ", none, or any name together with fault.steps"));
-      readParameters(label, "", section);
+      readParameters(label, name -> false, section);
       List<FaultStep> resolvedSteps = stepReader.readSteps(customSteps, true);
       if (resolvedSteps.isEmpty()) {
         throw customSteps.createError(
             "is empty; for a trial without a fault, set fault.type to none");
       }
-      return new FaultSettings(label, resolvedSteps, direction, duration, offset);
+      return new FaultSettings(label, resolvedSteps, direction, duration, offset, requiresFailover);
     }
     List<FaultStep> presetSteps = readPreset(label, section);
     // The resolved settings in a recording state both the preset and its steps.
@@ -90,7 +89,12 @@ public final class FaultReader {
           .get()
           .createError("differs from the preset " + label + "; give fault.type another name");
     }
-    return new FaultSettings(label, presetSteps, direction, duration, offset);
+    return new FaultSettings(label, presetSteps, direction, duration, offset, requiresFailover);
+  }
+
+  /** Returns the default of {@code fault.requires_failover}. */
+  static boolean requiresFailover(String faultType) {
+    return !faultType.equals("crash-restart");
   }
 
   HarnessFault readHarnessFault(Value value) {
@@ -137,41 +141,35 @@ public final class FaultReader {
     return offset;
   }
 
-  /**
-   * A preset refers to {@code fault.direction} and {@code fault.duration} as variables with
-   * defaults.
-   */
   private List<FaultStep> readPreset(String preset, Section section) {
-    String template = preset.equals(NO_FAULT) ? "[]" : readTemplate(preset);
-    String text = StringSubstitutor.replace(template, readParameters(preset, template, section));
-    return stepReader.readSteps(YamlFile.parseText("fault.steps", "preset " + preset, text), true);
+    if (preset.equals(NO_FAULT)) {
+      readParameters(preset, name -> false, section);
+      return List.of();
+    }
+    PresetTemplate template = new PresetTemplate(preset);
+    Map<String, String> variables = readParameters(preset, template::usesVariable, section);
+    variables.putAll(derivedDurations);
+    return stepReader.readSteps(
+        YamlFile.parseText(
+            "fault.steps", "preset " + preset, template.substituteVariables(variables)),
+        true);
   }
 
-  /** Returns the parameters that are set, and refuses any that {@code template} does not use. */
+  /** Returns the parameters that are set, and refuses any that the fault does not use. */
   private static Map<String, String> readParameters(
-      String faultType, String template, Section section) {
+      String faultType, Predicate<String> isUsed, Section section) {
     Map<String, String> parameters = new HashMap<>();
     for (String name : PRESET_PARAMETERS) {
       section
           .findValue(name)
           .ifPresent(
               value -> {
-                if (!template.contains("${" + name)) {
+                if (!isUsed.test(name)) {
                   throw value.createError("does not apply to the fault " + faultType);
                 }
                 parameters.put(name, value.asText().strip());
               });
     }
     return parameters;
-  }
-
-  private static String readTemplate(String preset) {
-    try (InputStream input =
-        Objects.requireNonNull(
-            FaultReader.class.getResourceAsStream("/faults/" + preset + ".yaml"))) {
-      return new String(input.readAllBytes(), StandardCharsets.UTF_8);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

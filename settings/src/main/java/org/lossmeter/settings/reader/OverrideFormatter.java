@@ -1,10 +1,13 @@
 package org.lossmeter.settings.reader;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.BooleanNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.lossmeter.core.Json;
 import org.lossmeter.settings.Action;
@@ -17,6 +20,14 @@ public final class OverrideFormatter {
   private static final Set<String> ALWAYS_STATED =
       Set.of("seed", "fault.type", "fault.steps", "load.clients", "load.rate", "load.workers");
 
+  /** Each of these has a default that depends on another. */
+  private static final Set<String> DEPENDENT_TIMEOUTS =
+      Set.of(
+          "failover.manager",
+          "failover.detection_timeout",
+          "failover.deadline",
+          "failover.settle_time");
+
   private OverrideFormatter() {}
 
   /** Returns {@code KEY=VALUE} arguments, without shell quoting. */
@@ -24,7 +35,15 @@ public final class OverrideFormatter {
     Map<String, JsonNode> defaults =
         flattenSettings(TrialReader.readSettings(SettingsLayer.EMPTY, 1, 0));
     defaults.keySet().removeAll(ALWAYS_STATED);
-    return flattenSettings(settings).entrySet().stream()
+    Map<String, JsonNode> values = flattenSettings(settings);
+    if (DEPENDENT_TIMEOUTS.stream()
+        .anyMatch(name -> !Objects.equals(values.get(name), defaults.get(name)))) {
+      defaults.keySet().removeAll(DEPENDENT_TIMEOUTS);
+    }
+    defaults.put(
+        "fault.requires_failover",
+        BooleanNode.valueOf(FaultReader.requiresFailover(settings.fault().type())));
+    return values.entrySet().stream()
         .filter(entry -> !entry.getValue().equals(defaults.get(entry.getKey())))
         .map(entry -> entry.getKey() + "=" + formatValue(entry.getValue()))
         .toList();
@@ -51,6 +70,9 @@ public final class OverrideFormatter {
     if (FaultReader.PRESETS.contains(settings.fault().type())
         || settings.fault().steps().isEmpty()) {
       values.remove("fault.steps");
+    }
+    if (values.remove("load.auto_rate") != null) {
+      values.put("load.rate", TextNode.valueOf("auto"));
     }
     return values;
   }

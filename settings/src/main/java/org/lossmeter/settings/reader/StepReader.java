@@ -50,8 +50,15 @@ final class StepReader {
               needsReference && values.size() == 1
                   ? Marker.REFERENCE_STEP
                   : formatDefaultName(steps.size()));
+      if (step.name().startsWith("lossmeter:")) {
+        throw value.createError("has a step name with the reserved prefix lossmeter:");
+      }
       if (!names.add(step.name())) {
         throw value.createError("has two steps named " + step.name());
+      }
+      if (step.unless() != null
+          && steps.stream().noneMatch(earlier -> earlier.until() == step.unless())) {
+        throw value.createError("has a step with unless, but no earlier wait until that condition");
       }
       steps.add(step);
       sourcedSteps.add(new SourcedStep(step, value));
@@ -87,7 +94,11 @@ final class StepReader {
                 .orElse(null),
             fields.getBoolean("auto_restart", true),
             fields.getChoice("wipe", WipeMode.EMPTY),
-            fields.findValue("hook").map(Value::asName).orElse(null));
+            fields.findValue("hook").map(Value::asName).orElse(null),
+            fields
+                .findValue("unless")
+                .map(unless -> unless.asChoice(WaitCondition.values()))
+                .orElse(null));
     fields.refuseUnknownNames();
     checkFields(value, step);
     return step;

@@ -3,6 +3,8 @@ package org.lossmeter.settings.reader;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import org.apache.commons.lang3.ObjectUtils;
+import org.lossmeter.core.Durations;
 import org.lossmeter.settings.AckPoint;
 import org.lossmeter.settings.Conditions;
 import org.lossmeter.settings.DatabaseSettings;
@@ -12,9 +14,11 @@ import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.LoadStage;
 import org.lossmeter.settings.ManagerKind;
 import org.lossmeter.settings.PayloadSize;
+import org.lossmeter.settings.PlacementMode;
 import org.lossmeter.settings.PromotionPolicy;
 import org.lossmeter.settings.ReplicationMode;
 import org.lossmeter.settings.ReplicationSettings;
+import org.lossmeter.settings.TimeoutAction;
 import org.lossmeter.settings.TrialSettings;
 import org.lossmeter.settings.yaml.Section;
 import org.lossmeter.settings.yaml.Value;
@@ -26,15 +30,22 @@ public final class TrialReader {
   private static final int MAX_RATE = 10_000_000;
   private static final int MAX_PAYLOAD_BYTES = 16_384;
 
+  /** An unknown failover tool is assumed to be as slow as the common 30 s leader lease. */
+  private static final Duration EXTERNAL_DETECTION = Duration.ofSeconds(30);
+
   private TrialReader() {}
 
   /** The default load is sized for {@code cores}. */
   public static TrialSettings readSettings(SettingsLayer layer, int cores, long defaultSeed) {
     Section section = layer.toSection();
     StepReader stepReader = new StepReader();
-    LoadSettings load = readLoad(section, cores);
-    FaultReader faultReader = new FaultReader(stepReader);
     DatabaseSettings database = readDatabase(section);
+    LoadSettings load = readLoad(section, cores, database);
+    ReplicationSettings replication = readReplication(section);
+    FailoverSettings failover = readFailover(section, database);
+    FaultReader faultReader =
+        new FaultReader(
+            stepReader, PresetTemplate.deriveDurations(database, replication, failover));
     TrialSettings settings =
         new TrialSettings(
             section
@@ -42,8 +53,8 @@ public final class TrialReader {
                 .map(seed -> seed.asLong(Long.MIN_VALUE, Long.MAX_VALUE))
                 .orElse(defaultSeed),
             database,
-            readReplication(section),
-            readFailover(section, database),
+            replication,
+            failover,
             readLedger(section),
             load,
             faultReader.readFault(section),
@@ -51,7 +62,8 @@ public final class TrialReader {
             new Conditions(
                 section.getDuration("conditions.link_latency", "250us", "0s", "250ms"),
                 section.getDuration("conditions.clock_skew", "0s", "0s", "168h"),
-                section.getDecimal("conditions.timeout_share", 0, 0.5)));
+                section.getDecimal("conditions.timeout_share", 0, 0.5)),
+            section.getChoice("placement", PlacementMode.AUTO));
     section.refuseUnknownNames();
     checkAttachment(section, settings);
     faultReader.checkOffsets(settings);
@@ -99,16 +111,41 @@ public final class TrialReader {
   }
 
   private static FailoverSettings readFailover(Section section, DatabaseSettings database) {
-    return new FailoverSettings(
+    ManagerKind manager =
         section.getChoice(
             "failover.manager",
-            database.cluster() == null ? ManagerKind.BUILTIN : ManagerKind.EXTERNAL),
+            database.cluster() == null ? ManagerKind.BUILTIN : ManagerKind.EXTERNAL);
+    Optional<Duration> givenDeadline = section.findDuration("failover.deadline", "1s", "1h");
+    Duration defaultDetection =
+        manager == ManagerKind.EXTERNAL
+            ? givenDeadline
+                .filter(limit -> limit.compareTo(EXTERNAL_DETECTION) <= 0)
+                .map(limit -> limit.dividedBy(2))
+                .orElse(EXTERNAL_DETECTION)
+            : Duration.ofSeconds(3);
+    Duration detection =
+        section.findDuration("failover.detection_timeout", "200ms", "10m").orElse(defaultDetection);
+    Duration deadline =
+        givenDeadline.orElse(ObjectUtils.max(Duration.ofSeconds(30), detection.multipliedBy(3)));
+    if (deadline.compareTo(detection) <= 0) {
+      throw section
+          .findValue("failover.deadline")
+          .orElseThrow()
+          .createMismatch(
+              "more than failover.detection_timeout, which is " + Durations.format(detection));
+    }
+    return new FailoverSettings(
+        manager,
         section.getChoice("failover.promotion", PromotionPolicy.MOST_RECEIVED),
         section.getBoolean("failover.apply_backlog", true),
         section.getBoolean("failover.require_quorum", true),
         section.getBoolean("failover.restart_as_primary", false),
-        section.getDuration("failover.detection_timeout", "3s", "200ms", "10m"),
-        section.getDuration("failover.deadline", "30s", "1s", "1h"));
+        detection,
+        deadline,
+        section
+            .findDuration("failover.settle_time", "100ms", "1h")
+            .orElse(
+                detection.plus(ObjectUtils.max(Duration.ofSeconds(1), detection.dividedBy(2)))));
   }
 
   private static LedgerSettings readLedger(Section section) {
@@ -123,7 +160,7 @@ public final class TrialReader {
         section.getDuration("ledger.reservation", "1s", "200ms", "1m"));
   }
 
-  private static LoadSettings readLoad(Section section, int cores) {
+  private static LoadSettings readLoad(Section section, int cores, DatabaseSettings database) {
     List<Value> lengths =
         SettingsLayer.LOAD_LENGTHS.stream()
             .sorted()
@@ -136,10 +173,20 @@ public final class TrialReader {
     }
     boolean fullLoad = cores >= FULL_LOAD_CORES;
     int clients = section.getInt("load.clients", fullLoad ? 400 : 20 * cores, 1, 100_000);
-    int rate = section.getInt("load.rate", fullLoad ? 60_000 : 1_500 * cores, 1, MAX_RATE);
+    Optional<Value> rateValue = section.findValue("load.rate");
+    Optional<Value> fixedRate = rateValue.filter(value -> !value.isWord("auto"));
+    int rate =
+        fixedRate.map(value -> value.asInt(1, MAX_RATE)).orElse(fullLoad ? 60_000 : 1_500 * cores);
     List<LoadStage> stages =
         section.getList("load.stages", MAX_LIST_SIZE, stage -> readStage(stage, rate));
 
+    if (rateValue.isPresent() && fixedRate.isEmpty() && !stages.isEmpty()) {
+      throw rateValue.get().createMismatch("a number, because load.stages sets the rates");
+    }
+    boolean autoRate =
+        fixedRate.isEmpty()
+            && stages.isEmpty()
+            && (rateValue.isPresent() || !database.type().equals(DatabaseSettings.BUILTIN_TYPE));
     // One worker thread sustains well over 30,000 writes/s.
     long peakRate = stages.stream().mapToLong(LoadStage::rate).max().orElse(rate);
     int defaultWorkers = (int) Math.min(clients, Math.max(2, Math.min(8, peakRate / 30_000)));
@@ -147,6 +194,7 @@ public final class TrialReader {
         clients,
         section.getInt("load.workers", defaultWorkers, 1, Math.min(clients, 1_000)),
         rate,
+        autoRate,
         lengths.isEmpty()
             ? Duration.ofSeconds(20)
             : section.findDuration("load.duration", "100ms", "168h").orElse(null),
@@ -156,6 +204,10 @@ public final class TrialReader {
             .orElse(null),
         stages,
         section.getDuration("load.timeout", "5s", "50ms", "10m"),
+        section
+            .findValue("load.on_timeout")
+            .map(action -> action.asChoice(TimeoutAction.values()))
+            .orElse(null),
         section.getInt("load.keys", 100_000, 1, 100_000_000),
         section.getDecimal("load.key_skew", 0.99, 10),
         section.getDecimal("load.client_skew", 0.8, 10),
