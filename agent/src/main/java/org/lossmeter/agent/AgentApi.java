@@ -19,6 +19,9 @@ public interface AgentApi {
   /** Durably fences every coordinator of a lower generation. */
   CompletableFuture<Void> claim(long generation);
 
+  /** Returns the nodes of {@code database.cluster} in this agent's local configuration. */
+  CompletableFuture<List<Endpoint>> listClusterNodes(TrialSettings settings);
+
   /**
    * Checks that this machine can run {@code settings}, and reserves ports until the attempt stops.
    */
@@ -53,6 +56,13 @@ public interface AgentApi {
   CompletableFuture<Void> confirmExternalStep(String attemptId, String step);
 
   CompletableFuture<Void> publishProgress(String attemptId, AttemptProgress progress);
+
+  /**
+   * Durably records that the trial's fault begins. The controller awaits this on its own agent
+   * before the first step. A stopped attempt refuses it, so its {@link AttemptStatus#faultBegan} is
+   * final.
+   */
+  CompletableFuture<Void> recordFaultStart(String attemptId);
 
   /**
    * Applies the local part of {@code step}, and reverts it after the step's duration, if it has

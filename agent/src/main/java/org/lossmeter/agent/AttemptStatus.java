@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param progress null except on the controller's agent
  * @param agentCpuNanos the CPU time of the agent's whole process
+ * @param faultBegan whether a controller has called {@link AgentApi#recordFaultStart} here
  */
 public record AttemptStatus(
     boolean active,
@@ -17,4 +18,6 @@ public record AttemptStatus(
     @Nullable String committedDigest,
     Set<String> confirmedSteps,
     long agentCpuNanos,
-    long agentPeakResidentBytes) {}
+    long agentPeakResidentBytes,
+    boolean faultBegan,
+    List<ProcessFailure> failures) {}

@@ -2,6 +2,7 @@ package org.lossmeter.agent.attempt;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +20,7 @@ import org.lossmeter.agent.process.OsProcesses;
 import org.lossmeter.agent.process.ProcessFiles;
 import org.lossmeter.agent.service.AgentContext;
 import org.lossmeter.agent.service.BlockingTasks;
+import org.lossmeter.core.DurableFiles;
 import org.lossmeter.core.Json;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.Endpoint;
@@ -26,6 +28,11 @@ import org.lossmeter.settings.Endpoint;
 /** The life cycle of one attempt on one agent: prepared, running, stopped. Thread-safe. */
 public final class Attempt {
   private static final Duration LEASE = Duration.ofSeconds(60);
+
+  /** Exists from the start to the stop, so that a stop needs no free disk space. */
+  private static final String RUNNING_MARKER = "running";
+
+  private static final String FAULT_MARKER = "fault-began";
 
   private final String attemptId;
   private final AttemptFiles files;
@@ -68,6 +75,7 @@ public final class Attempt {
     AttemptPlan current = state.plan();
     if (current == null || plan.controllerGeneration() > current.controllerGeneration()) {
       saveState(new State(state.addresses(), plan, true));
+      DurableFiles.replace(resolveMarker(RUNNING_MARKER), new byte[0]);
       if (deployment == null) {
         deployment = new Deployment(plan, state.addresses(), files, context, changes::recordChange);
         getDeployment().startProcesses();
@@ -80,7 +88,9 @@ public final class Attempt {
   /** Takes over from an agent that died. Its database nodes stay down, as after any crash. */
   public synchronized void recoverFromDisk() throws IOException {
     if (Files.exists(files.getStateFile())) {
-      state = Json.fromBytes(Files.readAllBytes(files.getStateFile()), State.class);
+      State saved = Json.fromBytes(Files.readAllBytes(files.getStateFile()), State.class);
+      state =
+          new State(saved.addresses(), saved.plan(), Files.exists(resolveMarker(RUNNING_MARKER)));
     }
     AttemptPlan plan = state.plan();
     if (plan != null && state.active()) {
@@ -111,13 +121,20 @@ public final class Attempt {
     }
   }
 
+  /** Writes no file, so it succeeds on a full disk. */
   public synchronized void stopAttempt(boolean keepData) throws IOException {
     suspendAttempt();
     if (!keepData) {
       DirectoryDeletion.deleteDirectory(files.getDataDirectory());
     }
-    // Last, because a full disk must not prevent the steps above.
-    saveState(state);
+    if (Files.deleteIfExists(resolveMarker(RUNNING_MARKER))) {
+      DurableFiles.syncParent(resolveMarker(RUNNING_MARKER));
+    }
+  }
+
+  public synchronized void recordFaultStart() throws IOException {
+    requireActive();
+    DurableFiles.replace(resolveMarker(FAULT_MARKER), new byte[0]);
   }
 
   public synchronized void commitRecording(String checksums) throws IOException {
@@ -180,7 +197,10 @@ public final class Attempt {
         files.getCommittedDigest(),
         Set.copyOf(confirmedSteps),
         OsProcesses.readCpuNanos(ProcessHandle.current()),
-        OsProcesses.readPeakResidentBytes(ProcessHandle.current()));
+        OsProcesses.readPeakResidentBytes(ProcessHandle.current()),
+        // An unreadable directory is no evidence that the fault never began.
+        !Files.notExists(resolveMarker(FAULT_MARKER)),
+        current == null ? List.of() : current.listFailures());
   }
 
   public AttemptFiles getFiles() {
@@ -190,6 +210,10 @@ public final class Attempt {
   public Deployment getDeployment() throws IOException {
     return Optional.ofNullable(deployment)
         .orElseThrow(() -> new IOException("attempt " + attemptId + " has not been started"));
+  }
+
+  private Path resolveMarker(String name) {
+    return files.getStateFile().resolveSibling(name);
   }
 
   private void requireActive() throws IOException {

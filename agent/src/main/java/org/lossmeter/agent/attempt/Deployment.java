@@ -22,6 +22,7 @@ import org.lossmeter.adapter.NodeLauncher;
 import org.lossmeter.adapter.RowReader;
 import org.lossmeter.agent.AgentOptions;
 import org.lossmeter.agent.FinalRows;
+import org.lossmeter.agent.ProcessFailure;
 import org.lossmeter.agent.ProcessStatus;
 import org.lossmeter.agent.fault.FaultApplier;
 import org.lossmeter.agent.fault.LinkFaults;
@@ -191,6 +192,10 @@ public final class Deployment {
 
   List<ProcessStatus> listStatuses() {
     return processes.values().stream().map(ManagedProcess::getStatus).toList();
+  }
+
+  List<ProcessFailure> listFailures() {
+    return processes.values().stream().flatMap(process -> process.findFailure().stream()).toList();
   }
 
   /** The cluster's password goes only to the addresses that this machine has configured for it. */

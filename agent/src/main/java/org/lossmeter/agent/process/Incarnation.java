@@ -122,6 +122,11 @@ public final class Incarnation {
     return exitHandled.copy().orTimeout(EXIT_TIMEOUT_SECONDS, TimeUnit.SECONDS);
   }
 
+  /** Requires that the process has exited. */
+  int getExitCode() {
+    return process.exitValue();
+  }
+
   boolean isExitPlanned() {
     return exitPlanned;
   }

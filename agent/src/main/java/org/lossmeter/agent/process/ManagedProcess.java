@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.lossmeter.agent.ProcessFailure;
 import org.lossmeter.agent.ProcessStatus;
 import org.lossmeter.agent.service.BlockingTasks;
 import org.lossmeter.core.EventKinds;
@@ -20,8 +21,8 @@ import org.lossmeter.storage.StorageControl;
 import org.lossmeter.transport.EventLog;
 
 /**
- * Supervises one planned process. Harness roles are restarted when they exit; database nodes only
- * on request. Thread-safe.
+ * Supervises one planned process. Harness roles are restarted when they exit, until they are in a
+ * crash loop; database nodes only on request. Thread-safe.
  */
 public final class ManagedProcess {
   /** The minimum time between the starts of a process that keeps failing. */
@@ -35,6 +36,7 @@ public final class ManagedProcess {
   private final Consumer<ProcessConfiguration> exitListener;
   private final Runnable changeListener;
   private final EventLog eventLog;
+  private final FailureTracker failures;
   private final int inheritedCount;
   private final List<Incarnation> incarnations = new CopyOnWriteArrayList<>();
   private final AtomicInteger unplannedExits = new AtomicInteger();
@@ -63,6 +65,7 @@ public final class ManagedProcess {
     this.changeListener = changeListener;
     this.eventLog =
         new EventLog("agent", Files.createDirectories(launcher.files().runtimeDirectory()));
+    this.failures = new FailureTracker(launcher.process(), launcher.files().getLogFile());
     this.inheritedCount = launcher.readLastIncarnation();
     if (inheritedCount > 0) {
       unplannedExits.set(1);
@@ -167,6 +170,10 @@ public final class ManagedProcess {
         incarnations.stream().mapToLong(Incarnation::getPeakResidentBytes).max().orElse(0));
   }
 
+  public Optional<ProcessFailure> findFailure() {
+    return failures.findFailure();
+  }
+
   public void recordEvent(String kind, Map<String, String> details) {
     eventLog.record(kind, getName(), details);
   }
@@ -202,6 +209,7 @@ public final class ManagedProcess {
 
   private void handleExit(Incarnation incarnation, ProcessConfiguration configuration) {
     if (!incarnation.isExitPlanned()) {
+      failures.recordExit(incarnation.getExitCode());
       unplannedExits.incrementAndGet();
     }
     recordEvent(
@@ -212,12 +220,14 @@ public final class ManagedProcess {
   }
 
   private Incarnation launchOrScheduleRetry() throws IOException {
+    failures.recordLaunch();
     try {
       return launcher.launchIncarnation(getIncarnationNumber() + 1);
     } catch (IOException | RuntimeException e) {
       unplannedExits.incrementAndGet();
-      scheduleRestart(RESTART_INTERVAL);
       String message = "cannot start " + getName() + ": " + e.getMessage();
+      failures.recordLaunchFailure(message);
+      scheduleRestart(RESTART_INTERVAL);
       Files.writeString(
           getFiles().getLogFile(),
           message + "\n",
@@ -227,8 +237,9 @@ public final class ManagedProcess {
     }
   }
 
+  /** An attempt outlasts a ledger node's crash loop, so that node may still recover and rejoin. */
   private void scheduleRestart(Duration delay) {
-    if (autoRestart) {
+    if (autoRestart && (findFailure().isEmpty() || getRole() == Role.LEDGER)) {
       BlockingTasks.scheduleTask("restarting " + getName(), delay, this::restartIfEnabled);
     }
   }

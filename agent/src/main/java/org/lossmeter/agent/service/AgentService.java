@@ -26,6 +26,7 @@ import org.lossmeter.agent.attempt.Deployment;
 import org.lossmeter.core.DurableFiles;
 import org.lossmeter.core.Event;
 import org.lossmeter.core.Json;
+import org.lossmeter.settings.AttachedCluster;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.Endpoint;
 import org.lossmeter.settings.LocalConfiguration;
@@ -70,6 +71,16 @@ public final class AgentService implements AgentApi {
   }
 
   @Override
+  public CompletableFuture<List<Endpoint>> listClusterNodes(TrialSettings settings) {
+    return callAsync(
+        () ->
+            LocalConfiguration.load(options.localConfigurationFile())
+                .findCluster(settings)
+                .map(AttachedCluster::nodes)
+                .orElse(List.of()));
+  }
+
+  @Override
   public CompletableFuture<List<Endpoint>> prepareAttempt(
       long generation, String attemptId, TrialSettings settings, int portCount) {
     return callAsync(
@@ -93,12 +104,12 @@ public final class AgentService implements AgentApi {
 
   @Override
   public CompletableFuture<Void> stopAttempt(long generation, String attemptId, boolean keepData) {
-    return runAsync(() -> admitCoordinator(generation).stopAttempt(attemptId, keepData));
+    return runAsync(() -> checkGeneration(generation).stopAttempt(attemptId, keepData));
   }
 
   @Override
   public CompletableFuture<Void> deleteAttempt(long generation, String attemptId) {
-    return runAsync(() -> admitCoordinator(generation).deleteAttempt(attemptId));
+    return runAsync(() -> checkGeneration(generation).deleteAttempt(attemptId));
   }
 
   @Override
@@ -137,6 +148,11 @@ public final class AgentService implements AgentApi {
   public CompletableFuture<Void> publishProgress(String attemptId, AttemptProgress progress) {
     attempts.findAttempt(attemptId).ifPresent(attempt -> attempt.setProgress(progress));
     return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public CompletableFuture<Void> recordFaultStart(String attemptId) {
+    return runAsync(() -> attempts.getAttempt(attemptId).recordFaultStart());
   }
 
   @Override
@@ -212,13 +228,19 @@ public final class AgentService implements AgentApi {
    * first.
    */
   private synchronized AttemptRegistry admitCoordinator(long generation) throws IOException {
-    if (generation < highestGeneration) {
-      throw new IOException(
-          "coordinator generation " + generation + " is fenced by generation " + highestGeneration);
-    }
+    checkGeneration(generation);
     if (generation > highestGeneration) {
       DurableFiles.replace(generationFile, Json.toBytes(generation));
       highestGeneration = generation;
+    }
+    return attempts;
+  }
+
+  /** Returns the attempts for a coordinator that is not fenced. Works on a full disk. */
+  private AttemptRegistry checkGeneration(long generation) throws IOException {
+    if (generation < highestGeneration) {
+      throw new IOException(
+          "coordinator generation " + generation + " is fenced by generation " + highestGeneration);
     }
     return attempts;
   }

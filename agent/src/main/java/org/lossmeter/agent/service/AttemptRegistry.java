@@ -78,7 +78,9 @@ public final class AttemptRegistry {
 
   void deleteAttempt(String attemptId) throws IOException {
     stopAttempt(attemptId, false);
-    if (attempts.remove(attemptId) != null) {
+    attempts.remove(attemptId);
+    // A set-up that failed on a full disk may have left a directory without an entry.
+    if (attemptId.matches(ID_PATTERN)) {
       FileUtils.deleteDirectory(directory.resolve(attemptId).toFile());
     }
   }
