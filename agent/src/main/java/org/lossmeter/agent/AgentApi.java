@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.lossmeter.core.Event;
+import org.lossmeter.core.observation.StepEffect;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.Endpoint;
 import org.lossmeter.settings.TrialSettings;
@@ -78,6 +79,9 @@ public interface AgentApi {
    * absent target has the count 0.
    */
   CompletableFuture<Map<String, Long>> getFaultEffect(String attemptId, String stepId);
+
+  /** Returns what the step has done so far to this machine's processes and links. */
+  CompletableFuture<List<StepEffect>> listFaultEffects(String attemptId, String stepId);
 
   /** Drops what stalled and delayed links hold from {@code deadProcess}. */
   CompletableFuture<Void> discardFrom(String attemptId, String deadProcess);

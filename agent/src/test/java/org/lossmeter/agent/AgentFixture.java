@@ -12,9 +12,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
 import org.lossmeter.core.Json;
+import org.lossmeter.core.observation.StepEffect;
 import org.lossmeter.settings.Action;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.Endpoint;
@@ -130,7 +132,13 @@ abstract class AgentFixture {
   }
 
   final long getEffect(String id) {
-    return api.getFaultEffect(ATTEMPT_ID, id).join().getOrDefault(getProcess().name(), 0L);
+    return api.listFaultEffects(ATTEMPT_ID, id).join().stream().mapToLong(StepEffect::count).sum();
+  }
+
+  final Map<String, Long> countLinkEffects(String id) {
+    return api.listFaultEffects(ATTEMPT_ID, id).join().stream()
+        .filter(effect -> effect.peer() != null)
+        .collect(Collectors.toMap(StepEffect::target, StepEffect::count, Long::sum));
   }
 
   final Path getRuntimeDirectory(String process) {

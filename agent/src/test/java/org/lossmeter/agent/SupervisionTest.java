@@ -11,8 +11,10 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.lossmeter.core.EventKinds;
+import org.lossmeter.core.observation.StepEffect;
 import org.lossmeter.settings.Action;
 import org.lossmeter.settings.FaultStep;
+import org.lossmeter.settings.Signal;
 
 class SupervisionTest extends AgentFixture {
   /** Longer than the agent's interval between restarts. */
@@ -102,7 +104,7 @@ class SupervisionTest extends AgentFixture {
     applyFault("kill", KILL);
 
     awaitIncarnation(2);
-    waitUntil(() -> getEffect("stall") > 0);
+    waitUntil(() -> countLinkEffects("stall").getOrDefault(LEDGER, 0L) > 0);
   }
 
   @Test
@@ -119,13 +121,48 @@ class SupervisionTest extends AgentFixture {
         .join();
     // A later rule on the same links shows the traffic without a read of the counts under test.
     applyFault("probe", FaultStep.of(Action.LINK_STALL));
-    waitUntil(() -> getEffect("probe") > 0);
+    waitUntil(() -> countLinkEffects("probe").getOrDefault(LEDGER, 0L) > 0);
 
     applyFault("kill", replaceField(KILL, "auto_restart", false));
 
-    Map<String, Long> counts = api.getFaultEffect(ATTEMPT_ID, "stall").join();
-    assertThat(counts).containsEntry("database-1", 0L);
-    assertThat(counts.get("ledger-2") + counts.get("ledger-3")).isPositive();
+    Map<String, Long> counts = countLinkEffects("stall");
+    assertThat(counts).doesNotContainKey("database-1");
+    assertThat(counts.getOrDefault("ledger-2", 0L) + counts.getOrDefault("ledger-3", 0L))
+        .isPositive();
+  }
+
+  @Test
+  void linkStepReportsEndThatIsDownUntilItRestartsUnderTheRule() {
+    startAttempt(LEDGER);
+    awaitIncarnation(1);
+    applyFault("kill", replaceField(KILL, "auto_restart", false));
+    applyFault("ended", FaultStep.of(Action.LINK_STALL));
+    applyFault("lasting", FaultStep.of(Action.LINK_STALL));
+    api.revertFaults(ATTEMPT_ID, "ended").join();
+
+    applyFault("restart", FaultStep.of(Action.RESTART));
+
+    assertThat(api.listFaultEffects(ATTEMPT_ID, "ended").join())
+        .containsExactly(StepEffect.ofProcess(LEDGER, 0));
+    assertThat(api.listFaultEffects(ATTEMPT_ID, "lasting").join())
+        .contains(StepEffect.ofProcess(LEDGER, 1));
+  }
+
+  @Test
+  void confirmsSigtermBeforeTheExitAndRestartsAfterIt() {
+    startAttempt(LEDGER);
+    awaitIncarnation(1);
+    applyFault("stop", STOP);
+
+    applyFault(
+        "term",
+        replaceField(FaultStep.of(Action.SIGNAL).withSignal(Signal.TERM), "auto_restart", false));
+
+    assertThat(getProcess().running()).isTrue();
+    assertThat(getEffect("term")).isEqualTo(1);
+    api.revertFaults(ATTEMPT_ID, "stop").join();
+    applyFault("restart", FaultStep.of(Action.RESTART));
+    assertThat(getEffect("restart")).isEqualTo(1);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.lossmeter.transport;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Changes the rules on a set of connections. A future completes once the change is in effect. */
@@ -10,10 +11,14 @@ public interface LinkControl {
   CompletableFuture<Void> removeRules(String id);
 
   /**
-   * Returns the bytes held plus the connections blocked or reset by the rules named {@code id},
-   * also after their removal; 0 for an unknown {@code id}.
+   * Lists each direction that had a connection under the rules named {@code id}, also after their
+   * removal.
    */
-  CompletableFuture<Long> getAffectedCount(String id);
+  CompletableFuture<List<LinkCount>> listCounts(String id);
+
+  default CompletableFuture<Long> getAffectedCount(String id) {
+    return listCounts(id).thenApply(counts -> counts.stream().mapToLong(LinkCount::count).sum());
+  }
 
   /**
    * Discards what {@code deadProcess} sent over links that are stalled or delayed, including bytes

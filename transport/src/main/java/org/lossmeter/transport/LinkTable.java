@@ -24,9 +24,11 @@ import org.lossmeter.transport.link.LinkHandler;
  */
 public final class LinkTable implements LinkControl {
   private final List<LinkRule> rules = new CopyOnWriteArrayList<>();
-  private final Map<String, AtomicLong> affectedCounts = new ConcurrentHashMap<>();
+  private final Map<CounterKey, AtomicLong> affectedCounts = new ConcurrentHashMap<>();
   private final Map<LinkHandler, EventLoop> handlers = new ConcurrentHashMap<>();
   private @Nullable EventLoop proxyLoop;
+
+  private record CounterKey(String ruleId, String sender, String receiver) {}
 
   /** Returns one event loop for all proxies of this table, so that they share wake-ups. */
   synchronized EventLoop selectProxyLoop(EventLoopGroup group) {
@@ -60,8 +62,15 @@ public final class LinkTable implements LinkControl {
   }
 
   @Override
-  public CompletableFuture<Long> getAffectedCount(String id) {
-    return CompletableFuture.completedFuture(getCounter(id).get());
+  public CompletableFuture<List<LinkCount>> listCounts(String id) {
+    return CompletableFuture.completedFuture(
+        affectedCounts.entrySet().stream()
+            .filter(entry -> entry.getKey().ruleId().equals(id))
+            .map(
+                entry ->
+                    new LinkCount(
+                        entry.getKey().sender(), entry.getKey().receiver(), entry.getValue().get()))
+            .toList());
   }
 
   @Override
@@ -69,14 +78,12 @@ public final class LinkTable implements LinkControl {
     return updateHandlers(handler -> handler.discardFrom(deadProcess));
   }
 
-  private AtomicLong getCounter(String id) {
-    return affectedCounts.computeIfAbsent(id, key -> new AtomicLong());
-  }
-
   private Impairment computeImpairment(String sender, String receiver) {
     return Impairment.combineRules(
         rules.stream().filter(rule -> rule.matchesDirection(sender, receiver)).toList(),
-        this::getCounter);
+        id ->
+            affectedCounts.computeIfAbsent(
+                new CounterKey(id, sender, receiver), key -> new AtomicLong()));
   }
 
   private CompletableFuture<Void> updateHandlers(Consumer<LinkHandler> update) {

@@ -6,6 +6,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,16 +25,17 @@ import org.slf4j.LoggerFactory;
  * Thread-safe; no method blocks.
  *
  * <p>A stopped process answers after it continues. A process that has exited has no links, so its
- * calls succeed, with an affected count of 0.
+ * calls succeed, with no counts.
  */
 public final class RoleProcessHandle implements LinkControl {
   private static final Logger LOGGER = LoggerFactory.getLogger(RoleProcessHandle.class);
   private static final Pattern REPLY =
-      Pattern.compile(ControlRequest.REPLY_PREFIX + "([0-9]+) ([0-9]+)");
+      Pattern.compile(ControlRequest.REPLY_PREFIX + "([0-9]+) (\\[.*])");
 
   private final Process process;
   private final CompletableFuture<Void> ready = new CompletableFuture<>();
-  private final Map<Long, CompletableFuture<Long>> pendingReplies = new ConcurrentHashMap<>();
+  private final Map<Long, CompletableFuture<List<LinkCount>>> pendingReplies =
+      new ConcurrentHashMap<>();
 
   /** A write blocks once a stopped process's pipe is full. */
   private final ExecutorService writer;
@@ -62,8 +64,8 @@ public final class RoleProcessHandle implements LinkControl {
   }
 
   @Override
-  public CompletableFuture<Long> getAffectedCount(String id) {
-    return sendRequest(ControlRequest.Operation.GET_AFFECTED_COUNT, null, id);
+  public CompletableFuture<List<LinkCount>> listCounts(String id) {
+    return sendRequest(ControlRequest.Operation.LIST_COUNTS, null, id);
   }
 
   @Override
@@ -72,14 +74,14 @@ public final class RoleProcessHandle implements LinkControl {
         sendRequest(ControlRequest.Operation.DISCARD_FROM, null, deadProcess));
   }
 
-  private synchronized CompletableFuture<Long> sendRequest(
+  private synchronized CompletableFuture<List<LinkCount>> sendRequest(
       ControlRequest.Operation operation, @Nullable LinkRule rule, String name) {
     if (writer.isShutdown()) {
-      return CompletableFuture.completedFuture(0L);
+      return CompletableFuture.completedFuture(List.of());
     }
     ControlRequest request = new ControlRequest(nextId++, operation, rule, name);
     byte[] line = (new String(Json.toBytes(request), UTF_8) + "\n").getBytes(UTF_8);
-    CompletableFuture<Long> reply = new CompletableFuture<>();
+    CompletableFuture<List<LinkCount>> reply = new CompletableFuture<>();
     pendingReplies.put(request.id(), reply);
     writer.execute(() -> writeLine(line));
     return reply;
@@ -105,15 +107,15 @@ public final class RoleProcessHandle implements LinkControl {
     }
     ready.completeExceptionally(
         new IOException("Process " + process.pid() + " exited before it was ready"));
-    pendingReplies.values().forEach(reply -> reply.complete(0L));
+    pendingReplies.values().forEach(reply -> reply.complete(List.of()));
   }
 
   private void handleLine(String line) {
     Matcher matcher = REPLY.matcher(line);
-    CompletableFuture<Long> reply =
+    CompletableFuture<List<LinkCount>> reply =
         matcher.matches() ? pendingReplies.remove(Long.parseLong(matcher.group(1))) : null;
     if (reply != null) {
-      reply.complete(Long.parseLong(matcher.group(2)));
+      reply.complete(List.of(Json.fromBytes(matcher.group(2).getBytes(UTF_8), LinkCount[].class)));
     } else if (line.equals(ControlRequest.READY_LINE)) {
       ready.complete(null);
     } else {

@@ -2,8 +2,8 @@ package org.lossmeter.agent.fault;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.lossmeter.core.observation.StepEffect;
 
 /** The local effects of one fault step. Each is reverted at most once. Thread-safe. */
 final class AppliedStep {
@@ -36,10 +36,9 @@ final class AppliedStep {
     }
   }
 
-  /** Adds the count of each target to {@code counts}. */
-  void addAffectedCounts(Map<String, Long> counts) throws IOException {
+  void addAffectedCounts(List<StepEffect> counts) throws IOException {
     for (Effect effect : effects) {
-      effect.countAffected().forEach((target, count) -> counts.merge(target, count, Long::sum));
+      counts.addAll(effect.countAffected());
     }
   }
 }

@@ -4,12 +4,12 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.lossmeter.adapter.NodeLauncher;
 import org.lossmeter.agent.process.Incarnation;
 import org.lossmeter.agent.process.ManagedProcess;
+import org.lossmeter.core.observation.StepEffect;
 import org.lossmeter.settings.Action;
 import org.lossmeter.settings.FaultStep;
 import org.lossmeter.storage.StorageControl;
@@ -38,11 +38,14 @@ final class DiskFaults {
       private boolean reverted;
 
       @Override
-      public synchronized Map<String, Long> countAffected() throws IOException {
+      public synchronized List<StepEffect> countAffected() throws IOException {
         sampleBlockedThreads();
-        return Map.of(
-            process.getName(),
-            process.isNative() ? blockedThreadCount : control.getAffectedCount() - countBefore);
+        return List.of(
+            StepEffect.ofProcess(
+                process.getName(),
+                process.isNative()
+                    ? blockedThreadCount
+                    : control.getAffectedCount() - countBefore));
       }
 
       @Override

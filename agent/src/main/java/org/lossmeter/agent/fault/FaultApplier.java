@@ -2,6 +2,7 @@ package org.lossmeter.agent.fault;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -13,13 +14,15 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.lossmeter.adapter.NodeLauncher;
 import org.lossmeter.agent.BoundStep;
 import org.lossmeter.agent.process.Incarnation;
 import org.lossmeter.agent.process.ManagedProcess;
 import org.lossmeter.agent.service.BlockingTasks;
 import org.lossmeter.core.EventKinds;
+import org.lossmeter.core.observation.StepEffect;
+import org.lossmeter.settings.Action;
 import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.Role;
 import org.lossmeter.settings.Signal;
@@ -37,6 +40,7 @@ public final class FaultApplier {
   private final Random random;
   private final Map<ManagedProcess, DiskFaults> diskFaults = new ConcurrentHashMap<>();
   private final List<AppliedStep> appliedSteps = new CopyOnWriteArrayList<>();
+  private final Set<Incarnation> shuttingDown = ConcurrentHashMap.newKeySet();
 
   private interface ProcessOperation {
     boolean applyTo(ManagedProcess process) throws IOException;
@@ -76,8 +80,8 @@ public final class FaultApplier {
             .map(step -> step::revertEffects));
   }
 
-  public Map<String, Long> countEffect(String stepId) throws IOException {
-    Map<String, Long> counts = new HashMap<>();
+  public List<StepEffect> listEffects(String stepId) throws IOException {
+    List<StepEffect> counts = new ArrayList<>();
     for (AppliedStep step : appliedSteps) {
       if (step.getId().equals(stepId)) {
         step.addAffectedCounts(counts);
@@ -90,6 +94,14 @@ public final class FaultApplier {
     FaultStep step = bound.step();
     List<ManagedProcess> targets =
         bound.targets().stream().map(processes::get).filter(Objects::nonNull).toList();
+    if (Set.of(Action.RESTART, Action.SNAPSHOT, Action.WIPE).contains(step.action())) {
+      Polling.waitUntil(
+          READY_TIMEOUT,
+          () ->
+              targets.stream()
+                  .flatMap(target -> target.findRunning().stream())
+                  .noneMatch(shuttingDown::contains));
+    }
     switch (step.action()) {
       case SIGNAL ->
           applied.addEffect(
@@ -100,9 +112,9 @@ public final class FaultApplier {
       case WIPE ->
           applied.addEffect(
               applyToEach(targets, process -> DiskContents.wipeDisk(process, step.wipe(), random)));
-      case LINK_STALL -> links.applyRule(bound, LinkRule.Kind.STALL, applied);
-      case LINK_DELAY -> links.applyRule(bound, LinkRule.Kind.DELAY, applied);
-      case LINK_RESET -> links.applyRule(bound, LinkRule.Kind.RESET, applied);
+      case LINK_STALL -> applyLinkRule(bound, LinkRule.Kind.STALL, applied);
+      case LINK_DELAY -> applyLinkRule(bound, LinkRule.Kind.DELAY, applied);
+      case LINK_RESET -> applyLinkRule(bound, LinkRule.Kind.RESET, applied);
       case DISK_STALL, DISK_DELAY, DISK_FULL -> {
         for (ManagedProcess target : targets) {
           applied.addEffect(getDiskFaults(target).applyFault(step));
@@ -111,6 +123,17 @@ public final class FaultApplier {
       case APPLY_STALL, SWITCHOVER, WAIT, HEAL, EXTERNAL ->
           throw new IOException("an agent does not apply the action " + step.action().getLabel());
     }
+  }
+
+  private void applyLinkRule(BoundStep bound, LinkRule.Kind kind, AppliedStep applied)
+      throws IOException {
+    applied.addEffect(
+        new ProcessLiveness(
+            Stream.concat(bound.targets().stream(), bound.peers().stream())
+                .map(processes::get)
+                .filter(Objects::nonNull)
+                .toList()));
+    links.applyRule(bound, kind, applied);
   }
 
   private Effect sendSignal(Signal signal, List<ManagedProcess> targets, boolean autoRestart)
@@ -128,12 +151,15 @@ public final class FaultApplier {
     List<Incarnation> running = List.copyOf(runningByName.values());
     links.saveCounts(running);
     Incarnation.sendSignal(signal, running);
-    if (terminates) {
+    // A graceful shutdown can outlast any timeout, for example while a commit waits for a replica.
+    if (signal == Signal.KILL) {
       running.stream().map(Incarnation::awaitExit).forEach(CompletableFuture::join);
+    } else if (signal == Signal.TERM) {
+      shuttingDown.addAll(running);
     }
     return new Effect() {
       @Override
-      public Map<String, Long> countAffected() {
+      public List<StepEffect> countAffected() {
         return countEachOnce(runningByName.keySet());
       }
 
@@ -194,7 +220,7 @@ public final class FaultApplier {
     return () -> countEachOnce(affected);
   }
 
-  private static Map<String, Long> countEachOnce(Set<String> targets) {
-    return targets.stream().collect(Collectors.toMap(target -> target, target -> 1L));
+  private static List<StepEffect> countEachOnce(Set<String> targets) {
+    return targets.stream().sorted().map(target -> StepEffect.ofProcess(target, 1)).toList();
   }
 }

@@ -9,15 +9,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.lossmeter.agent.BoundStep;
 import org.lossmeter.agent.process.Incarnation;
 import org.lossmeter.core.Durations;
+import org.lossmeter.core.observation.StepEffect;
 import org.lossmeter.transport.LinkControl;
+import org.lossmeter.transport.LinkCount;
 import org.lossmeter.transport.LinkRule;
 import org.lossmeter.transport.LinkTable;
 import org.lossmeter.transport.Polling;
@@ -36,7 +39,8 @@ public final class LinkFaults {
   private final List<LinkRule> activeRules = new ArrayList<>();
 
   /** The last count that each link table reported, by rule ID. Entries outlive their process. */
-  private final Map<String, Map<LinkControl, Long>> countsByRule = new ConcurrentHashMap<>();
+  private final Map<String, Map<LinkControl, List<LinkCount>>> countsByRule =
+      new ConcurrentHashMap<>();
 
   public LinkTable getProxyTable() {
     return proxyTable;
@@ -109,12 +113,9 @@ public final class LinkFaults {
     ruleIds.forEach(id -> countsByRule.putIfAbsent(id, new ConcurrentHashMap<>()));
     return new Effect() {
       @Override
-      public Map<String, Long> countAffected() throws IOException {
+      public List<StepEffect> countAffected() throws IOException {
         callControls(() -> {}, control -> requestCounts(control, ruleIds));
-        return bound.targets().stream()
-            .collect(
-                Collectors.toMap(
-                    target -> target, target -> sumCounts(formatRuleId(bound, target))));
+        return bound.targets().stream().flatMap(target -> sumCountsByPeer(bound, target)).toList();
       }
 
       @Override
@@ -127,20 +128,36 @@ public final class LinkFaults {
   }
 
   private CompletableFuture<Void> requestCounts(LinkControl control, Collection<String> ruleIds) {
-    // A process that has exited reports 0.
+    // A process that has exited reports no counts.
     return requestEach(
         ruleIds,
         id ->
             control
-                .getAffectedCount(id)
-                .thenAccept(count -> getCounts(id).merge(control, count, Math::max)));
+                .listCounts(id)
+                .thenAccept(
+                    counts ->
+                        getCounts(id)
+                            .merge(
+                                control,
+                                counts,
+                                (saved, reported) -> reported.isEmpty() ? saved : reported)));
   }
 
-  private long sumCounts(String ruleId) {
-    return getCounts(ruleId).values().stream().mapToLong(Long::longValue).sum();
+  private Stream<StepEffect> sumCountsByPeer(BoundStep bound, String target) {
+    Map<String, Long> countByPeer = new TreeMap<>();
+    getCounts(formatRuleId(bound, target)).values().stream()
+        .flatMap(List::stream)
+        .forEach(
+            link ->
+                countByPeer.merge(
+                    link.sender().equals(target) ? link.receiver() : link.sender(),
+                    link.count(),
+                    Long::sum));
+    return countByPeer.entrySet().stream()
+        .map(entry -> new StepEffect(target, entry.getKey(), entry.getValue()));
   }
 
-  private Map<LinkControl, Long> getCounts(String ruleId) {
+  private Map<LinkControl, List<LinkCount>> getCounts(String ruleId) {
     return Objects.requireNonNull(countsByRule.get(ruleId), ruleId);
   }
 

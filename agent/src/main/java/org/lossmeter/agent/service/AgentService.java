@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.lossmeter.adapter.Adapters;
 import org.lossmeter.agent.AgentApi;
 import org.lossmeter.agent.AgentOptions;
@@ -26,6 +27,7 @@ import org.lossmeter.agent.attempt.Deployment;
 import org.lossmeter.core.DurableFiles;
 import org.lossmeter.core.Event;
 import org.lossmeter.core.Json;
+import org.lossmeter.core.observation.StepEffect;
 import org.lossmeter.settings.AttachedCluster;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.Endpoint;
@@ -167,7 +169,16 @@ public final class AgentService implements AgentApi {
 
   @Override
   public CompletableFuture<Map<String, Long>> getFaultEffect(String attemptId, String stepId) {
-    return callAsync(() -> getDeployment(attemptId).getFaults().countEffect(stepId));
+    return listFaultEffects(attemptId, stepId)
+        .thenApply(
+            effects ->
+                effects.stream()
+                    .collect(Collectors.toMap(StepEffect::target, StepEffect::count, Long::sum)));
+  }
+
+  @Override
+  public CompletableFuture<List<StepEffect>> listFaultEffects(String attemptId, String stepId) {
+    return callAsync(() -> getDeployment(attemptId).getFaults().listEffects(stepId));
   }
 
   @Override

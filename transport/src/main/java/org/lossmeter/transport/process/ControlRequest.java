@@ -1,14 +1,16 @@
 package org.lossmeter.transport.process;
 
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.transport.LinkControl;
+import org.lossmeter.transport.LinkCount;
 import org.lossmeter.transport.LinkRule;
 
 /**
  * One {@link LinkControl} call from the agent to a role process, sent as a line of JSON. The
- * process answers with the line {@code reply ID COUNT}.
+ * process answers with the line {@code reply ID COUNTS}, where the counts are a JSON array.
  *
  * @param rule the argument of {@link Operation#ADD_RULE}
  * @param name the rule ID or process name that the other operations take
@@ -23,17 +25,18 @@ public record ControlRequest(long id, Operation operation, @Nullable LinkRule ru
   public enum Operation {
     ADD_RULE,
     REMOVE_RULES,
-    GET_AFFECTED_COUNT,
+    LIST_COUNTS,
     DISCARD_FROM
   }
 
-  /** Makes the call on {@code links}; the count is 0 for a method without a result. */
-  CompletableFuture<Long> applyTo(LinkControl links) {
+  /** Makes the call on {@code links}; the list is empty for a method without a result. */
+  CompletableFuture<List<LinkCount>> applyTo(LinkControl links) {
     return switch (operation) {
-      case ADD_RULE -> links.addRule(Objects.requireNonNull(rule, "rule")).thenApply(done -> 0L);
-      case REMOVE_RULES -> links.removeRules(name).thenApply(done -> 0L);
-      case GET_AFFECTED_COUNT -> links.getAffectedCount(name);
-      case DISCARD_FROM -> links.discardFrom(name).thenApply(done -> 0L);
+      case ADD_RULE ->
+          links.addRule(Objects.requireNonNull(rule, "rule")).thenApply(done -> List.of());
+      case REMOVE_RULES -> links.removeRules(name).thenApply(done -> List.of());
+      case LIST_COUNTS -> links.listCounts(name);
+      case DISCARD_FROM -> links.discardFrom(name).thenApply(done -> List.of());
     };
   }
 }

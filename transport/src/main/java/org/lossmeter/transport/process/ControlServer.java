@@ -48,7 +48,12 @@ public final class ControlServer {
         lastRequest
             .thenCompose(done -> request.applyTo(links))
             .thenAccept(
-                count -> printLine(ControlRequest.REPLY_PREFIX + request.id() + " " + count))
+                counts ->
+                    printLine(
+                        ControlRequest.REPLY_PREFIX
+                            + request.id()
+                            + " "
+                            + new String(Json.toBytes(counts), UTF_8)))
             .whenComplete(
                 (done, failure) -> {
                   if (failure != null) {
