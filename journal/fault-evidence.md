@@ -17,8 +17,8 @@ The options were compared by reasoning, and the last one was run.
 | Every target that had traffic before the step | Needs a counter on the unimpaired data path, and excuses a connection that bypasses the proxy, which is the miss that matters most. |
 | Every target, unless its roles allow all its links to be idle | Chosen. |
 
-Each target gets its own link rule ID, so the transport and the recording format are unchanged. Peers are
-still summed: a rule per pair would grow with the square of the worker count in `split-brain`.
+Each target gets its own link rule ID, so the transport and the recording format are unchanged. Summing
+the peers later proved wrong; see [verdict-evidence.md](verdict-evidence.md).
 
 A harness process keeps the counts of its own connections, and they died with it. The sum had hidden that.
 The agent now reads them before it signals the process, and waits at most 200 ms for the reply.
