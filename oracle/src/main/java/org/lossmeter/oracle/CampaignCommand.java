@@ -4,20 +4,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.stream.IntStream;
-import org.lossmeter.oracle.campaign.ScenarioRunner;
+import java.util.stream.LongStream;
 import org.lossmeter.oracle.campaign.Suite;
-import org.lossmeter.oracle.check.CheckReport;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 @Command(
     name = "campaign",
@@ -35,72 +28,31 @@ final class CampaignCommand implements Callable<Integer> {
   @Option(names = "--trials", description = "Number of trials.")
   private int trialCount = 12;
 
-  @Option(names = "--parallelism", description = "Number of concurrent trials.")
-  private int parallelism = Math.max(1, Runtime.getRuntime().availableProcessors() / 4);
-
   @Option(
       names = "--output",
       required = true,
-      description = "New directory, for one subdirectory per seed.")
+      description = "New directory, for summary.json and one subdirectory per seed.")
   private Path outputDirectory;
 
-  @Parameters(defaultValue = "./lossmeter", description = "The command that starts lossmeter.")
-  private List<String> launcher;
+  @Mixin private CheckBatch batch;
 
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
-    if (trialCount < 1 || parallelism < 1 || Files.exists(outputDirectory)) {
-      System.err.println(
-          "--trials and --parallelism must be positive, and --output must not exist.");
-      return 2;
-    }
-    ExecutorService executor = Executors.newFixedThreadPool(parallelism);
-    List<Future<CheckReport>> pendingReports =
-        IntStream.range(0, trialCount)
-            .mapToObj(index -> executor.submit(() -> runSeed(firstSeed + index)))
+    List<CheckBatch.Job> jobs =
+        LongStream.range(firstSeed, firstSeed + trialCount)
+            .mapToObj(
+                seed -> CheckBatch.Job.forScenario("seed-" + seed, suite.createScenario(seed)))
             .toList();
-    executor.shutdown();
-    Map<String, Long> totals = new TreeMap<>();
-    int violationCount = 0;
-    int countedTrials = 0;
-    for (Future<CheckReport> pendingReport : pendingReports) {
-      CheckReport report = pendingReport.get();
-      totals.merge("verdict_" + report.verdict(), 1L, Long::sum);
-      report
-          .figures()
-          .forEach(
-              (name, value) ->
-                  totals.merge(name, value, name.startsWith("max_") ? Long::max : Long::sum));
-      violationCount += report.violations().size();
-      countedTrials += report.figures().containsKey("true_loss") ? 1 : 0;
-    }
-    System.out.println(OracleJson.MAPPER.valueToTree(totals).toPrettyString());
-    System.out.println(
-        trialCount
-            + " trials, "
-            + countedTrials
-            + " with counts, "
-            + violationCount
-            + " violations");
-    return violationCount == 0
-            && (suite == Suite.MAJORITY_LOSS || countedTrials >= MIN_COUNTED_SHARE * trialCount)
+    CampaignSummary summary =
+        CampaignSummary.summarizeResults(batch.runJobs(jobs, outputDirectory));
+    String json = OracleJson.MAPPER.valueToTree(summary).toPrettyString();
+    Files.writeString(outputDirectory.resolve("summary.json"), json + "\n");
+    System.out.println(json);
+    System.out.println(summary.formatHeadline());
+    return summary.violations().isEmpty()
+            && (suite == Suite.MAJORITY_LOSS
+                || summary.trialsWithCounts() >= MIN_COUNTED_SHARE * trialCount)
         ? 0
         : 1;
-  }
-
-  private CheckReport runSeed(long seed) throws IOException {
-    CheckReport report =
-        new ScenarioRunner(launcher)
-            .runScenario(suite.createScenario(seed), outputDirectory.resolve("seed-" + seed));
-    System.out.println(
-        "seed "
-            + seed
-            + ": "
-            + report.verdict()
-            + " "
-            + report.reasons()
-            + ", violations "
-            + report.violations());
-    return report;
   }
 }

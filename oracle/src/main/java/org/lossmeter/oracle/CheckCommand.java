@@ -1,10 +1,14 @@
 package org.lossmeter.oracle;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.lossmeter.oracle.check.CheckReport;
-import org.lossmeter.oracle.check.PrimaryDump;
+import org.lossmeter.oracle.check.ClusterObservation;
+import org.lossmeter.oracle.check.ClusterWatcher;
+import org.lossmeter.oracle.check.Launcher;
 import org.lossmeter.oracle.check.TrialChecker;
 import org.lossmeter.oracle.check.TrialFiles;
 import org.lossmeter.oracle.check.WireHistory;
@@ -34,13 +38,18 @@ final class CheckCommand implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     TrialFiles files = new TrialFiles(trialDirectory);
-    CheckReport report =
-        TrialChecker.checkTrial(
-            files,
-            List.of(launcher),
-            WireHistory.readFiles(tapFiles),
-            () -> new PrimaryDump(files).readIdentities());
-    return printReport(report);
+    TrialChecker checker =
+        new TrialChecker(files, new Launcher(List.of(launcher)), WireHistory.readFiles(tapFiles));
+    return printReport(checker.checkTrial(() -> observeCluster(files), Optional.empty()));
+  }
+
+  private static ClusterObservation observeCluster(TrialFiles files)
+      throws IOException, InterruptedException {
+    try (ClusterWatcher watcher = new ClusterWatcher(files)) {
+      watcher.startWatching(
+          files.readJson("recording/trial.json").requiredAt("/settings/database/type").asText());
+      return watcher.awaitSettledCluster();
+    }
   }
 
   /** Prints {@code report} and returns the exit code. */

@@ -10,7 +10,13 @@ import picocli.CommandLine.Command;
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
     scope = CommandLine.ScopeType.INHERIT,
-    subcommands = {TapCommand.class, TrialCommand.class, CheckCommand.class, CampaignCommand.class})
+    subcommands = {
+      TapCommand.class,
+      TrialCommand.class,
+      CheckCommand.class,
+      CampaignCommand.class,
+      PromisesCommand.class
+    })
 public final class OracleMain {
   private OracleMain() {}
 

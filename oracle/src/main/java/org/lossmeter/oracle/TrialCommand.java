@@ -1,13 +1,17 @@
 package org.lossmeter.oracle;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.oracle.campaign.Scenario;
 import org.lossmeter.oracle.campaign.ScenarioRunner;
+import org.lossmeter.oracle.check.Launcher;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -20,6 +24,11 @@ final class TrialCommand implements Callable<Integer> {
   @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A lossmeter setting.")
   private Map<String, String> settings = new TreeMap<>();
 
+  @Option(
+      names = "--file",
+      description = "A settings file, which replaces the oracle's small load.")
+  private @Nullable Path settingsFile;
+
   @Option(names = "--output", required = true, description = "New directory for the trial.")
   private Path outputDirectory;
 
@@ -29,6 +38,15 @@ final class TrialCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     return CheckCommand.printReport(
-        new ScenarioRunner(launcher).runScenario(Scenario.fromSettings(settings), outputDirectory));
+        new ScenarioRunner(new Launcher(launcher)).runScenario(createScenario(), outputDirectory));
+  }
+
+  private Scenario createScenario() throws IOException {
+    if (settingsFile == null) {
+      return Scenario.fromSettings(settings);
+    }
+    try (InputStream yaml = Files.newInputStream(settingsFile)) {
+      return Scenario.fromYaml(yaml, settings);
+    }
   }
 }

@@ -27,7 +27,7 @@ final class RandomFaults {
               PROCESS_FAULTS.stream(),
               Stream.of("one-way-partition", "full-partition", "split-brain", "disk-stall"))
           .toList();
-  private static final List<Map<String, Object>> PROFILES =
+  static final List<Map<String, Object>> PROFILES =
       List.of(
           Map.of("replication.mode", "semi-sync"),
           Map.of("replication.mode", "sync"),
@@ -77,8 +77,8 @@ final class RandomFaults {
     String phase = scenario.drawElement(List.of("seal", "final_read", "recording"));
     for (String process : candidates) {
       if (scenario.random.nextInt(4) == 0) {
-        scenario.outsideKills.add(
-            new Scenario.OutsideKill(phase, process, scenario.random.nextInt(40)));
+        scenario.outsideFaults.add(
+            OutsideFault.killInPhase(phase, process, scenario.random.nextInt(40)));
       }
     }
     candidates.addAll(List.of("worker-1", "worker-2"));

@@ -1,26 +1,31 @@
 package org.lossmeter.oracle.campaign;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import org.lossmeter.oracle.OracleJson;
 import org.lossmeter.oracle.check.CheckReport;
+import org.lossmeter.oracle.check.Promise;
 
 /** One trial's settings and expectations, built up from a seed. Not thread-safe. */
 public final class Scenario {
-  /** A SIGKILL that the oracle sends to a harness process when the trial reaches a phase. */
-  record OutsideKill(String phase, String processName, int delayMillis) {}
-
   /** The inclusive range in which a figure of the check must lie. */
-  record FigureRange(long minimum, long maximum) {}
+  record FigureRange(Promise promise, long minimum, long maximum) {}
 
   final Map<String, Object> settings = new TreeMap<>();
-  final List<OutsideKill> outsideKills = new ArrayList<>();
+  final Map<String, String> overrides = new TreeMap<>();
+  final List<OutsideFault> outsideFaults = new ArrayList<>();
   final Map<String, FigureRange> expectedFigures = new TreeMap<>();
   final SplittableRandom random;
   boolean losesMajority;
-  boolean deletesMarkFiles;
+  boolean restoresDisk;
   private final List<Map<String, Object>> harnessFaults = new ArrayList<>();
 
   Scenario(long seed) {
@@ -43,14 +48,49 @@ public final class Scenario {
             "2s",
             "harness_faults",
             harnessFaults));
-    expectFigure("uncovered", 0, 0);
+    expectFigure(Promise.TIMEOUTS, "uncovered", 0, 0);
   }
 
-  /** Returns a scenario without harness faults, with {@code overrides} applied. */
+  /** Returns a scenario with a small load, and {@code overrides} applied to it. */
   public static Scenario fromSettings(Map<String, String> overrides) {
     Scenario scenario = new Scenario(1);
-    scenario.settings.putAll(overrides);
+    scenario.overrides.putAll(overrides);
+    if (overrides.containsKey("harness_faults")) {
+      scenario.expectedFigures.clear();
+    }
     return scenario;
+  }
+
+  /** Returns the scenario of a settings file, with {@code overrides} applied to it. */
+  public static Scenario fromYaml(InputStream yaml, Map<String, String> overrides)
+      throws IOException {
+    Scenario scenario = fromSettings(overrides);
+    scenario.settings.clear();
+    new YAMLMapper().readTree(yaml).forEachEntry(scenario.settings::put);
+    if (scenario.settings.containsKey("harness_faults")) {
+      scenario.expectedFigures.clear();
+    }
+    return scenario;
+  }
+
+  public String describeDatabase() {
+    return getDatabaseType()
+        + (findSetting("failover.manager").equals("sentinel") ? "+sentinel" : "");
+  }
+
+  String getDatabaseType() {
+    return findSetting("database.type");
+  }
+
+  /** Returns a dotted or nested setting whose default is {@code builtin}. */
+  private String findSetting(String name) {
+    JsonNode tree = OracleJson.MAPPER.valueToTree(settings);
+    return overrides.getOrDefault(
+        name, tree.path(name).asText(tree.at("/" + name.replace('.', '/')).asText("builtin")));
+  }
+
+  void setFault(String start, List<Map<String, Object>> steps) {
+    settings.putAll(Map.of("fault.at", start, "fault.steps", steps));
   }
 
   /** {@code start} is an offset into the load, or {@code fault}. */
@@ -58,14 +98,14 @@ public final class Scenario {
     harnessFaults.add(Map.of("at", start, "steps", steps));
   }
 
-  void expectFigure(String figure, long minimum, long maximum) {
-    expectedFigures.put(figure, new FigureRange(minimum, maximum));
+  void expectFigure(Promise promise, String figure, long minimum, long maximum) {
+    expectedFigures.put(figure, new FigureRange(promise, minimum, maximum));
   }
 
   /** Permits uncovered writes, but only from {@code workerCount} worker processes. */
   void allowUncoveredWorkers(int workerCount) {
     expectedFigures.remove("uncovered");
-    expectFigure("uncovered_workers", 0, workerCount);
+    expectFigure(Promise.TIMEOUTS, "uncovered_workers", 0, workerCount);
   }
 
   <T> T drawElement(List<T> elements) {
@@ -77,17 +117,32 @@ public final class Scenario {
   }
 
   void checkExpectations(CheckReport report) {
-    report.expectTrue(
-        !losesMajority || report.reasons().contains("ledger_majority_lost"),
-        "majority loss not reported");
-    if (!report.verdict().equals("invalid")) {
-      expectedFigures.forEach(
-          (figure, range) -> {
-            Long actual = report.figures().get(figure);
-            report.expectTrue(
-                actual != null && range.minimum() <= actual && actual <= range.maximum(),
-                figure + " out of range: " + actual + ", expected " + range);
-          });
+    report.figures().put("harness_faults", (long) harnessFaults.size() + outsideFaults.size());
+    if (losesMajority) {
+      report.figures().put("majority_losses", 1L);
+      report.expectTrue(
+          Promise.LEDGER_MAJORITY,
+          report.verdict().equals("invalid") && report.reasons().contains("ledger_majority_lost"),
+          "majority loss not reported");
     }
+    report.expectTrue(
+        Promise.COMPLETION,
+        Collections.disjoint(
+            report.reasons(), List.of("harness_failed", "final_read_failed", "recording_damaged")),
+        "no count because of " + report.reasons());
+    if (!report.hasCounts()) {
+      return;
+    }
+    if (restoresDisk) {
+      report.figures().put("restored_disks", 1L);
+    }
+    expectedFigures.forEach(
+        (figure, range) -> {
+          Long actual = report.figures().get(figure);
+          report.expectTrue(
+              range.promise(),
+              actual != null && range.minimum() <= actual && actual <= range.maximum(),
+              figure + " is " + actual + ", expected " + range.minimum() + ".." + range.maximum());
+        });
   }
 }

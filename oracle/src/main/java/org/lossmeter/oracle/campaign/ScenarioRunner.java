@@ -1,9 +1,9 @@
 package org.lossmeter.oracle.campaign;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
@@ -11,8 +11,11 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.lossmeter.oracle.OracleJson;
 import org.lossmeter.oracle.check.CheckReport;
+import org.lossmeter.oracle.check.ClusterWatcher;
 import org.lossmeter.oracle.check.FaultObservation;
-import org.lossmeter.oracle.check.PrimaryDump;
+import org.lossmeter.oracle.check.Launcher;
+import org.lossmeter.oracle.check.Promise;
+import org.lossmeter.oracle.check.ReprocessingCheck;
 import org.lossmeter.oracle.check.TrialChecker;
 import org.lossmeter.oracle.check.TrialFiles;
 import org.lossmeter.oracle.check.WireHistory;
@@ -26,81 +29,81 @@ public final class ScenarioRunner {
   private static final Logger LOGGER = LoggerFactory.getLogger(ScenarioRunner.class);
   private static final String INITIAL_PRIMARY = "database-1";
 
-  private final List<String> launcher;
+  private final Launcher launcher;
 
-  public ScenarioRunner(List<String> launcher) {
-    this.launcher = List.copyOf(launcher);
+  public ScenarioRunner(Launcher launcher) {
+    this.launcher = launcher;
   }
 
   /** Runs one trial in {@code directory}. A hang, crash or failed dump is a violation. */
   public CheckReport runScenario(Scenario scenario, Path directory) throws IOException {
     Path tapFile = Files.createDirectories(directory).resolve("tap.jsonl");
-    ExecutorService observer = Executors.newSingleThreadExecutor();
+    TrialFiles files = new TrialFiles(directory.resolve("trial"));
+    ExecutorService executor = Executors.newCachedThreadPool();
     CheckReport report = new CheckReport("unchecked", List.of());
-    WireProtocol protocol =
-        WireProtocol.forDatabase(
-            scenario.settings.getOrDefault("database.type", "builtin").toString());
-    try (TapServer tap = new TapServer(protocol, 0, 1, tapFile);
-        HeldTrial trial = new HeldTrial(launcher, scenario, tap, directory)) {
-      Future<Optional<FaultObservation>> observation =
-          observer.submit(() -> observeFault(trial, tap));
-      if (scenario.deletesMarkFiles && trial.awaitPhase("load")) {
-        trial.deleteMarkFiles();
+    try (TapServer tap =
+            new TapServer(WireProtocol.forDatabase(scenario.getDatabaseType()), 0, 1, tapFile);
+        LossmeterProcess process = startTrial(scenario, tap, directory);
+        ClusterWatcher watcher = new ClusterWatcher(files)) {
+      RunningTrial trial = new RunningTrial(process, files, tap);
+      Future<Optional<FaultObservation>> primaryFault = executor.submit(() -> observeFault(trial));
+      List<Future<Boolean>> outsideFaults =
+          scenario.outsideFaults.stream()
+              .map(fault -> executor.submit(() -> fault.injectFault(trial)))
+              .toList();
+      if (trial.awaitPhase("load")) {
+        watcher.startWatching(scenario.getDatabaseType());
       }
-      long killCount = sendOutsideKills(scenario, trial);
       trial.awaitResult();
       tap.close();
-      WireHistory wire = WireHistory.readFiles(List.of(tapFile));
-      TrialFiles files = trial.getFiles();
       report =
-          TrialChecker.checkTrial(
-              files, launcher, wire, () -> new PrimaryDump(files).readIdentities());
-      report.figures().put("outside_kills", killCount);
-      if (!report.verdict().equals("invalid")) {
-        JsonNode evidence = files.readJson("recording/trial.json");
-        report
-            .figures()
-            .put("ledger_stall_millis", evidence.requiredAt("/load/ledger_stall_millis").asLong());
-        if (RandomFaults.PROCESS_FAULTS.contains(evidence.required("fault").asText())
-            && observation.isDone()
-            && observation.get().isPresent()) {
-          observation.get().orElseThrow().checkMarkers(files, wire.getSentWrites(), report);
-        }
+          new TrialChecker(files, launcher, WireHistory.readFiles(List.of(tapFile)))
+              .checkTrial(
+                  watcher::awaitSettledCluster,
+                  primaryFault.isDone() ? primaryFault.get() : Optional.empty());
+      watcher.writeRoleChanges(directory.resolve("roles.json"));
+      for (Future<Boolean> fault : outsideFaults) {
+        report.figures().merge("outside_faults", fault.get() ? 1L : 0L, Long::sum);
+      }
+      if (files.hasFile("recording/SHA256SUMS")) {
+        ReprocessingCheck.checkRecording(files, launcher, directory.resolve("reprocessed"), report);
       }
       scenario.checkExpectations(report);
     } catch (Exception e) {
       LOGGER.error("The check of {} failed", directory, e);
-      report.violations().add("check failed: " + e);
+      report.addViolation(Promise.COMPLETION, "check failed: " + e);
     } finally {
-      observer.shutdownNow();
+      executor.shutdownNow();
     }
     OracleJson.MAPPER.writeValue(directory.resolve("check.json").toFile(), report);
     return report;
   }
 
-  private static Optional<FaultObservation> observeFault(HeldTrial trial, TapServer tap)
-      throws IOException, InterruptedException {
-    Optional<ProcessHandle> primary =
-        trial.awaitPhase("load") ? trial.findProcess(INITIAL_PRIMARY) : Optional.empty();
-    return primary.isPresent()
-        ? FaultObservation.awaitFault(primary.get().pid(), tap)
-        : Optional.empty();
+  /** Writes settings.json, console.log and the output directory "trial" into {@code directory}. */
+  LossmeterProcess startTrial(Scenario scenario, TapServer tap, Path directory) throws IOException {
+    Path settingsFile = directory.resolve("settings.json");
+    OracleJson.MAPPER.writeValue(settingsFile.toFile(), scenario.settings);
+    List<String> arguments =
+        new ArrayList<>(
+            List.of(
+                "trial",
+                settingsFile.toString(),
+                "--hold",
+                "--output",
+                directory.resolve("trial").toString()));
+    scenario.overrides.forEach(
+        (key, value) -> arguments.addAll(List.of("--set", key + "=" + value)));
+    arguments.addAll(List.of("--set", "load.tap=" + tap.getAddress()));
+    return new LossmeterProcess(
+        launcher.createCommand(arguments.toArray(String[]::new)), directory);
   }
 
-  private static long sendOutsideKills(Scenario scenario, HeldTrial trial)
+  private static Optional<FaultObservation> observeFault(RunningTrial trial)
       throws IOException, InterruptedException {
-    long killCount = 0;
-    for (Scenario.OutsideKill kill : scenario.outsideKills) {
-      if (trial.awaitPhase(kill.phase())) {
-        Thread.sleep(kill.delayMillis());
-        if (trial
-            .findProcess(kill.processName())
-            .map(ProcessHandle::destroyForcibly)
-            .orElse(false)) {
-          killCount++;
-        }
-      }
-    }
-    return killCount;
+    List<ProcessHandle> primary =
+        trial.awaitPhase("load") ? trial.findProcesses(INITIAL_PRIMARY) : List.of();
+    return primary.isEmpty()
+        ? Optional.empty()
+        : FaultObservation.awaitFault(primary.get(0).pid(), trial.tap());
   }
 }

@@ -21,6 +21,17 @@ final class Steps {
     return createStep("signal", targets, Map.of("signal", "kill", "auto_restart", autoRestart));
   }
 
+  static Map<String, Object> createSignal(List<String> targets, String signal) {
+    return createStep("signal", targets, Map.of("signal", signal));
+  }
+
+  /** Returns {@code step} with the name from which loss windows are measured. */
+  static Map<String, Object> markAsFault(Map<String, Object> step) {
+    Map<String, Object> named = new TreeMap<>(step);
+    named.put("name", "fault");
+    return named;
+  }
+
   static Map<String, Object> createWait(String duration) {
     return Map.of("action", "wait", "duration", duration);
   }

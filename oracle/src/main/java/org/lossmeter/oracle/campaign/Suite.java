@@ -1,12 +1,18 @@
 package org.lossmeter.oracle.campaign;
 
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
+import org.lossmeter.oracle.check.Promise;
 
 /** The families of scenarios. Each tests a group of the promises in docs/guarantees.md. */
 public enum Suite {
+  GENERATED,
   RANDOM,
   SIMULTANEOUS,
   WORKER_KILL,
@@ -15,11 +21,29 @@ public enum Suite {
   CALIBRATION,
   MARKERS,
   MAJORITY_LOSS,
-  ROLLING_RESTART;
+  ROLLING_RESTART,
+  UNRECORDED_ACKS,
+  OLD_DISK,
+  HIDDEN_LOSS;
+
+  private static final List<String> HIDDEN_LOSS_CASES =
+      List.of(
+          "idle-primary",
+          "second-promotion",
+          "log-only",
+          "failback",
+          "restart-then-promotion",
+          "cancelled-wait");
 
   public Scenario createScenario(long seed) {
     Scenario scenario = new Scenario(seed);
     switch (this) {
+      case GENERATED -> new GeneratedTrial(scenario, seed).drawScenario();
+      case UNRECORDED_ACKS -> addUnrecordedAcks(scenario);
+      case OLD_DISK -> OldDiskScenario.drawScenario(scenario, seed);
+      case HIDDEN_LOSS -> {
+        return loadHiddenLossCase(seed);
+      }
       case RANDOM -> new RandomFaults(scenario).drawScenario();
       case SIMULTANEOUS -> {
         selectLosingProfile(scenario);
@@ -42,25 +66,60 @@ public enum Suite {
     return scenario;
   }
 
+  private static Scenario loadHiddenLossCase(long seed) {
+    String name = HIDDEN_LOSS_CASES.get(Math.floorMod(seed - 1, HIDDEN_LOSS_CASES.size()));
+    try (InputStream yaml =
+        Objects.requireNonNull(Suite.class.getResourceAsStream("/hidden-loss/" + name + ".yaml"))) {
+      return Scenario.fromYaml(yaml, Map.of());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** A worker receives acks while it cannot reach the ledger, and then dies with the primary. */
+  private static void addUnrecordedAcks(Scenario scenario) {
+    scenario.settings.putAll(Map.of("replication.mode", "async", "ledger.reservation", "3s"));
+    scenario.setFault(
+        "2s",
+        List.of(
+            Steps.createStep(
+                "link-delay",
+                List.of("primary"),
+                Map.of("peers", "replicas", "direction", "outbound", "delay", "4s")),
+            Steps.createWait("3s"),
+            Steps.markAsFault(Steps.createSignal(List.of("primary"), "kill"))));
+    scenario.addHarnessFault(
+        "3s",
+        List.of(
+            Steps.createStep(
+                "link-reset",
+                List.of("worker-1"),
+                Map.of("peers", "ledgers", "duration", "1500ms")),
+            Steps.createWait(scenario.drawDuration(400, 900)),
+            Steps.createKill(List.of("worker-1"), true)));
+    scenario.allowUncoveredWorkers(1);
+    scenario.expectFigure(Promise.DURABLE_ACKS, "uncovered_acknowledged", 1, Long.MAX_VALUE);
+  }
+
   private static void addWorkerKill(Scenario scenario) {
     selectLosingProfile(scenario);
     scenario.addHarnessFault(
         scenario.drawElement(List.of("fault", "2s")),
         List.of(Steps.createKill(List.of("worker-1"), true)));
     scenario.allowUncoveredWorkers(1);
-    scenario.expectFigure("max_uncovered_age_millis", 0, 100);
+    scenario.expectFigure(Promise.UNCOVERED_LIMIT, "max_uncovered_age_millis", 0, 100);
     // 100 ms of one worker's share of load.rate.
-    scenario.expectFigure("uncovered_unsent", 0, 150);
+    scenario.expectFigure(Promise.UNCOVERED_LIMIT, "uncovered_unsent", 0, 150);
   }
 
   /** Without its mark file, a killed worker leaves what a worker on a dead machine leaves. */
   private static void addMissingMarks(Scenario scenario) {
     selectLosingProfile(scenario);
-    scenario.deletesMarkFiles = true;
+    scenario.outsideFaults.add(OutsideFault.deleteMarkFiles());
     scenario.addHarnessFault("fault", List.of(Steps.createKill(List.of("clients"), true)));
     scenario.allowUncoveredWorkers(2);
     // The limit of docs/guarantees.md, for two workers with n = 1,500 and c = 20.
-    scenario.expectFigure("uncovered_unsent", 1000, 4706);
+    scenario.expectFigure(Promise.UNCOVERED_LIMIT, "uncovered_unsent", 1000, 4706);
   }
 
   private static void addSlowLedger(Scenario scenario) {
@@ -72,7 +131,7 @@ public enum Suite {
                 "disk-delay",
                 List.of("ledgers"),
                 Map.of("delay", scenario.drawDuration(1500, 3000), "duration", "6s"))));
-    scenario.expectFigure("ledger_stall_millis", 1, Long.MAX_VALUE);
+    scenario.expectFigure(Promise.LEDGER_STALL, "ledger_stall_millis", 1, Long.MAX_VALUE);
   }
 
   private static void addCalibration(Scenario scenario) {
@@ -88,8 +147,8 @@ public enum Suite {
             20_000,
             "load.duration",
             "20s"));
-    scenario.expectFigure("true_loss", 1, Long.MAX_VALUE);
-    scenario.expectFigure("planted", 1, Long.MAX_VALUE);
+    scenario.expectFigure(Promise.CALIBRATION, "true_loss", 1, Long.MAX_VALUE);
+    scenario.expectFigure(Promise.CALIBRATION, "planted", 1, Long.MAX_VALUE);
   }
 
   /** Twelve consecutive seeds cover six variants on both ledger sizes. */

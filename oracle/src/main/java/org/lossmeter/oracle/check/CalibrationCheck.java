@@ -12,7 +12,11 @@ final class CalibrationCheck {
   private CalibrationCheck() {}
 
   static void checkPlantedWrites(
-      TrialFiles files, WireHistory wire, ReportedWrites reported, CheckReport report)
+      TrialFiles files,
+      WireHistory wire,
+      RecordedOutcomes outcomes,
+      IdentitySet lost,
+      CheckReport report)
       throws IOException {
     IdentitySet planted = new IdentitySet();
     try (Stream<Path> logs = Files.walk(files.directory().resolve("logs"))) {
@@ -25,14 +29,13 @@ final class CalibrationCheck {
             });
       }
     }
-    IdentitySet lost = reported.getClassMembers("lost");
     report.recordSize("planted", planted);
-    report.expectEmpty(lost.subtractSet(planted), "lost but not planted");
+    report.expectEmpty(Promise.CALIBRATION, lost.subtractSet(planted), "lost but not planted");
     report.expectEmpty(
+        Promise.CALIBRATION,
         planted
             .intersectWith(wire.acknowledged)
-            .subtractSet(wire.possiblyUnread)
-            .subtractSet(reported.getOutcome("uncovered"))
+            .subtractSet(outcomes.getOutcome("uncovered"))
             .subtractSet(lost),
         "planted and acknowledged but not lost");
   }

@@ -1,126 +1,145 @@
 package org.lossmeter.oracle.check;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
 import java.util.List;
 
 /** Compares outcomes, classes, counts and bounds with the wire history and the dump. */
 final class ClassificationCheck {
+  private final TrialFiles files;
+  private final JsonNode result;
   private final WireHistory wire;
-  private final IdentitySet stored;
-  private final ReportedWrites reported;
+  private final RecordedOutcomes outcomes;
   private final CheckReport report;
   private IdentitySet misclassified = new IdentitySet();
 
   ClassificationCheck(
-      WireHistory wire, IdentitySet stored, ReportedWrites reported, CheckReport report) {
+      TrialFiles files,
+      JsonNode result,
+      WireHistory wire,
+      RecordedOutcomes outcomes,
+      CheckReport report) {
+    this.files = files;
+    this.result = result;
     this.wire = wire;
-    this.stored = stored;
-    this.reported = reported;
+    this.outcomes = outcomes;
     this.report = report;
   }
 
-  void checkResult(JsonNode result) {
-    // lossmeter's word is accepted only for an ack that TCP shows the client may not have read.
-    IdentitySet ambiguous = wire.possiblyUnread.intersectWith(reported.getOutcome("unanswered"));
-    IdentitySet delivered = wire.acknowledged.subtractSet(ambiguous);
-    IdentitySet trueLoss = delivered.subtractSet(stored);
-    checkOutcomes(delivered);
-    checkClasses(result, trueLoss.subtractSet(reported.getOutcome("uncovered")));
-    checkBounds(result, trueLoss.countIdentities());
-    report.recordSize("sent", wire.sent);
-    report.recordSize("acknowledged", wire.acknowledged);
-    report.recordSize("stored", stored);
-    report.recordSize("possibly_unread", wire.possiblyUnread);
-    report.recordSize("ambiguous", ambiguous);
-    report.recordSize("ambiguous_absent", ambiguous.subtractSet(stored));
-    report.recordSize("unanswered", reported.getOutcome("unanswered"));
-    report.recordSize("true_loss", trueLoss);
-    report.recordSize("misclassified", misclassified);
-  }
-
-  private void checkOutcomes(IdentitySet delivered) {
-    expectNone(wire.sentTwice, "sent twice");
-    expectNone(wire.sent.subtractSet(reported.issued), "sent but not issued");
-    expectNone(stored.subtractSet(wire.sent), "stored but not seen by a tap");
+  /** Compares outcomes.csv with the wire. It needs no primary. */
+  void checkOutcomes() {
+    expectNone(Promise.CLASSIFICATION, wire.sentTwice, "sent twice");
+    expectNone(Promise.CLASSIFICATION, outcomes.listedTwice, "two outcomes");
     expectNone(
-        delivered
-            .subtractSet(reported.getOutcome("acknowledged"))
-            .subtractSet(reported.getOutcome("uncovered")),
+        Promise.CLASSIFICATION, wire.sent.subtractSet(outcomes.issued), "sent but not issued");
+    expectNone(
+        Promise.DURABLE_ACKS,
+        wire.acknowledged.subtractSet(findPossibleAcks()),
         "ack delivered but neither recorded nor uncovered");
-    reported.acknowledgedByNode.forEach(
+    outcomes.acknowledgedByNode.forEach(
         (node, identities) ->
             expectNone(
+                Promise.DURABLE_ACKS,
                 identities.subtractSet(
                     wire.acknowledgedByNode.getOrDefault(node, new IdentitySet())),
                 "recorded ack not sent by " + node));
     expectNone(
-        reported.getOutcome("rejected").subtractSet(wire.refused),
+        Promise.CLASSIFICATION,
+        outcomes.getOutcome("rejected").subtractSet(wire.refused),
         "rejected without an error reply");
-    expectEqual(stored, reported.state, "state.csv");
   }
 
-  private void checkClasses(JsonNode result, IdentitySet lost) {
-    checkClass(result, "present", stored);
-    checkClass(result, "lost", lost);
-    checkClass(result, "indeterminate", reported.issued.subtractSet(stored).subtractSet(lost));
-    expectNone(reported.listedTwice, "listed twice");
-    expectCount(result, "/counts/issued", reported.issued);
-    expectCount(
-        result,
-        "/counts/acknowledged_present",
-        reported.getOutcome("acknowledged").intersectWith(stored));
-    for (String outcome : List.of("unanswered", "rejected", "uncovered")) {
-      expectCount(
-          result,
-          "/counts/" + outcome + "_present",
-          reported.getOutcome(outcome).intersectWith(stored));
-      expectCount(
-          result,
-          "/counts/" + outcome + "_absent",
-          reported.getOutcome(outcome).subtractSet(stored));
+  /**
+   * Compares the classes with the primary's dump {@code stored}. Returns the listed lost writes.
+   */
+  IdentitySet checkClasses(Launcher launcher, IdentitySet stored)
+      throws IOException, InterruptedException {
+    IdentitySet logOnly =
+        files.readIdentities("log.csv").subtractSet(files.readIdentities("state.csv"));
+    IdentitySet lost = outcomes.getOutcome("acknowledged").subtractSet(stored).subtractSet(logOnly);
+    report.recordSize("stored", stored);
+    report.recordSize("log_only", logOnly);
+    expectNone(
+        Promise.CLASSIFICATION,
+        stored.unionWith(logOnly).subtractSet(wire.sent),
+        "stored but not seen by a tap");
+    expectEqual(stored, files.readIdentities("state.csv"), "state.csv");
+    checkClass(launcher, "present", stored);
+    checkClass(launcher, "indeterminate", outcomes.issued.subtractSet(stored).subtractSet(lost));
+    checkCells(stored, logOnly);
+    checkBounds(stored, lost);
+    return checkClass(launcher, "lost", lost);
+  }
+
+  private IdentitySet checkClass(Launcher launcher, String name, IdentitySet expected)
+      throws IOException, InterruptedException {
+    ListedClass listing = ListedClass.readClass(launcher, files, name);
+    expectEqual(expected, listing.members(), "class " + name);
+    expectNone(Promise.CLASSIFICATION, listing.listedTwice(), "listed twice");
+    expectCount("/counts/" + name, expected);
+    return listing.members();
+  }
+
+  private void checkCells(IdentitySet stored, IdentitySet logOnly) {
+    expectCount("/counts/issued", outcomes.issued);
+    for (String outcome : List.of("acknowledged", "unanswered", "rejected", "uncovered")) {
+      IdentitySet writes = outcomes.getOutcome(outcome);
+      expectCount("/counts/" + outcome + "_present", writes.intersectWith(stored));
+      expectCount("/counts/" + outcome + "_log_only", writes.intersectWith(logOnly));
+      if (!outcome.equals("acknowledged")) {
+        expectCount(
+            "/counts/" + outcome + "_absent", writes.subtractSet(stored).subtractSet(logOnly));
+      }
     }
-    expectCount(result, "/loss_bounds/lower", lost);
-    expectCount(
-        result,
-        "/loss_bounds/upper",
-        lost.unionWith(reported.getOutcome("uncovered").subtractSet(stored)));
   }
 
-  private void checkClass(JsonNode result, String writeClass, IdentitySet expected) {
-    expectEqual(expected, reported.getClassMembers(writeClass), "class " + writeClass);
-    expectCount(result, "/counts/" + writeClass, expected);
-  }
-
-  private void checkBounds(JsonNode result, long trueLoss) {
+  private void checkBounds(IdentitySet stored, IdentitySet lost) {
+    IdentitySet absentAcks = wire.acknowledged.subtractSet(stored);
+    long trueLoss = absentAcks.countIdentities();
     long lower = result.requiredAt("/loss_bounds/lower").asLong();
     long upper = result.requiredAt("/loss_bounds/upper").asLong();
-    report.figures().put("lower_bound", lower);
-    report.figures().put("upper_bound", upper);
+    report.figures().put("true_loss", trueLoss);
+    expectCount("/loss_bounds/lower", lost);
+    expectCount("/loss_bounds/upper", findPossibleAcks().subtractSet(stored));
+    expectNone(
+        Promise.LOSS_BOUNDS,
+        absentAcks.subtractSet(findPossibleAcks()),
+        "absent ack in neither bound");
     report.expectTrue(
+        Promise.LOSS_BOUNDS,
         lower <= trueLoss && trueLoss <= upper,
         "true loss outside the bounds: " + trueLoss + " is not in " + lower + ".." + upper);
     report.expectTrue(
+        Promise.TRIAL_VERDICT,
         !report.verdict().equals("zero_loss") || (trueLoss == 0 && upper == 0),
         "false zero_loss: true loss " + trueLoss + ", upper bound " + upper);
     report.expectTrue(
+        Promise.TRIAL_VERDICT,
         report.verdict().equals("loss") == (lower > 0),
         "wrong verdict: " + report.verdict() + " with lower bound " + lower);
   }
 
-  private void expectCount(JsonNode result, String pointer, IdentitySet expected) {
-    long actual = result.requiredAt(pointer).asLong();
+  private IdentitySet findPossibleAcks() {
+    return outcomes.getOutcome("acknowledged").unionWith(outcomes.getOutcome("uncovered"));
+  }
+
+  /** A count that the result omits is taken as 0. */
+  private void expectCount(String pointer, IdentitySet expected) {
+    long actual = result.at(pointer).asLong();
     report.expectTrue(
+        Promise.CLASSIFICATION,
         actual == expected.countIdentities(),
         "wrong count: " + pointer + " is " + actual + ", expected " + expected.countIdentities());
   }
 
   private void expectEqual(IdentitySet expected, IdentitySet actual, String source) {
-    expectNone(expected.subtractSet(actual), "missing from " + source);
-    expectNone(actual.subtractSet(expected), "unexpected in " + source);
+    expectNone(Promise.CLASSIFICATION, expected.subtractSet(actual), "missing from " + source);
+    expectNone(Promise.CLASSIFICATION, actual.subtractSet(expected), "unexpected in " + source);
   }
 
-  private void expectNone(IdentitySet identities, String violation) {
-    report.expectEmpty(identities, violation);
+  private void expectNone(Promise promise, IdentitySet identities, String message) {
+    report.expectEmpty(promise, identities, message);
     misclassified = misclassified.unionWith(identities);
+    report.recordSize("misclassified", misclassified);
   }
 }

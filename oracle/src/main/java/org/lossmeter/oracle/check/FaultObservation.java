@@ -9,13 +9,14 @@ import org.lossmeter.oracle.tap.TapServer;
 
 /**
  * Locates a stop or kill of the primary in each client's sequence numbers, by alternately sampling
- * the tap and the process's state in Linux's /proc. It compares no timestamps.
+ * the tap and the process's state in Linux's /proc.
  *
  * @param sentBeforeFault sequence numbers seen before the process was last found running
  * @param sentAfterFault sequence numbers seen after it was first found stopped or dead
+ * @param faultMillis when it was first found stopped or dead
  */
 public record FaultObservation(
-    Map<Integer, Long> sentBeforeFault, Map<Integer, Long> sentAfterFault) {
+    Map<Integer, Long> sentBeforeFault, Map<Integer, Long> sentAfterFault, long faultMillis) {
   private static final long SIGKILL_MASK = 1L << 8;
 
   /** The kernel's task flags PF_EXITING and PF_SIGNALED. */
@@ -31,27 +32,23 @@ public record FaultObservation(
       confirmed = sample;
       Thread.sleep(1);
     }
+    long faultMillis = System.currentTimeMillis();
     tap.awaitPendingReads();
     return Optional.ofNullable(confirmed)
-        .map(before -> new FaultObservation(before, tap.copyLastSequences()));
+        .map(before -> new FaultObservation(before, tap.copyLastSequences(), faultMillis));
   }
 
   /** Checks that each client's markers of the reference step enclose the observed position. */
-  public void checkMarkers(TrialFiles files, IdentitySet sent, CheckReport report)
-      throws IOException {
+  void checkMarkers(Map<Integer, Marker> markers, IdentitySet sent, CheckReport report) {
     IdentitySet lateMarkers = new IdentitySet();
     IdentitySet earlyMarkers = new IdentitySet();
-    files.readRecordingRows(
-        "markers.csv",
-        row -> {
-          if (!row.get("step").equals("fault")
-              || row.get("before").isEmpty()
-              || row.get("after").isEmpty()) {
+    markers.forEach(
+        (clientId, marker) -> {
+          Long before = marker.before();
+          Long after = marker.after();
+          if (before == null || after == null) {
             return;
           }
-          int clientId = Integer.parseInt(row.get("client_id"));
-          long before = Long.parseLong(row.get("before"));
-          long after = Long.parseLong(row.get("after"));
           long earliest = sentBeforeFault.getOrDefault(clientId, 0L);
           long latest = sentAfterFault.getOrDefault(clientId, 0L);
           if (before > latest) {
@@ -65,8 +62,9 @@ public record FaultObservation(
           report.figures().merge("observed_interval_writes", latest - earliest, Long::sum);
         });
     // A write that expired in a driver's queue never reached the wire and has no position.
-    report.expectEmpty(lateMarkers.intersectWith(sent), "before marker follows the fault");
-    report.expectEmpty(earlyMarkers, "after marker precedes the fault");
+    report.expectEmpty(
+        Promise.LOSS_WINDOWS, lateMarkers.intersectWith(sent), "before marker follows the fault");
+    report.expectEmpty(Promise.LOSS_WINDOWS, earlyMarkers, "after marker precedes the fault");
   }
 
   private static boolean isRunning(long pid) {

@@ -28,6 +28,13 @@ public final class IdentitySet {
     return (BitSet) sequencesByClient.getOrDefault(clientId, new BitSet()).clone();
   }
 
+  /** Returns whether any identity of an inclusive range is a member. */
+  boolean intersectsRange(int clientId, long firstSequence, long lastSequence) {
+    BitSet sequences = sequencesByClient.get(clientId);
+    return sequences != null
+        && !sequences.get((int) firstSequence, (int) lastSequence + 1).isEmpty();
+  }
+
   List<Integer> listClients() {
     return sequencesByClient.entrySet().stream()
         .filter(entry -> !entry.getValue().isEmpty())
@@ -36,7 +43,7 @@ public final class IdentitySet {
         .toList();
   }
 
-  long countIdentities() {
+  public long countIdentities() {
     return sequencesByClient.values().stream().mapToLong(BitSet::cardinality).sum();
   }
 

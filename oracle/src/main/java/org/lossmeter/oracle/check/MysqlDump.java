@@ -11,18 +11,19 @@ final class MysqlDump extends SqlDump {
   private final String password;
 
   MysqlDump(String attemptId, String token) {
-    // A demoted primary cannot set read_only while one of its commits waits for a replica.
-    super(
-        attemptId,
-        "SELECT JSON_EXTRACT(term_record, '$.term') FROM node_control WHERE CONCAT(@@read_only) IN ('0', 'OFF')"
-            + " AND JSON_LENGTH(term_record, '$.replica_set') > 0");
+    super(attemptId, "SELECT CONCAT(@@read_only) IN ('0', 'OFF')");
     password = token.substring(0, Math.min(token.length(), PASSWORD_LENGTH));
   }
 
   @Override
-  Connection openConnection(String address) throws SQLException {
+  Connection openConnection(String address, int timeoutMillis) throws SQLException {
     return DriverManager.getConnection(
-        "jdbc:mariadb://" + address + "/lossmeter?allowPublicKeyRetrieval=true&socketTimeout=20000",
+        "jdbc:mariadb://"
+            + address
+            + "/lossmeter?allowPublicKeyRetrieval=true&socketTimeout="
+            + timeoutMillis
+            + "&connectTimeout="
+            + timeoutMillis,
         "lossmeter",
         password);
   }

@@ -1,12 +1,23 @@
 package org.lossmeter.oracle.check;
 
 import java.io.IOException;
-import java.util.OptionalLong;
+import java.util.concurrent.Callable;
 
 /** Reads one kind of database with its stock client. Addresses are {@code host:port}. */
 interface NodeDump {
-  /** Returns the node's term if it is reachable and says that it is a primary. */
-  OptionalLong findPrimaryTerm(String address) throws IOException;
+  int ROLE_TIMEOUT_MILLIS = 2000;
+  int DUMP_TIMEOUT_MILLIS = 20_000;
+
+  /** Asks the server itself whether it accepts writes, and reads nothing that lossmeter stored. */
+  record RoleConnection(Callable<Boolean> writableQuery, AutoCloseable connection)
+      implements AutoCloseable {
+    @Override
+    public void close() throws Exception {
+      connection.close();
+    }
+  }
+
+  RoleConnection openRoleConnection(String address) throws Exception;
 
   /** Returns the identities of the node's rows that pass {@code probes}. */
   IdentitySet readIdentities(String address, ProbeChecker probes) throws IOException;

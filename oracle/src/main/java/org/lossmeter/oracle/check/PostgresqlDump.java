@@ -9,15 +9,18 @@ final class PostgresqlDump extends SqlDump {
   private final String token;
 
   PostgresqlDump(String attemptId, String token) {
-    super(
-        attemptId,
-        "SELECT current_setting('lossmeter.term_record')::json ->> 'term' WHERE current_setting('transaction_read_only') = 'off'");
+    super(attemptId, "SELECT current_setting('transaction_read_only') = 'off'");
     this.token = token;
   }
 
   @Override
-  Connection openConnection(String address) throws SQLException {
+  Connection openConnection(String address, int timeoutMillis) throws SQLException {
     return DriverManager.getConnection(
-        "jdbc:postgresql://" + address + "/lossmeter?socketTimeout=20", "lossmeter", token);
+        "jdbc:postgresql://"
+            + address
+            + "/lossmeter?sslmode=disable&socketTimeout="
+            + timeoutMillis / 1000,
+        "lossmeter",
+        token);
   }
 }

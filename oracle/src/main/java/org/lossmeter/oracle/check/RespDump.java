@@ -2,38 +2,32 @@ package org.lossmeter.oracle.check;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.IOException;
-import java.io.StringReader;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
-import java.util.Properties;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import redis.clients.jedis.DefaultJedisClientConfig;
 import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.Pipeline;
 import redis.clients.jedis.Response;
-import redis.clients.jedis.exceptions.JedisConnectionException;
 import redis.clients.jedis.params.ScanParams;
 import redis.clients.jedis.resps.ScanResult;
 
 /** Reads a RESP server with Jedis. */
 final class RespDump implements NodeDump {
-  private static final Logger LOGGER = LoggerFactory.getLogger(RespDump.class);
   private static final int PAGE_ROWS = 20_000;
   private static final int PIPELINE_DEPTH = 500;
   private static final int CONNECTION_COUNT = 4;
-  private static final int TIMEOUT_MILLIS = 20_000;
+
+  /** Smaller dumps stay off the common pool, where a stopped node would block other trials. */
+  private static final int PARALLEL_BATCH_COUNT = 50;
 
   private record Page(String key, long startIndex) {}
 
@@ -49,7 +43,7 @@ final class RespDump implements NodeDump {
   @Override
   public IdentitySet readIdentities(String address, ProbeChecker probes) {
     Queue<List<Page>> batches = planBatches(address);
-    return IntStream.range(0, CONNECTION_COUNT)
+    return IntStream.range(0, batches.size() < PARALLEL_BATCH_COUNT ? 1 : CONNECTION_COUNT)
         .parallel()
         .mapToObj(unused -> readBatches(address, batches, probes))
         .reduce(IdentitySet::unionWith)
@@ -57,22 +51,14 @@ final class RespDump implements NodeDump {
   }
 
   @Override
-  public OptionalLong findPrimaryTerm(String address) throws IOException {
-    try (Jedis jedis = openConnection(address)) {
-      Properties info = new Properties();
-      info.load(new StringReader(jedis.info()));
-      return "master".equals(info.getProperty("role"))
-          ? OptionalLong.of(Long.parseLong(info.getProperty("term", "0")))
-          : OptionalLong.empty();
-    } catch (JedisConnectionException e) {
-      LOGGER.warn("Database node {} is unreachable: {}", address, e.getMessage());
-      return OptionalLong.empty();
-    }
+  public RoleConnection openRoleConnection(String address) {
+    Jedis jedis = openConnection(address, ROLE_TIMEOUT_MILLIS);
+    return new RoleConnection(() -> jedis.info().lines().anyMatch("role:master"::equals), jedis);
   }
 
   private Set<String> scanKeys(String address) {
     Set<String> keys = new LinkedHashSet<>();
-    try (Jedis jedis = openConnection(address)) {
+    try (Jedis jedis = openConnection(address, DUMP_TIMEOUT_MILLIS)) {
       String cursor = ScanParams.SCAN_POINTER_START;
       do {
         ScanResult<String> page = jedis.scan(cursor, new ScanParams().count(PAGE_ROWS));
@@ -108,7 +94,7 @@ final class RespDump implements NodeDump {
   private Map<String, Response<Long>> readLengths(String address) {
     Map<String, Response<Long>> lengths = new LinkedHashMap<>();
     Set<String> keys = scanKeys(address);
-    try (Jedis jedis = openConnection(address);
+    try (Jedis jedis = openConnection(address, DUMP_TIMEOUT_MILLIS);
         Pipeline pipeline = jedis.pipelined()) {
       for (String key : keys) {
         lengths.put(key, pipeline.llen(key));
@@ -122,7 +108,7 @@ final class RespDump implements NodeDump {
 
   private IdentitySet readBatches(String address, Queue<List<Page>> batches, ProbeChecker probes) {
     IdentitySet identities = new IdentitySet();
-    try (Jedis jedis = openConnection(address);
+    try (Jedis jedis = openConnection(address, DUMP_TIMEOUT_MILLIS);
         Pipeline pipeline = jedis.pipelined()) {
       for (List<Page> batch = batches.poll(); batch != null; batch = batches.poll()) {
         Map<Page, Response<List<byte[]>>> responses = new HashMap<>();
@@ -145,13 +131,13 @@ final class RespDump implements NodeDump {
     return identities;
   }
 
-  private Jedis openConnection(String address) {
+  private Jedis openConnection(String address, int timeoutMillis) {
     return new Jedis(
         HostAndPort.from(address),
         DefaultJedisClientConfig.builder()
             .serverDefaultProtocol()
             .password(token)
-            .timeoutMillis(TIMEOUT_MILLIS)
+            .timeoutMillis(timeoutMillis)
             .build());
   }
 }

@@ -5,43 +5,38 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.OptionalLong;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Reads an attempt's table with a single plain SELECT. */
 abstract class SqlDump implements NodeDump {
-  private static final Logger LOGGER = LoggerFactory.getLogger(SqlDump.class);
   private static final int FETCH_ROW_COUNT = 10_000;
 
   private final String attemptId;
-  private final String primaryTermQuery;
+  private final String writableQuery;
 
-  /** {@code primaryTermQuery} returns a row with the term on a primary, and no row elsewhere. */
-  SqlDump(String attemptId, String primaryTermQuery) {
+  /** {@code writableQuery} selects whether the server accepts writes. */
+  SqlDump(String attemptId, String writableQuery) {
     this.attemptId = attemptId;
-    this.primaryTermQuery = primaryTermQuery;
+    this.writableQuery = writableQuery;
   }
 
-  abstract Connection openConnection(String address) throws SQLException;
+  abstract Connection openConnection(String address, int timeoutMillis) throws SQLException;
 
   @Override
-  public OptionalLong findPrimaryTerm(String address) {
-    try (Connection connection = openConnection(address);
-        Statement statement = connection.createStatement()) {
-      ResultSet term = statement.executeQuery(primaryTermQuery);
-      return term.next()
-          ? OptionalLong.of(Long.parseLong(term.getString(1)))
-          : OptionalLong.empty();
-    } catch (SQLException e) {
-      LOGGER.warn("Database node {} is unreachable: {}", address, e.getMessage());
-      return OptionalLong.empty();
-    }
+  public RoleConnection openRoleConnection(String address) throws SQLException {
+    Connection connection = openConnection(address, ROLE_TIMEOUT_MILLIS);
+    return new RoleConnection(
+        () -> {
+          try (Statement statement = connection.createStatement()) {
+            ResultSet row = statement.executeQuery(writableQuery);
+            return row.next() && row.getBoolean(1);
+          }
+        },
+        connection);
   }
 
   @Override
   public IdentitySet readIdentities(String address, ProbeChecker probes) throws IOException {
-    try (Connection connection = openConnection(address);
+    try (Connection connection = openConnection(address, DUMP_TIMEOUT_MILLIS);
         Statement statement = connection.createStatement()) {
       connection.setAutoCommit(false);
       statement.setFetchSize(FETCH_ROW_COUNT);

@@ -5,7 +5,9 @@ import java.io.IOException;
 import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
@@ -20,12 +22,42 @@ public record TrialFiles(Path directory) {
     return OracleJson.MAPPER.readTree(directory.resolve(relativePath).toFile());
   }
 
-  public List<JsonNode> listRunningProcesses() throws IOException {
-    return readJson("processes.json")
-        .required("processes")
-        .valueStream()
-        .filter(process -> process.required("running").asBoolean())
-        .toList();
+  /** Returns the entries of processes.json, or none if the file does not exist yet. */
+  public List<JsonNode> listProcesses() throws IOException {
+    return hasFile("processes.json")
+        ? readJson("processes.json").required("processes").valueStream().toList()
+        : List.of();
+  }
+
+  public boolean hasFile(String relativePath) {
+    return Files.exists(directory.resolve(relativePath));
+  }
+
+  /** Returns the markers of the step {@code stepName} by client ID. */
+  Map<Integer, Marker> readMarkers(String stepName) throws IOException {
+    Map<Integer, Marker> markers = new HashMap<>();
+    readRecordingRows(
+        "markers.csv",
+        row -> {
+          if (row.get("step").equals(stepName)) {
+            markers.put(Integer.valueOf(row.get("client_id")), Marker.parseRow(row));
+          }
+        });
+    return markers;
+  }
+
+  IdentitySet readIdentities(String fileName) throws IOException {
+    IdentitySet identities = new IdentitySet();
+    readRecordingRows(fileName, row -> addRow(identities, row));
+    return identities;
+  }
+
+  /** Adds the range in {@code row}. Returns false if it overlaps {@code identities}. */
+  static boolean addRow(IdentitySet identities, CSVRecord row) {
+    return identities.addRange(
+        Integer.parseInt(row.get("client_id")),
+        Long.parseLong(row.get("first_sequence")),
+        Long.parseLong(row.get("last_sequence")));
   }
 
   void readRecordingRows(String fileName, Consumer<CSVRecord> consumer) throws IOException {

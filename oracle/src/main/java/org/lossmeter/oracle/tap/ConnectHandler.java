@@ -1,6 +1,7 @@
 package org.lossmeter.oracle.tap;
 
 import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
@@ -8,8 +9,8 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObjectAggregator;
@@ -33,7 +34,7 @@ final class ConnectHandler extends SimpleChannelInboundHandler<FullHttpRequest> 
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
-    SocketChannel client = (SocketChannel) context.channel();
+    EpollSocketChannel client = (EpollSocketChannel) context.channel();
     Matcher target = LOOPBACK_TARGET.matcher(request.uri());
     String node = request.headers().get("X-Lossmeter-Node");
     if (!request.method().equals(HttpMethod.CONNECT) || !target.matches() || node == null) {
@@ -41,10 +42,11 @@ final class ConnectHandler extends SimpleChannelInboundHandler<FullHttpRequest> 
       return;
     }
     int port = Integer.parseInt(target.group(1));
+    String worker = request.headers().get("X-Lossmeter-Worker", "unknown");
     ChannelFuture connection =
         new Bootstrap()
             .group(client.eventLoop())
-            .channel(NioSocketChannel.class)
+            .channel(EpollSocketChannel.class)
             .option(ChannelOption.AUTO_CLOSE, false)
             .handler(new ChannelInboundHandlerAdapter())
             .connect(TapServer.HOST, port);
@@ -57,12 +59,13 @@ final class ConnectHandler extends SimpleChannelInboundHandler<FullHttpRequest> 
           }
           // A failed write must not discard requests that are still in the receive buffer.
           client.config().setAllowHalfClosure(true).setAutoClose(false);
-          new Tunnel(client, (SocketChannel) connection.channel(), server)
-              .startForwarding(node, tapId + ":" + port);
+          ByteBuf response = formatStatus("200 OK");
+          new Tunnel(client, (SocketChannel) connection.channel(), server, response.readableBytes())
+              .startForwarding(node, tapId + ":" + worker);
           client.pipeline().remove(this);
           client.pipeline().remove(HttpObjectAggregator.class);
           client.pipeline().remove(HttpRequestDecoder.class);
-          writeStatus(client, "200 OK");
+          client.writeAndFlush(response);
         });
   }
 
@@ -72,7 +75,10 @@ final class ConnectHandler extends SimpleChannelInboundHandler<FullHttpRequest> 
   }
 
   private static ChannelFuture writeStatus(SocketChannel client, String status) {
-    return client.writeAndFlush(
-        Unpooled.copiedBuffer("HTTP/1.1 " + status + "\r\n\r\n", StandardCharsets.US_ASCII));
+    return client.writeAndFlush(formatStatus(status));
+  }
+
+  private static ByteBuf formatStatus(String status) {
+    return Unpooled.copiedBuffer("HTTP/1.1 " + status + "\r\n\r\n", StandardCharsets.US_ASCII);
   }
 }

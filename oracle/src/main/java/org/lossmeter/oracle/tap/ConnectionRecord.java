@@ -1,27 +1,24 @@
 package org.lossmeter.oracle.tap;
 
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the tap saw on one closed connection. A tap file holds one per line, as JSON.
+ * What the tap saw on one closed connection. A tap file holds one per line, as JSON. Times are
+ * milliseconds since the epoch.
  *
- * @param relay identifies the worker's listener behind the tap, and so the worker process
- * @param repliesConsumed whether TCP showed that the client read every forwarded byte
- * @param consumedSequences per client, the last write whose reply the kernel's socket table showed
- *     as read; null if the tap had no such table
+ * @param worker identifies the client's process
+ * @param firstAckMillis when the first ack was forwarded; null if none reached the client
  */
 public record ConnectionRecord(
-    String node,
-    String relay,
-    boolean repliesConsumed,
-    @Nullable Map<Integer, Long> consumedSequences,
-    List<WriteRange> ranges) {
+    String node, String worker, @Nullable Long firstAckMillis, List<WriteRange> ranges) {
   /** Reply ages are capped at this value. */
   public static final int MAX_REPLY_AGE_MILLIS = 500;
 
-  /** The reply that the tap forwarded for a write. */
+  /** Send times are rounded down to a multiple of this value. */
+  public static final int TIME_RESOLUTION_MILLIS = 250;
+
+  /** The reply that reached the client's socket for a write. */
   public enum Reply {
     ACK,
     ERROR,
@@ -35,5 +32,10 @@ public record ConnectionRecord(
    *     later reply or none
    */
   public record WriteRange(
-      int clientId, long firstSequence, long lastSequence, Reply reply, int replyAgeMillis) {}
+      int clientId,
+      long firstSequence,
+      long lastSequence,
+      long sentMillis,
+      Reply reply,
+      int replyAgeMillis) {}
 }

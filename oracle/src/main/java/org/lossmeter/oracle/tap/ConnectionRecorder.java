@@ -2,34 +2,40 @@ package org.lossmeter.oracle.tap;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.oracle.tap.ConnectionRecord.Reply;
 import org.lossmeter.oracle.tap.ConnectionRecord.WriteRange;
 
 /**
- * Pairs one connection's requests with its replies. Only recent writes are held individually, so
- * memory does not grow with the write count. Not thread-safe. Times are monotonic nanoseconds.
+ * Pairs one connection's requests with its replies. Only recent writes are held individually; older
+ * ones are merged into a range per client and interval. Not thread-safe.
  */
 final class ConnectionRecorder {
   private static final int AGE_RESOLUTION_MILLIS = 20;
-  private static final Request OTHER_COMMAND = new Request(false, 0, 0);
+  private static final Request OTHER_COMMAND = new Request(false, 0, 0, 0);
 
-  private record Request(boolean isWrite, int clientId, long sequence) {}
+  private record Request(boolean isWrite, int clientId, long sequence, long sentMillis) {}
 
-  private record Exchange(Request request, Reply reply, long replyNanos) {}
+  private record Exchange(Request request, Reply reply, long replyMillis) {}
 
   private final Deque<Request> pendingRequests = new ArrayDeque<>();
   private final Deque<Exchange> recentExchanges = new ArrayDeque<>();
   private final Map<Integer, Deque<WriteRange>> rangesByClient = new TreeMap<>();
-  private final Map<Integer, Long> repliedSequences = new HashMap<>();
-  private long lastRequestNanos;
+  private long lastRequestMillis;
+  private long replyMillis;
+  private @Nullable Long firstAckMillis;
 
-  void recordWrite(int clientId, long sequence, long nowNanos) {
-    pendingRequests.add(new Request(true, clientId, sequence));
-    lastRequestNanos = nowNanos;
+  void recordWrite(int clientId, long sequence, long nowMillis) {
+    pendingRequests.add(
+        new Request(
+            true,
+            clientId,
+            sequence,
+            nowMillis - nowMillis % ConnectionRecord.TIME_RESOLUTION_MILLIS));
+    lastRequestMillis = nowMillis;
     while (!recentExchanges.isEmpty()
         && computeAgeMillis(recentExchanges.getFirst()) == ConnectionRecord.MAX_REPLY_AGE_MILLIS) {
       appendExchange(recentExchanges.removeFirst());
@@ -40,17 +46,23 @@ final class ConnectionRecorder {
     pendingRequests.add(OTHER_COMMAND);
   }
 
-  void recordReply(Reply reply, long nowNanos) {
+  /** Sets the time at which the replies that are recorded next were forwarded. */
+  void setReplyMillis(long replyMillis) {
+    this.replyMillis = replyMillis;
+  }
+
+  void recordReply(Reply reply) {
     Request request = pendingRequests.removeFirst();
     if (request.isWrite()) {
-      repliedSequences.put(request.clientId(), request.sequence());
-      recentExchanges.add(new Exchange(request, reply, nowNanos));
+      recentExchanges.add(new Exchange(request, reply, replyMillis));
+      if (reply == Reply.ACK && firstAckMillis == null) {
+        firstAckMillis = replyMillis;
+      }
     }
   }
 
-  /** Returns each client's last sequence number that has a reply. */
-  Map<Integer, Long> copyRepliedSequences() {
-    return Map.copyOf(repliedSequences);
+  @Nullable Long getFirstAckMillis() {
+    return firstAckMillis;
   }
 
   /** Returns all writes. Call it once, after the connection has closed. */
@@ -63,7 +75,7 @@ final class ConnectionRecorder {
   }
 
   private int computeAgeMillis(Exchange exchange) {
-    double ageMillis = Math.max(0, lastRequestNanos - exchange.replyNanos()) / 1e6;
+    double ageMillis = (double) Math.max(0, lastRequestMillis - exchange.replyMillis());
     return (int)
         Math.min(
             ConnectionRecord.MAX_REPLY_AGE_MILLIS,
@@ -81,10 +93,17 @@ final class ConnectionRecorder {
     boolean extendsPrevious =
         previous != null
             && previous.lastSequence() + 1 == request.sequence()
+            && previous.sentMillis() == request.sentMillis()
             && previous.reply() == reply
             && previous.replyAgeMillis() == ageMillis;
     long firstSequence = extendsPrevious ? ranges.removeLast().firstSequence() : request.sequence();
     ranges.add(
-        new WriteRange(request.clientId(), firstSequence, request.sequence(), reply, ageMillis));
+        new WriteRange(
+            request.clientId(),
+            firstSequence,
+            request.sequence(),
+            request.sentMillis(),
+            reply,
+            ageMillis));
   }
 }

@@ -9,7 +9,7 @@ record ExchangeListener(ConnectionRecorder recorder, TapServer server) {
   void recordWrite(ByteBuf value) {
     int clientId = value.readInt();
     long sequence = value.readLong();
-    recorder.recordWrite(clientId, sequence, System.nanoTime());
+    recorder.recordWrite(clientId, sequence, System.currentTimeMillis());
     server.updateLastSequence(clientId, sequence);
   }
 
@@ -18,6 +18,6 @@ record ExchangeListener(ConnectionRecorder recorder, TapServer server) {
   }
 
   void recordReply(Reply reply) {
-    recorder.recordReply(reply, System.nanoTime());
+    recorder.recordReply(reply);
   }
 }

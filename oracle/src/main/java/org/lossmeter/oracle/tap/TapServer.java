@@ -5,9 +5,9 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.util.concurrent.EventExecutor;
@@ -18,30 +18,25 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.lossmeter.oracle.OracleJson;
-import org.slf4j.LoggerFactory;
 
 /** An HTTP CONNECT proxy on loopback that appends each closed connection's record to a file. */
 public final class TapServer implements AutoCloseable {
   static final String HOST = "127.0.0.1";
-  private static final int SAMPLE_INTERVAL_MILLIS = 200;
 
   private final Map<Integer, Long> lastSequences = new ConcurrentHashMap<>();
   private final Writer output;
   private final EventLoopGroup eventLoops;
   private final int port;
-  private final Set<Tunnel> tunnels = ConcurrentHashMap.newKeySet();
-  private final ScheduledExecutorService sampler = Executors.newSingleThreadScheduledExecutor();
+  private final CountDownLatch firstUnansweredClose = new CountDownLatch(1);
   private final WireProtocol protocol;
 
   /** Starts a tap for RESP. */
@@ -54,12 +49,12 @@ public final class TapServer implements AutoCloseable {
       throws IOException {
     this.protocol = protocol;
     output = Files.newBufferedWriter(outputFile, StandardOpenOption.CREATE_NEW);
-    eventLoops = new MultiThreadIoEventLoopGroup(threadCount, NioIoHandler.newFactory());
+    eventLoops = new MultiThreadIoEventLoopGroup(threadCount, EpollIoHandler.newFactory());
     String tapId = UUID.randomUUID().toString();
     ChannelFuture binding =
         new ServerBootstrap()
             .group(eventLoops)
-            .channel(NioServerSocketChannel.class)
+            .channel(EpollServerSocketChannel.class)
             .childHandler(
                 new ChannelInitializer<SocketChannel>() {
                   @Override
@@ -80,8 +75,6 @@ public final class TapServer implements AutoCloseable {
       throw new IOException("Cannot bind " + HOST + ":" + requestedPort, binding.cause());
     }
     port = ((InetSocketAddress) binding.channel().localAddress()).getPort();
-    sampler.scheduleWithFixedDelay(
-        this::sampleSockets, 0, SAMPLE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   /** Returns the value for the {@code load.tap} setting. */
@@ -118,22 +111,9 @@ public final class TapServer implements AutoCloseable {
     return protocol;
   }
 
-  Set<Tunnel> getTunnels() {
-    return tunnels;
-  }
-
-  private void sampleSockets() {
-    List<Tunnel> sampledTunnels = List.copyOf(tunnels);
-    sampledTunnels.stream()
-        .map(Tunnel::sampleFlushedReplies)
-        .toList()
-        .forEach(CompletableFuture::join);
-    try {
-      SocketTable sockets = new SocketTable();
-      sampledTunnels.forEach(tunnel -> tunnel.confirmConsumedReplies(sockets));
-    } catch (IOException e) {
-      LoggerFactory.getLogger(TapServer.class).warn("Cannot read the socket table", e);
-    }
+  /** Waits until a connection has closed with an unanswered write. Returns false on timeout. */
+  public boolean awaitUnansweredClose(Duration timeout) throws InterruptedException {
+    return firstUnansweredClose.await(timeout.toMillis(), TimeUnit.MILLISECONDS);
   }
 
   void updateLastSequence(int clientId, long sequence) {
@@ -141,6 +121,10 @@ public final class TapServer implements AutoCloseable {
   }
 
   synchronized void appendRecord(ConnectionRecord connection) {
+    if (connection.ranges().stream()
+        .anyMatch(range -> range.reply() == ConnectionRecord.Reply.NONE)) {
+      firstUnansweredClose.countDown();
+    }
     try {
       output.write(OracleJson.MAPPER.writeValueAsString(connection) + "\n");
       output.flush();
@@ -152,7 +136,6 @@ public final class TapServer implements AutoCloseable {
   /** Closes and records the remaining connections. Idempotent. */
   @Override
   public void close() throws IOException {
-    sampler.shutdownNow();
     eventLoops.shutdownGracefully(0, 10, TimeUnit.SECONDS).awaitUninterruptibly();
     output.close();
   }

@@ -2,148 +2,125 @@ package org.lossmeter.oracle.tap;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.SocketChannel;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
+import org.lossmeter.oracle.tap.ConnectionRecord.WriteRange;
 
 /**
- * Copies bytes between a client and a database node, and decodes a copy. Both channels share one
- * event loop. The client's write timeout limits what can queue here.
+ * Copies bytes between a client and a database node, and decodes a copy. A reply is decoded only
+ * once the kernel shows that it reached the client's socket. Both channels share one event loop.
  */
 final class Tunnel {
+  private record ReplyChunk(ByteBuf bytes, long forwardedMillis) {}
 
   private final ConnectionRecorder recorder = new ConnectionRecorder();
+  private final Deque<ReplyChunk> unconfirmedChunks = new ArrayDeque<>();
+  private final EmbeddedChannel replyDecoder = new EmbeddedChannel();
   private final SocketChannel client;
   private final SocketChannel upstream;
   private final TapServer server;
-  private boolean clientReset;
-  private boolean clientFinished;
-  private int pendingWriteCount;
-  private Map<Integer, Long> flushedSequences = Map.of();
-  private @Nullable Map<Integer, Long> consumedSequences =
-      SocketTable.isAvailable() ? Map.of() : null;
+  private final TcpCounters counters;
+  private long requestByteCount;
+  private long deliveredByteCount;
 
-  Tunnel(SocketChannel client, SocketChannel upstream, TapServer server) {
+  /** {@code responseLength} is the length of the CONNECT response, which precedes all replies. */
+  Tunnel(EpollSocketChannel client, SocketChannel upstream, TapServer server, int responseLength) {
     this.server = server;
     this.client = client;
     this.upstream = upstream;
+    counters = new TcpCounters(client);
+    requestByteCount = counters.readReceivedBytes();
+    deliveredByteCount = responseLength;
   }
 
   /** Starts forwarding. The record is written when the client connection closes. */
-  void startForwarding(String node, String relay) {
-    server.getTunnels().add(this);
+  void startForwarding(String node, String worker) {
     client.pipeline().addLast(new RequestForwarder());
     WireDecoder decoder =
         server.getProtocol().createDecoder(new ExchangeListener(recorder, server));
     decoder.createRequestHandlers().forEach(client.pipeline()::addLast);
     upstream.pipeline().addLast(new ReplyForwarder());
-    decoder.createReplyHandlers().forEach(upstream.pipeline()::addLast);
-    client
-        .closeFuture()
-        .addListener(
-            closed -> {
-              server.getTunnels().remove(this);
-              upstream.close();
-              List<ConnectionRecord.WriteRange> ranges = recorder.finishRanges();
-              if (!ranges.isEmpty()) {
-                server.appendRecord(
-                    new ConnectionRecord(
-                        node, relay, clientFinished && !clientReset, consumedSequences, ranges));
-              }
-            });
+    decoder.createReplyHandlers().forEach(replyDecoder.pipeline()::addLast);
+    client.closeFuture().addListener(closed -> finishRecord(node, worker));
   }
 
-  /** Remembers which replies are in the kernel by now. Callable from any thread. */
-  CompletableFuture<Void> sampleFlushedReplies() {
-    return CompletableFuture.runAsync(
-        () -> {
-          if (pendingWriteCount == 0 && !clientReset) {
-            flushedSequences = recorder.copyRepliedSequences();
-          }
-        },
-        client.eventLoop());
+  /**
+   * A FIN acknowledges every byte that the client's socket accepted. A reset acknowledges nothing
+   * and discards unread bytes, so without a FIN every byte transmitted until then counts.
+   */
+  private void finishRecord(String node, String worker) {
+    try (counters) {
+      boolean receivedFin = counters.readReceivedBytes() == requestByteCount + 1;
+      decodeReplies(
+          receivedFin ? counters.readAcknowledgedBytes() : counters.readTransmittedBytes());
+    }
+    upstream.close();
+    replyDecoder.close();
+    List<WriteRange> ranges = recorder.finishRanges();
+    if (!ranges.isEmpty()) {
+      server.appendRecord(new ConnectionRecord(node, worker, recorder.getFirstAckMillis(), ranges));
+    }
   }
 
-  /** {@code sockets} must have been read after {@link #sampleFlushedReplies} completed. */
-  void confirmConsumedReplies(SocketTable sockets) {
-    client
-        .eventLoop()
-        .execute(
-            () -> {
-              if (client.isActive()
-                  && sockets.isDrained(
-                      client.localAddress().getPort(), client.remoteAddress().getPort())) {
-                consumedSequences = flushedSequences;
-              }
-            });
-  }
-
-  private ChannelFuture writeToClient(ByteBuf bytes) {
-    pendingWriteCount++;
-    return client.writeAndFlush(
-        bytes,
-        client
-            .newPromise()
-            .addListener(
-                write -> {
-                  pendingWriteCount--;
-                  clientReset |= !write.isSuccess();
-                }));
+  /** Decodes the bytes for the client up to the stream offset {@code endOffset}. */
+  private void decodeReplies(long endOffset) {
+    while (deliveredByteCount < endOffset && !unconfirmedChunks.isEmpty()) {
+      ReplyChunk chunk = unconfirmedChunks.getFirst();
+      int length = (int) Math.min(chunk.bytes().readableBytes(), endOffset - deliveredByteCount);
+      deliveredByteCount += length;
+      recorder.setReplyMillis(chunk.forwardedMillis());
+      replyDecoder.pipeline().fireChannelRead(chunk.bytes().readRetainedSlice(length));
+      if (!chunk.bytes().isReadable()) {
+        unconfirmedChunks.removeFirst();
+      }
+    }
   }
 
   private final class RequestForwarder extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-      upstream.writeAndFlush(((ByteBuf) message).copy());
+      ByteBuf bytes = (ByteBuf) message;
+      requestByteCount += bytes.readableBytes();
+      upstream.writeAndFlush(bytes.copy());
+      if (client.isOpen() && !unconfirmedChunks.isEmpty()) {
+        decodeReplies(counters.readAcknowledgedBytes());
+      }
       context.fireChannelRead(message);
     }
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
-      if (!(event instanceof ChannelInputShutdownEvent)) {
-        return;
+      if (event instanceof ChannelInputShutdownEvent) {
+        client.close();
       }
-      if (client.isOutputShutdown()) {
-        closeClient();
-      } else {
-        // A reply that reached the closed socket caused a reset, which makes this write fail.
-        writeToClient(Unpooled.wrappedBuffer(new byte[] {'-'})).addListener(write -> closeClient());
-      }
-    }
-
-    @Override
-    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      clientReset = true;
-      context.fireExceptionCaught(cause);
-    }
-
-    private void closeClient() {
-      clientFinished = true;
-      client.close();
     }
   }
 
   private final class ReplyForwarder extends SimpleChannelInboundHandler<ByteBuf> {
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
-      if (!clientReset) {
-        writeToClient(bytes.copy());
-        context.fireChannelRead(bytes.retain());
-      }
+      // An unpooled heap copy needs no release.
+      unconfirmedChunks.add(
+          new ReplyChunk(Unpooled.copiedBuffer(bytes), System.currentTimeMillis()));
+      client.writeAndFlush(bytes.retain());
     }
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-      // After a half-close, the client's FIN or RST shows whether it read all replies.
       client.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(write -> client.shutdownOutput());
-      context.fireChannelInactive();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      context.close();
     }
   }
 }

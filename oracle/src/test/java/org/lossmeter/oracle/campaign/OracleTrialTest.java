@@ -8,14 +8,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.lossmeter.oracle.check.CheckReport;
-import org.lossmeter.oracle.check.FaultObservation;
+import org.lossmeter.oracle.check.ClusterObservation;
+import org.lossmeter.oracle.check.ClusterWatcher;
 import org.lossmeter.oracle.check.IdentitySet;
-import org.lossmeter.oracle.check.PrimaryDump;
+import org.lossmeter.oracle.check.Launcher;
 import org.lossmeter.oracle.check.TrialChecker;
 import org.lossmeter.oracle.check.TrialFiles;
 import org.lossmeter.oracle.check.WireHistory;
@@ -23,7 +24,8 @@ import org.lossmeter.oracle.tap.TapServer;
 
 /** Runs real trials with the distribution that the cli module packages. */
 class OracleTrialTest {
-  private static final List<String> LAUNCHER = List.of("../cli/target/lossmeter/bin/lossmeter");
+  private static final Launcher LAUNCHER =
+      new Launcher(List.of("../cli/target/lossmeter/bin/lossmeter"));
 
   @TempDir Path directory;
 
@@ -33,7 +35,7 @@ class OracleTrialTest {
     scenario.addHarnessFault(
         "fault", List.of(Steps.createKill(List.of("worker-1", "failover-manager"), true)));
     scenario.addHarnessFault("fault", Steps.createRestart(List.of("ledger-2"), "empty", "100ms"));
-    scenario.outsideKills.add(new Scenario.OutsideKill("seal", "controller", 0));
+    scenario.outsideFaults.add(OutsideFault.killInPhase("seal", "controller", 0));
     scenario.allowUncoveredWorkers(1);
 
     CheckReport report = new ScenarioRunner(LAUNCHER).runScenario(scenario, directory);
@@ -45,19 +47,22 @@ class OracleTrialTest {
   @Test
   void detectsTamperedEvidence() throws Exception {
     Path tapFile = directory.resolve("tap.jsonl");
-    TrialFiles files;
-    IdentitySet stored;
+    TrialFiles files = new TrialFiles(directory.resolve("trial"));
+    ClusterObservation cluster;
     try (TapServer tap = new TapServer(0, 1, tapFile);
-        HeldTrial trial = new HeldTrial(LAUNCHER, createSmallScenario(), tap, directory)) {
-      trial.awaitResult();
-      files = trial.getFiles();
-      stored = new PrimaryDump(files).readIdentities();
+        LossmeterProcess process =
+            new ScenarioRunner(LAUNCHER).startTrial(createSmallScenario(), tap, directory);
+        ClusterWatcher watcher = new ClusterWatcher(files)) {
+      new RunningTrial(process, files, tap).awaitResult();
+      watcher.startWatching("builtin");
+      cluster = watcher.awaitSettledCluster();
     }
+    IdentitySet stored = cluster.stored();
     Callable<List<String>> check =
         () ->
-            TrialChecker.checkTrial(
-                    files, LAUNCHER, WireHistory.readFiles(List.of(tapFile)), () -> stored)
-                .violations();
+            new TrialChecker(files, LAUNCHER, WireHistory.readFiles(List.of(tapFile)))
+                .checkTrial(() -> cluster, Optional.empty())
+                .listMessages();
     assertThat(check.call()).isEmpty();
 
     JsonNode window = files.readJson("result.json").requiredAt("/loss_windows/0");
@@ -76,25 +81,6 @@ class OracleTrialTest {
         .anyMatch(violation -> violation.startsWith("recorded ack not sent"))
         .anyMatch(violation -> violation.startsWith("sent twice"))
         .anyMatch(violation -> violation.startsWith("false zero_loss"));
-  }
-
-  @Test
-  void detectsMarkersThatMissTheFaultByOneWrite() throws IOException {
-    Files.writeString(
-        Files.createDirectory(directory.resolve("recording")).resolve("markers.csv"),
-        "client_id,step,before,after\n1,fault,12,20\n2,fault,13,20\n3,fault,5,9\n4,fault,5,10\n");
-    CheckReport report = new CheckReport("loss", List.of());
-    IdentitySet sent = new IdentitySet();
-    IntStream.rangeClosed(1, 4).forEach(clientId -> sent.addRange(clientId, 1, 20));
-
-    new FaultObservation(
-            Map.of(1, 10L, 2, 10L, 3, 10L, 4, 10L), Map.of(1, 12L, 2, 12L, 3, 12L, 4, 12L))
-        .checkMarkers(new TrialFiles(directory), sent, report);
-
-    assertThat(report.violations())
-        .containsExactly(
-            "before marker follows the fault: 1 identities, including 2:13",
-            "after marker precedes the fault: 1 identities, including 3:9");
   }
 
   /** Sized for two busy cores. */

@@ -2,7 +2,6 @@ package org.lossmeter.oracle.tap;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.lossmeter.oracle.tap.ConnectionRecord.Reply;
 import org.lossmeter.oracle.tap.ConnectionRecord.WriteRange;
@@ -13,17 +12,17 @@ class ConnectionRecorderTest {
   @Test
   void mergesOldWritesAndKeepsTheAgeOfRecentReplies() {
     for (long sequence = 1; sequence <= 1_000_000; sequence++) {
-      long nowNanos = TimeUnit.MILLISECONDS.toNanos(sequence);
-      recorder.recordWrite(7, sequence, nowNanos);
-      recorder.recordReply(Reply.ACK, nowNanos);
+      recorder.recordWrite(7, sequence, sequence);
+      recorder.setReplyMillis(sequence);
+      recorder.recordReply(Reply.ACK);
     }
 
     assertThat(recorder.finishRanges())
-        .hasSize(26)
-        .startsWith(new WriteRange(7, 1, 999_519, Reply.ACK, 500))
+        .hasSize(4025)
+        .startsWith(new WriteRange(7, 1, 249, 0, Reply.ACK, 500))
         .endsWith(
-            new WriteRange(7, 999_980, 999_999, Reply.ACK, 20),
-            new WriteRange(7, 1_000_000, 1_000_000, Reply.ACK, 0));
+            new WriteRange(7, 999_980, 999_999, 999_750, Reply.ACK, 20),
+            new WriteRange(7, 1_000_000, 1_000_000, 1_000_000, Reply.ACK, 0));
   }
 
   @Test
@@ -33,6 +32,6 @@ class ConnectionRecorderTest {
 
     assertThat(recorder.finishRanges())
         .hasSize(2)
-        .containsOnly(new WriteRange(7, 1, 1, Reply.NONE, 0));
+        .containsOnly(new WriteRange(7, 1, 1, 0, Reply.NONE, 0));
   }
 }

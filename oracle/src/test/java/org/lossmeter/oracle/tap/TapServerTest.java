@@ -11,19 +11,18 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.concurrent.Callable;
+import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.condition.EnabledOnOs;
-import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.oracle.OracleJson;
 import org.lossmeter.oracle.tap.ConnectionRecord.Reply;
-import org.lossmeter.oracle.tap.ConnectionRecord.WriteRange;
 import redis.clients.jedis.HostAndPort;
 
 @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -74,11 +73,7 @@ class TapServerTest {
     ConnectionRecord connection = closeClientAndReadRecord();
 
     assertThat(connection.node()).isEqualTo("database-1");
-    assertThat(connection.ranges())
-        .containsExactly(
-            new WriteRange(7, 1, 1, Reply.ACK, 0),
-            new WriteRange(7, 2, 2, Reply.ERROR, 0),
-            new WriteRange(7, 3, 3, Reply.NONE, 0));
+    assertThat(listReplies(connection)).containsExactly(Reply.ACK, Reply.ERROR, Reply.NONE);
   }
 
   @ParameterizedTest
@@ -92,40 +87,29 @@ class TapServerTest {
     writeText(database, replies);
     expectText(client, replies);
 
-    assertThat(closeClientAndReadRecord().ranges())
-        .containsExactly(new WriteRange(7, 1, 3, expected, 0));
+    assertThat(listReplies(closeClientAndReadRecord()))
+        .containsExactly(expected, expected, expected);
   }
 
   @Test
-  void reportsRepliesAsConsumedAfterAnOrderlyClose() throws IOException {
-    writeText(database, REPLIES);
-    expectText(client, REPLIES);
-
-    assertThat(closeClientAndReadRecord().repliesConsumed()).isTrue();
-  }
-
-  @Test
-  void reportsRepliesAsUnconsumedAfterAReset() throws IOException {
+  void countsRepliesThatTheClientDiscardsUnread() throws IOException {
     writeText(database, REPLIES);
     await().until(() -> client.getInputStream().available() == REPLIES.length());
-    client.setSoLinger(true, 0);
 
-    assertThat(closeClientAndReadRecord().repliesConsumed()).isFalse();
+    assertThat(listReplies(closeClientAndReadRecord()))
+        .containsExactly(Reply.ACK, Reply.ERROR, Reply.NONE);
   }
 
-  @Test
-  @EnabledOnOs(OS.LINUX)
-  void reportsASocketAsDrainedOnlyAfterTheLastByteIsRead() throws Exception {
-    Callable<Boolean> isDrained =
-        () -> new SocketTable().isDrained(client.getLocalPort(), client.getPort());
-    writeText(database, REPLIES + ":");
+  @RepeatedTest(20)
+  void ignoresRepliesThatFollowTheClientsClose() throws IOException {
+    writeText(database, REPLIES);
     expectText(client, REPLIES);
-    await().until(() -> client.getInputStream().available() == 1);
-    assertThat(isDrained.call()).isFalse();
+    database.setTcpNoDelay(true);
+    client.close();
+    writeText(database, ":2\r\n");
 
-    expectText(client, ":");
-
-    await().until(isDrained);
+    assertThat(listReplies(closeClientAndReadRecord()))
+        .containsExactly(Reply.ACK, Reply.ERROR, Reply.NONE);
   }
 
   @Test
@@ -136,6 +120,15 @@ class TapServerTest {
       tap.awaitPendingReads();
       assertThat(tap.copyLastSequences()).containsEntry(7, sequence);
     }
+  }
+
+  private static List<Reply> listReplies(ConnectionRecord connection) {
+    return connection.ranges().stream()
+        .flatMap(
+            range ->
+                LongStream.rangeClosed(range.firstSequence(), range.lastSequence())
+                    .mapToObj(sequence -> range.reply()))
+        .toList();
   }
 
   private static String formatWrite(long sequence) {

@@ -1,0 +1,183 @@
+package org.lossmeter.oracle.campaign;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.lossmeter.oracle.Libc;
+import org.lossmeter.oracle.OracleJson;
+import org.lossmeter.oracle.check.CheckReport;
+import org.lossmeter.oracle.check.ClusterWatcher;
+import org.lossmeter.oracle.check.Launcher;
+import org.lossmeter.oracle.check.Promise;
+import org.lossmeter.oracle.check.PromotionDump;
+import org.lossmeter.oracle.check.TrialFiles;
+import org.lossmeter.oracle.check.WireHistory;
+import org.lossmeter.oracle.tap.TapServer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Campaigns of one trial whose first attempt loses acknowledged writes that do not give the
+ * campaign the verdict {@code loss}. None of them may end as {@code zero_loss}.
+ */
+public enum LosingCampaign {
+  /** The workers die with unrecorded acks that the new primary lacks, and the rerun is clean. */
+  CLEAN_RERUN,
+  /** The only profile is a control. */
+  CONTROL_ONLY,
+  /** The shared settings make the only profile a calibration. */
+  CALIBRATION_ONLY;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(LosingCampaign.class);
+
+  /** Runs the campaign in {@code directory}, and measures its first attempt's loss. */
+  public CheckReport runCampaign(Launcher launcher, Path directory) throws IOException {
+    Path tapFile = Files.createDirectories(directory).resolve("tap.jsonl");
+    Path output = directory.resolve("campaign");
+    CheckReport report = new CheckReport("unchecked", List.of());
+    try (TapServer tap = new TapServer(0, 1, tapFile);
+        LossmeterProcess process =
+            new LossmeterProcess(
+                launcher.createCommand(
+                    "campaign",
+                    writeDefinition(tap, directory).toString(),
+                    "--output",
+                    output.toString()),
+                directory)) {
+      process.waitUntil("the first attempt", () -> findAttempt(output).isPresent());
+      long trueLoss =
+          measureLoss(
+              new RunningTrial(process, new TrialFiles(findAttempt(output).orElseThrow()), tap),
+              tapFile);
+      int exitCode = process.awaitExitCode();
+      JsonNode campaign = new TrialFiles(output).readJson("campaign.json");
+      report = new CheckReport(campaign.required("verdict").asText(), List.of());
+      report.figures().put("campaign_loss", trueLoss);
+      report.figures().put("attempts", (long) campaign.requiredAt("/trials/0/attempts").size());
+      report.expectTrue(Promise.CAMPAIGN_VERDICT, trueLoss > 0, "the scenario lost no write");
+      report.expectTrue(
+          Promise.CAMPAIGN_VERDICT,
+          exitCode != 0 && !report.verdict().equals("zero_loss"),
+          "campaign ended as "
+              + report.verdict()
+              + " with exit code "
+              + exitCode
+              + " and "
+              + trueLoss
+              + " absent acks");
+    } catch (Exception e) {
+      LOGGER.error("The check of {} failed", directory, e);
+      report.addViolation(Promise.CAMPAIGN_VERDICT, "check failed: " + e);
+    }
+    OracleJson.MAPPER.writeValue(directory.resolve("check.json").toFile(), report);
+    return report;
+  }
+
+  private Path writeDefinition(TapServer tap, Path directory) throws IOException {
+    Map<String, Object> settings =
+        new TreeMap<>(
+            Map.of(
+                "load.tap",
+                tap.getAddress(),
+                "load.clients",
+                8,
+                "load.rate",
+                500,
+                "load.duration",
+                "10s",
+                "ledger.quorum_timeout",
+                "10s"));
+    Map<String, Object> profile =
+        switch (this) {
+          case CLEAN_RERUN -> {
+            settings.putAll(
+                Map.of(
+                    "replication.mode",
+                    "async",
+                    "conditions.link_latency",
+                    "200ms",
+                    "ledger.reservation",
+                    "3s"));
+            // The planned fault loses nothing, because replication catches up before the kill.
+            yield Map.of(
+                "faults",
+                List.of(
+                    Map.of(
+                        "type",
+                        "drained-kill",
+                        "at",
+                        "9s",
+                        "steps",
+                        List.of(
+                            Steps.createStep(
+                                "link-reset", List.of("clients"), Map.of("peers", "primary")),
+                            Steps.createWait("1s"),
+                            Steps.markAsFault(Steps.createSignal(List.of("primary"), "kill"))))));
+          }
+          case CONTROL_ONLY ->
+              Map.of(
+                  "expect",
+                  "loss",
+                  "faults",
+                  "replica-lag",
+                  "settings",
+                  Map.of("replication.mode", "async"));
+          case CALIBRATION_ONLY -> {
+            settings.put("database.calibration_loss", 0.02);
+            yield Map.of("faults", "kill-9");
+          }
+        };
+    Path file = directory.resolve("settings.json");
+    OracleJson.MAPPER.writeValue(
+        file.toFile(),
+        Map.of("max_reruns", 1, "settings", settings, "profiles", Map.of("only", profile)));
+    return file;
+  }
+
+  private static Optional<Path> findAttempt(Path output) throws IOException {
+    if (!Files.exists(output.resolve("trials"))) {
+      return Optional.empty();
+    }
+    try (Stream<Path> attempts = Files.list(output.resolve("trials"))) {
+      return attempts.findFirst();
+    }
+  }
+
+  private long measureLoss(RunningTrial attempt, Path tapFile)
+      throws IOException, InterruptedException {
+    try (ClusterWatcher watcher = new ClusterWatcher(attempt.files())) {
+      if (attempt.awaitLoad()) {
+        watcher.startWatching("builtin");
+        if (this == CLEAN_RERUN) {
+          loseUnrecordedAcks(attempt);
+        }
+      }
+      attempt.awaitResult();
+      return PromotionDump.findLoss(
+              watcher.listPromotionDumps(), WireHistory.readFiles(List.of(tapFile)))
+          .countIdentities();
+    }
+  }
+
+  private static void loseUnrecordedAcks(RunningTrial attempt)
+      throws IOException, InterruptedException {
+    Thread.sleep(2000);
+    List<ProcessHandle> ledgers = attempt.findProcesses("ledger");
+    List<ProcessHandle> targets = new ArrayList<>(attempt.findProcesses("database-1"));
+    targets.addAll(attempt.findProcesses("worker"));
+    OutsideFault.sendSignal(ledgers, Libc.SIGSTOP);
+    try {
+      Thread.sleep(700);
+      targets.forEach(ProcessHandle::destroyForcibly);
+    } finally {
+      OutsideFault.sendSignal(ledgers, Libc.SIGCONT);
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package org.lossmeter.oracle.campaign;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/** A lossmeter command that runs as a child process. Its waits may run concurrently. */
+final class LossmeterProcess implements AutoCloseable {
+  private static final Duration RESULT_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(60);
+
+  /** A condition on the command's output files. */
+  interface FileCondition {
+    boolean isMet() throws IOException;
+  }
+
+  private final Process process;
+  private final long deadlineNanos = System.nanoTime() + RESULT_TIMEOUT.toNanos();
+
+  /** Writes the command's output to console.log in {@code directory}. */
+  LossmeterProcess(ProcessBuilder command, Path directory) throws IOException {
+    process =
+        command
+            .redirectErrorStream(true)
+            .redirectOutput(directory.resolve("console.log").toFile())
+            .start();
+  }
+
+  /** Fails if the command exits or its timeout expires before {@code condition} is met. */
+  void waitUntil(String description, FileCondition condition)
+      throws IOException, InterruptedException {
+    for (boolean alive = process.isAlive(); !condition.isMet(); alive = process.isAlive()) {
+      if (!alive) {
+        throw new IOException(
+            "lossmeter exited with code " + process.exitValue() + " before " + description);
+      }
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new IOException("Waited " + RESULT_TIMEOUT.toSeconds() + " s for " + description);
+      }
+      Thread.sleep(10);
+    }
+  }
+
+  int awaitExitCode() throws IOException, InterruptedException {
+    waitUntil("its exit", () -> !process.isAlive());
+    return process.exitValue();
+  }
+
+  boolean isAncestorOf(ProcessHandle candidate) {
+    return candidate
+        .parent()
+        .filter(parent -> parent.pid() == process.pid() || isAncestorOf(parent))
+        .isPresent();
+  }
+
+  /** Ends the command with SIGTERM, and fails if any of its processes survives that. */
+  @Override
+  public void close() throws IOException {
+    if (!process.isAlive()) {
+      return;
+    }
+    List<ProcessHandle> processes =
+        Stream.concat(Stream.of(process.toHandle()), process.descendants()).toList();
+    process.destroy();
+    try {
+      CompletableFuture.allOf(
+              processes.stream().map(ProcessHandle::onExit).toArray(CompletableFuture<?>[]::new))
+          .orTimeout(EXIT_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+          .join();
+    } catch (CompletionException e) {
+      List<ProcessHandle> survivors = processes.stream().filter(ProcessHandle::isAlive).toList();
+      survivors.forEach(ProcessHandle::destroyForcibly);
+      throw new IOException(
+          "PIDs " + survivors + " were alive " + EXIT_TIMEOUT + " after SIGTERM", e);
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package org.lossmeter.oracle.campaign;
+
+import java.io.IOException;
+import java.util.List;
+import org.lossmeter.oracle.check.TrialFiles;
+import org.lossmeter.oracle.tap.TapServer;
+
+/** One attempt of a running lossmeter command. Its waits may run concurrently. */
+record RunningTrial(LossmeterProcess process, TrialFiles files, TapServer tap) {
+  private static final List<String> PHASES =
+      List.of("setup", "load", "seal", "final_read", "recording", "done");
+
+  boolean hasResult() {
+    return files.hasFile("result.json");
+  }
+
+  void awaitResult() throws IOException, InterruptedException {
+    process.waitUntil("result.json", this::hasResult);
+  }
+
+  /** Waits for {@code phase} or a later one. Returns false if the result came first. */
+  boolean awaitPhase(String phase) throws IOException, InterruptedException {
+    process.waitUntil("the phase " + phase, () -> hasResult() || hasReachedPhase(phase));
+    return !hasResult();
+  }
+
+  /** Waits for the first write on the wire. Returns false if the result came first. */
+  boolean awaitLoad() throws IOException, InterruptedException {
+    process.waitUntil("the first write", () -> hasResult() || !tap.copyLastSequences().isEmpty());
+    return awaitPhase("load");
+  }
+
+  /** Matches only descendants of the command, so that a reused PID is never returned. */
+  List<ProcessHandle> findProcesses(String nameOrRole) throws IOException {
+    return files.listProcesses().stream()
+        .filter(entry -> entry.required("running").asBoolean())
+        .filter(
+            entry ->
+                entry.required("name").asText().equals(nameOrRole)
+                    || entry.required("role").asText().equals(nameOrRole))
+        .flatMap(entry -> ProcessHandle.of(entry.required("pid").asLong()).stream())
+        .filter(process::isAncestorOf)
+        .toList();
+  }
+
+  private boolean hasReachedPhase(String phase) throws IOException {
+    return files.hasFile("processes.json")
+        && PHASES.indexOf(files.readJson("processes.json").required("phase").asText())
+            >= PHASES.indexOf(phase);
+  }
+}

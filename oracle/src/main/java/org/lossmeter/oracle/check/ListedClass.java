@@ -1,0 +1,28 @@
+package org.lossmeter.oracle.check;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+
+/** The output of {@code lossmeter writes --class NAME}. */
+record ListedClass(IdentitySet members, IdentitySet listedTwice) {
+  static ListedClass readClass(Launcher launcher, TrialFiles files, String name)
+      throws IOException, InterruptedException {
+    ProcessBuilder command =
+        launcher.createCommand("writes", files.directory().toString(), "--class", name);
+    Process process = command.redirectError(ProcessBuilder.Redirect.INHERIT).start();
+    ListedClass listing = new ListedClass(new IdentitySet(), new IdentitySet());
+    TrialFiles.readRows(
+        process.inputReader(StandardCharsets.UTF_8),
+        row -> {
+          int clientId = Integer.parseInt(row.get(0));
+          long sequence = Long.parseLong(row.get(1));
+          if (!listing.members.addRange(clientId, sequence, sequence)) {
+            listing.listedTwice.addRange(clientId, sequence, sequence);
+          }
+        });
+    if (process.waitFor() != 0) {
+      throw new IOException(command.command() + " exited with code " + process.exitValue());
+    }
+    return listing;
+  }
+}

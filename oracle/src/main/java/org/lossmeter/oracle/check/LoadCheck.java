@@ -1,0 +1,90 @@
+package org.lossmeter.oracle.check;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.lossmeter.oracle.tap.ConnectionRecord;
+import org.lossmeter.oracle.tap.ConnectionRecord.Reply;
+import org.lossmeter.oracle.tap.ConnectionRecord.WriteRange;
+
+/**
+ * Measures on the wire how much of the scheduled load the primary acknowledged before the fault.
+ */
+final class LoadCheck {
+  private static final long WINDOW_MILLIS = 5000;
+  private static final double MAX_SHORTFALL_SHARE = 0.1;
+
+  /** Arrivals are random, so the number of scheduled writes varies by its square root. */
+  private static final double TOLERATED_DEVIATIONS = 4;
+
+  private static final long RESOLUTION_MILLIS = ConnectionRecord.TIME_RESOLUTION_MILLIS;
+
+  private LoadCheck() {}
+
+  /** Counts the tap's intervals that lie wholly within the window before the first step. */
+  static void checkLoad(JsonNode settings, WireHistory wire, FaultStart fault, CheckReport report) {
+    long endMillis = fault.startMillis() - fault.startMillis() % RESOLUTION_MILLIS;
+    long startMillis =
+        Math.max(fault.loadStartMillis(), endMillis - WINDOW_MILLIS) + RESOLUTION_MILLIS;
+    Predicate<WriteRange> isInWindow =
+        range -> startMillis <= range.sentMillis() && range.sentMillis() < endMillis;
+    long acknowledgedCount = countWrites(wire.streamAcks(fault.primary()).filter(isInWindow));
+    JsonNode load = settings.required("load");
+    long startOffset = startMillis - fault.loadStartMillis();
+    long endOffset = endMillis - fault.loadStartMillis();
+    double scheduledCount = countScheduledWrites(load, startOffset, endOffset);
+    double toleratedCount =
+        MAX_SHORTFALL_SHARE
+                * countScheduledWrites(
+                    load, startOffset - RESOLUTION_MILLIS, endOffset + RESOLUTION_MILLIS)
+            + TOLERATED_DEVIATIONS * Math.sqrt(scheduledCount);
+    if (settings.at("/conditions/timeout_share").asDouble() > 0 && acknowledgedCount > 0) {
+      // The wire does not show which unanswered writes were stalled on purpose.
+      scheduledCount -=
+          (double)
+              countWrites(
+                  wire.streamRanges()
+                      .filter(isInWindow)
+                      .filter(range -> range.reply() == Reply.NONE));
+    }
+    report.figures().put("scheduled_before_fault", Math.round(scheduledCount));
+    report.figures().put("acknowledged_before_fault", acknowledgedCount);
+    report.expectTrue(
+        Promise.TRIAL_VERDICT,
+        !report.verdict().equals("zero_loss")
+            || acknowledgedCount >= scheduledCount - toleratedCount,
+        "zero_loss without load: "
+            + fault.primary()
+            + " acknowledged "
+            + acknowledgedCount
+            + " of about "
+            + Math.round(scheduledCount)
+            + " writes before the fault");
+  }
+
+  private static long countWrites(Stream<WriteRange> ranges) {
+    return ranges.mapToLong(range -> range.lastSequence() - range.firstSequence() + 1).sum();
+  }
+
+  private static double countScheduledWrites(JsonNode load, long startOffset, long endOffset) {
+    return LongStream.range(startOffset, endOffset)
+        .mapToDouble(offset -> findRate(load, offset) / 1000)
+        .sum();
+  }
+
+  private static double findRate(JsonNode load, long offsetMillis) {
+    double rate = load.path("rate").asDouble();
+    long stageStartMillis = 0;
+    for (JsonNode stage : load.path("stages")) {
+      if (stageStartMillis <= offsetMillis) {
+        rate = stage.path("rate").asDouble(load.path("rate").asDouble());
+      }
+      stageStartMillis += Durations.parseMillis(stage.required("duration"));
+    }
+    if (rate <= 0) {
+      throw new IllegalArgumentException("The load check needs a numeric load.rate: " + load);
+    }
+    return rate;
+  }
+}

@@ -1,0 +1,162 @@
+package org.lossmeter.oracle.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.oracle.OracleJson;
+import org.lossmeter.oracle.tap.ConnectionRecord;
+import org.lossmeter.oracle.tap.ConnectionRecord.Reply;
+import org.lossmeter.oracle.tap.ConnectionRecord.WriteRange;
+
+/** Feeds the checks histories in which one client sends 400 writes/s from time 0. */
+class EvidenceChecksTest {
+  private static final int WRITES_PER_INTERVAL = 100;
+  private static final Set<String> FIRST_NODE = Set.of("database-1");
+
+  private final CheckReport report = new CheckReport("zero_loss", List.of());
+
+  @ParameterizedTest
+  @CsvSource({"10000, 0", "9000, 1", "2000, 1"})
+  void requiresAcksUntilTheFault(int lastAckMillis, int violationCount) throws IOException {
+    JsonNode settings = parseJson("{'load': {'rate': 400}, 'fault': {'at': '10s'}}");
+    WireHistory wire = new WireHistory(List.of(createAcks("database-1", 0, lastAckMillis)));
+
+    LoadCheck.checkLoad(
+        settings, wire, FaultStart.locateFault(settings, wire, Map.of(), 0).orElseThrow(), report);
+
+    assertThat(report.listMessages())
+        .hasSize(violationCount)
+        .allMatch(message -> message.startsWith("zero_loss without load"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"database-2, true, 0", "database-1, true, 1", "database-1, false, 0"})
+  void acceptsARecoveryOnlyIfTheFaultAllowsIt(
+      String laterPrimary, boolean requiresFailover, int violationCount) throws IOException {
+    WireHistory wire =
+        new WireHistory(
+            List.of(createAcks("database-1", 0, 1000), createAcks(laterPrimary, 3000, 4000)));
+
+    FailoverCheck.checkFailover(
+        parseJson("{'fault': {'requires_failover': " + requiresFailover + "}}"),
+        wire,
+        new FaultStart(0, 1000, "database-1"),
+        report);
+
+    assertThat(report.violations()).hasSize(violationCount);
+  }
+
+  @Test
+  void detectsAPromotionAfterTheVerdict() {
+    FailoverCheck.checkPrimaries(
+        new ClusterObservation(
+            true, FIRST_NODE, Set.of("database-1", "database-2"), null, List.of()),
+        new WireHistory(List.of()),
+        report);
+
+    assertThat(report.listMessages())
+        .anyMatch(message -> message.startsWith("zero_loss without a settled single primary"))
+        .anyMatch(message -> message.startsWith("zero_loss before the cluster settled"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3500, under_load, 1", "3500, unread_primary, 0", "2500, under_load, 0"})
+  void detectsALossThatAFailbackHides(long dumpStartMillis, String reason, int violationCount) {
+    WireHistory wire =
+        new WireHistory(
+            List.of(createAcks("database-1", 0, 1000), createAcks("database-2", 3000, 4000)));
+    PromotionDump dump =
+        new PromotionDump("database-2", 2000, dumpStartMillis, createIdentities(1, 399));
+    CheckReport failback = new CheckReport("inconclusive", List.of(reason));
+
+    FailoverCheck.checkPrimaries(
+        new ClusterObservation(true, FIRST_NODE, FIRST_NODE, wire.acknowledged, List.of(dump)),
+        wire,
+        failback);
+
+    assertThat(failback.listMessages())
+        .hasSize(violationCount)
+        .allMatch(message -> message.endsWith("1 identities, including 1:400"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-149, 0", "-148, 1"})
+  void recomputesOffsetsFromTheMarkers(int firstOffset, int violationCount) throws IOException {
+    JsonNode result =
+        parseJson(
+            """
+        {'loss_windows': [{'client_id': 1, 'lost': 151, 'before': 1000, 'after': 1002, 'resolution': 2,
+          'ranges': [{'first_sequence': 851, 'last_sequence': 1001, 'first_offset': %d, 'last_offset': 1}]}]}
+        """
+                .formatted(firstOffset));
+
+    LossWindowCheck.checkWindows(
+        result, createIdentities(851, 1001), Map.of(1, new Marker(1000L, 1002L)), report);
+
+    assertThat(report.violations()).hasSize(violationCount);
+  }
+
+  @Test
+  void detectsMarkersThatMissTheFaultByOneWrite() {
+    IdentitySet sent = new IdentitySet();
+    IntStream.rangeClosed(1, 4).forEach(clientId -> sent.addRange(clientId, 1, 20));
+
+    new FaultObservation(
+            Map.of(1, 10L, 2, 10L, 3, 10L, 4, 10L), Map.of(1, 12L, 2, 12L, 3, 12L, 4, 12L), 0)
+        .checkMarkers(
+            Map.of(
+                1,
+                new Marker(12L, 20L),
+                2,
+                new Marker(13L, 20L),
+                3,
+                new Marker(5L, 9L),
+                4,
+                new Marker(5L, 10L)),
+            sent,
+            report);
+
+    assertThat(report.listMessages())
+        .containsExactly(
+            "before marker follows the fault: 1 identities, including 2:13",
+            "after marker precedes the fault: 1 identities, including 3:9");
+  }
+
+  private static ConnectionRecord createAcks(String node, long startMillis, long endMillis) {
+    long resolution = ConnectionRecord.TIME_RESOLUTION_MILLIS;
+    return new ConnectionRecord(
+        node,
+        "worker-1",
+        startMillis,
+        LongStream.range(startMillis / resolution, endMillis / resolution)
+            .mapToObj(
+                index ->
+                    new WriteRange(
+                        1,
+                        index * WRITES_PER_INTERVAL + 1,
+                        (index + 1) * WRITES_PER_INTERVAL,
+                        index * resolution,
+                        Reply.ACK,
+                        0))
+            .toList());
+  }
+
+  private static IdentitySet createIdentities(long firstSequence, long lastSequence) {
+    IdentitySet identities = new IdentitySet();
+    identities.addRange(1, firstSequence, lastSequence);
+    return identities;
+  }
+
+  private static JsonNode parseJson(String singleQuoted) throws IOException {
+    return OracleJson.MAPPER.readTree(singleQuoted.replace('\'', '"'));
+  }
+}
