@@ -1,10 +1,11 @@
 @import org.lossmeter.core.Numbers
 @import org.lossmeter.report.CampaignResult
 @import org.lossmeter.report.Finding
-@import org.lossmeter.report.campaign.ProfileSummary
-@import org.lossmeter.report.campaign.RecordedSettings
+@import org.lossmeter.report.html.AttemptEntry
 @import org.lossmeter.report.html.CampaignPage
 @import org.lossmeter.report.view.CampaignTables
+@import org.lossmeter.report.view.Phrases
+@import org.lossmeter.report.view.ProfileView
 @import org.lossmeter.report.view.Table
 @param CampaignPage page
 !{CampaignResult result = page.report().result();}
@@ -15,27 +16,28 @@
   <b>lossmeter campaign report</b>
   <small>${page.describePeriod()}</small>
 </header>
-<section class="banner ${result.verdict().getLabel()}">
-  <span class="badge" id="verdict">${result.verdict().getLabel()}</span>
-  <b>Can we promise zero loss?</b>
-  <h1>${page.formatAnswer()}</h1>
-  <p id="headline">${result.headline()}</p>
+<h1 class="question">${Phrases.QUESTION}</h1>
+<section class="cards" id="answers">
+@for(ProfileView profile : page.listTestedProfiles())
+  @template.profileCard(profile)
+@else
+  <div class="card inconclusive"><h3>Not from this campaign: no profile is under test.</h3></div>
+@endfor
+</section>
+<section class="verdict ${result.verdict().getLabel()}">
+  <p><span class="badge" id="verdict">${result.verdict().getLabel()}</span>
+    <span id="headline">${result.headline()}</span></p>
   <p class="note">${CampaignTables.describeTotals(result)}
     ${CampaignTables.describeCalibration(result).map(text -> "Calibration " + text).orElse("")}</p>
 </section>
 <section class="cards">
-@for(ProfileSummary profile : page.profiles())
-  <div class="card ${CampaignPage.getStyle(profile.rows())}">
-    <h3>${profile.name()} <small>${profile.expectation().getDescription()}</small></h3>
-    <p class="result">${profile.describeLoss()}</p>
-    <p>${page.describeConclusion(profile)}</p>
-    <p class="note">${profile.describeDatabase()}; ${RecordedSettings.describeLoad(profile.settings())};
-      build ${profile.buildVersion()}</p>
-  </div>
+@for(ProfileView profile : page.listOtherProfiles())
+  @template.profileCard(profile)
 @endfor
 </section>
 <section id="findings">
   @template.list("Findings", result.findings().stream().map(Finding::message).toList())
+  @template.list("Warnings", result.warnings())
   @template.list("Since the previous campaign", page.report().changes())
 </section>
 <section id="matrix">
@@ -44,9 +46,11 @@
 </section>
 <section id="rows">
   <h2>Counts</h2>
-  @for(ProfileSummary profile : page.profiles())
-    <h3>${CampaignTables.describeProfile(profile)}</h3>
-    @template.table(CampaignTables.tabulateRows(profile.rows(), page.report().targetBound()))
+  @for(ProfileView profile : page.profiles())
+    <div class="profile">
+      <h3>${CampaignTables.describeProfile(profile)}</h3>
+      @template.table(table = CampaignTables.tabulateRows(profile), stackable = true)
+    </div>
   @endfor
   <div class="note">@template.list("Columns", CampaignTables.COLUMN_NOTES)</div>
 </section>
@@ -55,7 +59,7 @@
   @if(unusableAttempts.rows().isEmpty())
     <p>None.</p>
   @else
-    @template.table(unusableAttempts)
+    @template.table(table = unusableAttempts, firstCellUrl = AttemptEntry::formatReportUrl, stackable = true)
   @endif
 </section>
 <section id="attempts">

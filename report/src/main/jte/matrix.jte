@@ -1,26 +1,25 @@
-@import java.util.List
-@import org.lossmeter.report.CampaignRow
-@import org.lossmeter.report.campaign.ProfileSummary
+@import org.lossmeter.report.rules.CampaignRow
+@import org.lossmeter.report.view.ProfileView
 @import org.lossmeter.report.html.CampaignPage
 @import org.lossmeter.report.view.Phrases
 @param CampaignPage page
 <div class="scroll"><table class="matrix">
 <thead><tr>
   <th>Fault</th>
-  @for(ProfileSummary profile : page.profiles())
-    <th>${profile.name()} <small>${profile.expectation().getDescription()}</small></th>
+  @for(ProfileView profile : page.profiles())
+    <th>${profile.getName()} <small>${Phrases.describeExpectation(profile.getProfile().expectation())}</small></th>
   @endfor
 </tr></thead>
 <tbody>
 @for(String fault : page.listFaults())
   <tr>
     <th>${fault}</th>
-    @for(ProfileSummary profile : page.profiles())
+    @for(ProfileView profile : page.profiles())
       <td>
       @for(CampaignRow row : CampaignPage.findRows(profile, fault))
-        <div class="${CampaignPage.getStyle(List.of(row))}">
-          ${row.describeLoss()}
-          @if(row.lossProbabilityBound() != null && row.failoversWithLoss() == 0)
+        <div class="${CampaignPage.getStyle(profile, row.totals())}">
+          <a href="${CampaignPage.findWorstUrl(profile, row)}">${Phrases.describeLoss(row.totals())}</a>
+          @if(row.lossProbabilityBound() != null && row.totals().countWithLoss() == 0)
             <small>bound ${Phrases.formatPercent(row.lossProbabilityBound())}</small>
           @endif
         </div>
@@ -33,4 +32,5 @@
 @endfor
 </tbody>
 </table></div>
-<p class="note">A bound is the exact one-sided 95% upper limit on the probability that one failover loses writes.</p>
+<p class="note">A bound is the exact one-sided 95% upper limit on the probability that the fault loses writes.
+  Each cell links to its worst trial.</p>

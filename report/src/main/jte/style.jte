@@ -1,11 +1,11 @@
 <style>
 :root { --text: #1b2430; --muted: #5a6675; --border: #d9dee5; --surface: #f4f6f8; }
-.zero_loss { --accent: #14683a; --tint: #e7f5ec; }
-.loss { --accent: #b3202c; --tint: #fdecec; }
-.inconclusive { --accent: #845400; --tint: #fff4d9; }
+.yes { --accent: #14683a; --tint: #e7f5ec; }
+.loss, .no { --accent: #b3202c; --tint: #fdecec; }
+.inconclusive, .not_yet { --accent: #845400; --tint: #fff4d9; }
 .invalid { --accent: #5d3a9b; --tint: #f0eafa; }
 .expected { --accent: #1f5799; --tint: #e9f1fb; }
-.neutral { --accent: var(--muted); --tint: var(--surface); }
+.neutral, .zero_loss { --accent: #3d4856; --tint: var(--surface); }
 * { box-sizing: border-box; print-color-adjust: exact; }
 body { max-width: 1180px; margin: 0 auto; padding: 24px; color: var(--text); background: #fff;
   font: 15px/1.45 -apple-system, "Segoe UI", Helvetica, Arial, sans-serif; overflow-wrap: break-word; }
@@ -29,8 +29,15 @@ pre { margin: 0; padding: 8px 10px; background: var(--surface); border-radius: 4
 .card, .attempt { padding: 14px 16px; border: 1px solid var(--border); border-radius: 8px; break-inside: avoid; }
 .card h3, .attempt h3 { margin: 0; }
 .card .result { font-size: 17px; font-weight: 700; color: var(--accent); }
+.card a, .answer { white-space: nowrap; }
+.question { margin: 16px 0 10px; color: var(--text); font-size: 24px; }
+.verdict { margin: 14px 0; }
+#answers .card { background: var(--tint); border-color: var(--accent); }
+#answers h3 { font-size: 26px; line-height: 1.2; }
+#answers .answer { color: var(--accent); }
+.profile { break-inside: avoid; }
 .attempt { margin: 14px 0; font-size: 14px; }
-.columns { display: grid; grid-template-columns: repeat(auto-fit, minmax(320px, 1fr)); gap: 0 32px; }
+.columns { display: grid; grid-template-columns: repeat(auto-fit, minmax(min(320px, 100%), 1fr)); gap: 0 32px; }
 .scroll { overflow-x: auto; }
 table { width: 100%; border-collapse: collapse; font-size: 13px; font-variant-numeric: tabular-nums; }
 th, td { padding: 4px 8px; border-bottom: 1px solid var(--border); text-align: left; }
@@ -41,6 +48,7 @@ td.number, #rows td { white-space: nowrap; }
 .matrix th, .matrix td { border: 0; }
 .matrix td { padding: 1px 2px; }
 .matrix td div { padding: 4px 8px; background: var(--tint); color: var(--accent); border-radius: 3px; }
+.matrix a { color: inherit; text-decoration-thickness: 1px; text-underline-offset: 2px; }
 .matrix td small { float: right; margin-left: 8px; font-size: inherit; }
 .matrix td div:not([class]) { color: var(--muted); }
 figure { margin: 0; break-inside: avoid; }
@@ -52,10 +60,23 @@ figure > svg { display: block; width: 100%; font-size: 12px; fill: var(--muted);
 .injection { fill: #f2cf7d; }
 .rate { fill: #5b8fcb; }
 .backlog { fill: #8794a5; }
+@media screen and (max-width: 700px) {
+  body { padding: 12px; }
+  th, td { padding: 4px; }
+  .matrix { table-layout: fixed; font-size: 11px; overflow-wrap: anywhere; }
+  .matrix td div { padding: 3px; }
+  .matrix td small, .matrix th small { display: block; float: none; margin: 0; font-size: inherit; }
+  .stackable thead { display: none; }
+  .stackable tr { display: grid; grid-template-columns: repeat(3, 1fr); border-bottom: 1px solid var(--border); }
+  .stackable td { border: 0; text-align: left; overflow-wrap: anywhere; }
+  .stackable td:first-child, #unusable td:last-child { grid-column: 1 / -1; }
+  .stackable td:first-child { font-weight: 700; }
+  .stackable td + td::before { content: attr(data-title); display: block; color: var(--muted); font-size: 11px; white-space: normal; }
+}
 @page { margin: 14mm; }
 @media print {
   body { padding: 0; font-size: 11px; }
-  h1 { font-size: 22px; }
+  h1, .question, #answers h3 { font-size: 18px; }
   h2 { font-size: 15px; }
   h3, .card .result { font-size: 12px; }
   h4, .badge, table { font-size: 9px; }

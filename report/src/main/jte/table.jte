@@ -1,6 +1,9 @@
+@import java.util.function.UnaryOperator
 @import org.lossmeter.report.view.Table
 @param Table table
-<div class="scroll"><table>
+@param UnaryOperator<String> firstCellUrl = null
+@param boolean stackable = false
+<div class="scroll"><table class="${stackable ? "stackable" : null}">
 <thead><tr>
 @for(Table.Column column : table.columns())
   <th class="${column.rightAligned() ? "number" : null}">${column.title()}</th>
@@ -10,7 +13,12 @@
 @for(var row : table.rows())
   <tr>
   @for(int index = 0; index < row.size(); index++)
-    <td class="${table.columns().get(index).rightAligned() ? "number" : null}">${row.get(index)}</td>
+    !{Table.Column column = table.columns().get(index);}
+    @if(index == 0 && firstCellUrl != null)
+      <td><a href="${firstCellUrl.apply(row.get(0))}">${row.get(0)}</a></td>
+    @else
+      <td class="${column.rightAligned() ? "number" : null}" data-title="${stackable ? column.title() : null}">${row.get(index)}</td>
+    @endif
   @endfor
   </tr>
 @endfor

@@ -2,7 +2,7 @@ package org.lossmeter.cli;
 
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.io.UncheckedIOException;
+import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.lossmeter.core.UsageException;
 import picocli.CommandLine;
 import picocli.CommandLine.ExitCode;
@@ -39,11 +39,12 @@ final class ErrorReporter implements IParameterExceptionHandler, IExecutionExcep
       stderr.println("lossmeter: " + exception.getMessage());
       return ExitCode.USAGE;
     }
-    Throwable cause = exception instanceof UncheckedIOException ? exception.getCause() : exception;
+    // An I/O error may arrive wrapped by a stream, a future or another thread.
+    IOException cause = ExceptionUtils.throwableOfType(exception, IOException.class);
     if (cause instanceof StandardOutput.BrokenPipeException) {
       return BROKEN_PIPE_EXIT_CODE;
     }
-    if (cause instanceof IOException) {
+    if (cause != null) {
       stderr.println("lossmeter: " + cause.getClass().getSimpleName() + ": " + cause.getMessage());
     } else {
       stderr.print("lossmeter: internal error: ");

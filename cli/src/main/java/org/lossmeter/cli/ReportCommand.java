@@ -18,7 +18,7 @@ import org.lossmeter.report.CampaignReport;
 import org.lossmeter.report.CampaignResult;
 import org.lossmeter.report.ReportFormat;
 import org.lossmeter.report.Verification;
-import org.lossmeter.report.campaign.ConfidenceBound;
+import org.lossmeter.report.rules.ConfidenceBound;
 import org.lossmeter.report.view.Phrases;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

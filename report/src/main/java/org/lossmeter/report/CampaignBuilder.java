@@ -9,12 +9,16 @@ import java.util.Map;
 import org.lossmeter.core.BuildInfo;
 import org.lossmeter.core.Json;
 import org.lossmeter.report.campaign.RecordedSettings;
+import org.lossmeter.report.rules.AttemptSummary;
+import org.lossmeter.report.rules.Expectation;
+import org.lossmeter.report.rules.TrialSummary;
 import org.lossmeter.settings.TrialSettings;
 
 /** Collects a campaign's planned trials and finished attempts. Thread-safe; performs no I/O. */
 public final class CampaignBuilder {
   private final CampaignInfo campaign;
   private final Map<String, JsonNode> settingsByDigest = new HashMap<>();
+  private final Map<TrialSettings, String> digestsBySettings = new HashMap<>();
   private final Map<String, TrialSummary> trialsById = new LinkedHashMap<>();
 
   /** Both arguments must stay the same when the campaign is resumed. */
@@ -28,14 +32,11 @@ public final class CampaignBuilder {
     if (trialsById.containsKey(trialId)) {
       throw new IllegalArgumentException("trialId " + trialId + " is already planned");
     }
-    // Parsing the serialized form gives the node types that a recording's reader sees.
-    JsonNode tree =
-        RecordedSettings.removeSeed(Json.fromBytes(Json.toBytes(settings), JsonNode.class));
-    String digest = RecordedSettings.computeDigest(tree);
-    settingsByDigest.putIfAbsent(digest, tree);
+    String digest = digestsBySettings.computeIfAbsent(settings.withSeed(0), this::addSettings);
     trialsById.put(
         trialId,
         new TrialSummary(
+            campaign.campaignId(),
             trialId,
             profile,
             settings.fault().type(),
@@ -63,5 +64,14 @@ public final class CampaignBuilder {
    */
   public synchronized CampaignResult build() {
     return CampaignResult.of(List.of(campaign), settingsByDigest, List.copyOf(trialsById.values()));
+  }
+
+  private String addSettings(TrialSettings settings) {
+    // Parsing the serialized form gives the node types that a recording's reader sees.
+    JsonNode tree =
+        RecordedSettings.removeSeed(Json.fromBytes(Json.toBytes(settings), JsonNode.class));
+    String digest = RecordedSettings.computeDigest(tree);
+    settingsByDigest.putIfAbsent(digest, tree);
+    return digest;
   }
 }

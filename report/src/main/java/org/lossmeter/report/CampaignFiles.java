@@ -30,7 +30,8 @@ public final class CampaignFiles {
   }
 
   /**
-   * Reads {@code campaign.json} without checking it against the recordings.
+   * Reads {@code campaign.json} without verifying it. Format 1 is migrated, which reads its
+   * recordings.
    *
    * @throws UsageException if the file is missing, malformed or of another format version
    */
@@ -45,18 +46,36 @@ public final class CampaignFiles {
     }
     byte[] content = Files.readAllBytes(file);
     try {
-      int formatVersion = Json.fromBytes(content, JsonNode.class).path("format_version").asInt();
+      JsonNode document = Json.fromBytes(content, JsonNode.class);
+      int formatVersion = document.path("format_version").asInt();
+      if (formatVersion == Format1Campaign.FORMAT_VERSION) {
+        return Format1Campaign.migrateCampaign(campaignDirectory, document);
+      }
       if (formatVersion != CampaignResult.FORMAT_VERSION) {
         throw new UsageException(
             file
                 + " has format_version "
                 + formatVersion
-                + "; this build reads version "
+                + "; this build reads versions 1 to "
                 + CampaignResult.FORMAT_VERSION);
       }
       return Json.fromBytes(content, CampaignResult.class);
-    } catch (UncheckedIOException e) {
+    } catch (UncheckedIOException | IllegalArgumentException e) {
       throw new UsageException(file + " is malformed: " + e.getMessage(), e);
     }
+  }
+
+  /**
+   * Returns whether the published verdict, rows and totals follow from the published attempts.
+   *
+   * @param campaign what {@link #read} returned for {@code campaignDirectory}
+   */
+  static boolean isConsistent(Path campaignDirectory, CampaignResult campaign) throws IOException {
+    JsonNode document =
+        Json.fromBytes(
+            Files.readAllBytes(campaignDirectory.resolve(CAMPAIGN_JSON)), JsonNode.class);
+    return document.path("format_version").asInt() == Format1Campaign.FORMAT_VERSION
+        ? Format1Campaign.isConsistent(document)
+        : campaign.recompute().equals(campaign);
   }
 }

@@ -6,29 +6,25 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.stream.Stream;
+import java.util.TreeSet;
 import org.lossmeter.report.campaign.CampaignChanges;
+import org.lossmeter.report.rules.AttemptSummary;
+import org.lossmeter.report.rules.Pooling;
+import org.lossmeter.report.rules.TrialSummary;
 
 /**
- * Merges campaigns so that each attempt counts once, even if a campaign is added twice or as both a
- * partial and a finished copy. Rows keep different settings and builds apart. Not thread-safe.
+ * Collects campaigns for one report. A campaign may be added twice, or as both a partial and a
+ * finished copy. Not thread-safe.
  */
 public final class CampaignPool {
   private final Path baseDirectory;
   private final Map<String, JsonNode> settingsByDigest = new HashMap<>();
-  private final Set<String> attemptKeys = new HashSet<>();
-
-  /** Trials by ID, for each campaign in order of start time. */
-  private final NavigableMap<CampaignInfo, Map<String, TrialSummary>> trialsByCampaign =
-      new TreeMap<>(
+  private final List<TrialSummary> trials = new ArrayList<>();
+  private final Set<CampaignInfo> campaigns =
+      new TreeSet<>(
           Comparator.comparing((CampaignInfo campaign) -> Instant.parse(campaign.startedAt()))
               .thenComparing(CampaignInfo::campaignId));
 
@@ -37,52 +33,47 @@ public final class CampaignPool {
     this.baseDirectory = baseDirectory;
   }
 
-  /** Adds the single campaign that was read from {@code campaignDirectory}. */
+  /** Adds the campaign that was read from {@code campaignDirectory}. */
   public void addCampaign(Path campaignDirectory, CampaignResult result) {
-    CampaignInfo campaign = result.campaigns().get(0);
-    Map<String, TrialSummary> trialsById =
-        trialsByCampaign.getOrDefault(campaign, new LinkedHashMap<>());
+    campaigns.addAll(result.campaigns());
     settingsByDigest.putAll(result.settings());
     for (TrialSummary trial : result.trials()) {
-      List<AttemptSummary> newAttempts = new ArrayList<>();
-      for (AttemptSummary attempt : trial.attempts()) {
-        if (attemptKeys.add(
-            Objects.requireNonNullElse(attempt.attemptId(), campaign + attempt.directory()))) {
-          newAttempts.add(attempt.rebaseDirectory(campaignDirectory, baseDirectory));
-        }
-      }
-      if (trial.attempts().isEmpty() || !newAttempts.isEmpty()) {
-        trialsById.merge(
-            trial.trialId(),
-            trial.withAttempts(newAttempts),
-            (known, added) ->
-                known.withAttempts(
-                    Stream.concat(known.attempts().stream(), added.attempts().stream()).toList()));
-        trialsByCampaign.putIfAbsent(campaign, trialsById);
-      }
+      trials.add(
+          trial.withAttempts(
+              trial.attempts().stream()
+                  .map(attempt -> rebaseAttempt(campaignDirectory, attempt))
+                  .toList()));
     }
   }
 
   public CampaignReport buildReport(double targetBound) {
-    List<CampaignInfo> campaigns = List.copyOf(trialsByCampaign.keySet());
-    int count = campaigns.size();
+    List<CampaignInfo> ordered = List.copyOf(campaigns);
+    List<String> ids = ordered.stream().map(CampaignInfo::campaignId).toList();
+    List<TrialSummary> merged =
+        Pooling.mergeCopies(trials).stream()
+            .sorted(Comparator.comparingInt(trial -> ids.indexOf(trial.campaignId())))
+            .toList();
+    int count = ordered.size();
     List<String> changes =
         count < 2
             ? List.of()
             : CampaignChanges.describeChanges(
-                poolCampaigns(campaigns.subList(count - 2, count - 1)),
-                poolCampaigns(campaigns.subList(count - 1, count)));
-    return new CampaignReport(poolCampaigns(campaigns), baseDirectory, changes, targetBound);
+                selectCampaign(ordered.get(count - 2), merged),
+                selectCampaign(ordered.get(count - 1), merged));
+    return new CampaignReport(
+        CampaignResult.of(ordered, settingsByDigest, merged, targetBound), baseDirectory, changes);
   }
 
-  private CampaignResult poolCampaigns(List<CampaignInfo> campaigns) {
+  private AttemptSummary rebaseAttempt(Path campaignDirectory, AttemptSummary attempt) {
+    return attempt.withDirectory(
+        AttemptReader.relativizePath(
+            baseDirectory, campaignDirectory.resolve(attempt.directory())));
+  }
+
+  private CampaignResult selectCampaign(CampaignInfo campaign, List<TrialSummary> merged) {
     return CampaignResult.of(
-        campaigns,
+        List.of(campaign),
         settingsByDigest,
-        campaigns.stream()
-            .flatMap(
-                campaign ->
-                    Objects.requireNonNull(trialsByCampaign.get(campaign)).values().stream())
-            .toList());
+        merged.stream().filter(trial -> trial.campaignId().equals(campaign.campaignId())).toList());
   }
 }

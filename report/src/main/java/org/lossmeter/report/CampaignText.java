@@ -1,9 +1,11 @@
 package org.lossmeter.report;
 
 import java.nio.file.Path;
-import org.lossmeter.report.campaign.ProfileSummary;
+import java.util.List;
 import org.lossmeter.report.format.TextBuilder;
 import org.lossmeter.report.view.CampaignTables;
+import org.lossmeter.report.view.Phrases;
+import org.lossmeter.report.view.ProfileView;
 import org.lossmeter.report.view.Table;
 
 /** A campaign's summary for the terminal: the verdict, then a table by fault for each profile. */
@@ -20,15 +22,19 @@ public final class CampaignText {
   static String format(CampaignReport report) {
     CampaignResult result = report.result();
     TextBuilder text = new TextBuilder();
-    text.addLine("Verdict: " + result.verdict().getLabel());
+    List<ProfileView> views = result.describeProfiles();
+    text.addLine(Phrases.QUESTION);
+    CampaignTables.listAnswers(views).forEach(line -> text.addLine("  " + line));
+    text.addHeading("Verdict: " + result.verdict().getLabel());
     text.addLine(result.headline());
     text.addLine(CampaignTables.describeTotals(result));
     text.addList("Findings", result.findings().stream().map(Finding::message).toList());
+    text.addList("Warnings", result.warnings());
     text.addList("Calibration", CampaignTables.describeCalibration(result).stream().toList());
     text.addList("Since the previous campaign", report.changes());
-    for (ProfileSummary profile : result.summarizeProfiles()) {
-      text.addHeading(CampaignTables.describeProfile(profile));
-      text.addTable(CampaignTables.tabulateRows(profile.rows(), report.targetBound()));
+    for (ProfileView view : views) {
+      text.addHeading(CampaignTables.describeProfile(view));
+      text.addTable(CampaignTables.tabulateRows(view));
     }
     Table attempts = CampaignTables.tabulateUnusableAttempts(result);
     if (!attempts.rows().isEmpty()) {
@@ -41,6 +47,7 @@ public final class CampaignText {
         text.addLine("  " + omittedCount + " more in the HTML, Markdown and JSON reports");
       }
     }
+    text.addList("Settings that the servers reported", CampaignTables.listServerSettings(views));
     text.addList("Columns", CampaignTables.COLUMN_NOTES);
     return text.toString();
   }

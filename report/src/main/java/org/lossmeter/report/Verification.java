@@ -14,6 +14,8 @@ import org.lossmeter.core.TrialAnalyzer;
 import org.lossmeter.core.TrialResult;
 import org.lossmeter.core.recording.Manifest;
 import org.lossmeter.report.campaign.RecordedSettings;
+import org.lossmeter.report.rules.AttemptSummary;
+import org.lossmeter.report.rules.TrialSummary;
 
 /**
  * The outcome of checking published results against their recordings.
@@ -63,9 +65,7 @@ public record Verification(int recordingCount, List<String> problems) {
                 problems.add("campaign.json: settings " + digest + " do not match their digest");
               }
             });
-    if (problems.isEmpty()
-        && !CampaignResult.of(campaign.campaigns(), campaign.settings(), campaign.trials())
-            .equals(campaign)) {
+    if (problems.isEmpty() && !CampaignFiles.isConsistent(campaignDirectory, campaign)) {
       problems.add(
           "campaign.json: the verdict, rows or totals differ from those that its attempts give");
     }
@@ -85,7 +85,7 @@ public record Verification(int recordingCount, List<String> problems) {
     if (problem.isPresent()) {
       return problem;
     }
-    if (!AttemptSummary.read(campaignDirectory, directory, result).equals(attempt)) {
+    if (!AttemptReader.readSummary(campaignDirectory, directory, result).equals(attempt)) {
       return Optional.of("the entry in campaign.json differs from the recording");
     }
     if (!trial.settingsDigest().equals(attempt.settingsDigest())

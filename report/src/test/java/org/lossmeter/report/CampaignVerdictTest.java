@@ -16,7 +16,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.core.LossBounds;
 import org.lossmeter.core.Verdict;
+import org.lossmeter.report.rules.CalibrationOutcome;
+import org.lossmeter.report.rules.CampaignRow;
+import org.lossmeter.report.rules.ConfidenceBound;
+import org.lossmeter.report.rules.Expectation;
+import org.lossmeter.report.view.Phrases;
 
 class CampaignVerdictTest {
   private SyntheticCampaign campaign;
@@ -28,22 +34,76 @@ class CampaignVerdictTest {
 
   @ParameterizedTest
   @CsvSource({
-    "UNCOVERED,ZERO_LOSS",
-    "LEDGER_MAJORITY_LOST,ZERO_LOSS",
-    "LOSS,LOSS",
-    "UNPLANNED_LOSS,LOSS",
-    "ANOMALY,INCONCLUSIVE",
-    "NO_PRIMARY,INCONCLUSIVE",
-    "MULTIPLE_PRIMARIES,INCONCLUSIVE"
+    "UNCOVERED,INCONCLUSIVE,0",
+    "LOG_ONLY,INCONCLUSIVE,0",
+    "ANOMALY,INCONCLUSIVE,0",
+    "TIMED_OUT,INCONCLUSIVE,1",
+    "FINAL_READ_FAILED,INCONCLUSIVE,1",
+    "NO_PRIMARY,INCONCLUSIVE,1",
+    "MULTIPLE_PRIMARIES,INCONCLUSIVE,1",
+    "LOSS,LOSS,0",
+    "UNPLANNED_LOSS,LOSS,0",
+    "SETUP_FAILED,ZERO_LOSS,0",
+    "DEGRADED_BEFORE_FAULT,ZERO_LOSS,0",
+    "LEDGER_MAJORITY_LOST,ZERO_LOSS,1",
+    "AGENT_LOST,ZERO_LOSS,1",
+    "INTERRUPTED,ZERO_LOSS,1"
   })
-  void letsCleanRerunReplaceOnlyHarnessFailures(SyntheticAttempt firstAttempt, Verdict expected)
+  void letsCleanRerunReplaceOnlyHarnessFailures(
+      SyntheticAttempt firstAttempt, Verdict expected, int expectedUncountedCount)
       throws IOException {
     CampaignResult result = campaign.addAttempts(firstAttempt, CLEAN).build();
 
     assertThat(result.verdict()).isEqualTo(expected);
     assertThat(result.trials().get(0).attempts()).hasSize(2);
     assertThat(result.headline())
-        .contains("profile safe (builtin database, semi-sync, fallback_timeout=never)");
+        .contains(
+            "profile safe (builtin database, semi-sync, fallback_timeout=never, ack_point=fsync, manager=builtin)");
+    assertThat(result.totals().uncountedFaults()).isEqualTo(expectedUncountedCount);
+    assertThat(result.headline().endsWith("1 injected fault went uncounted."))
+        .isEqualTo(expectedUncountedCount == 1);
+  }
+
+  @Test
+  void keepsBoundsOfUnresolvedAttemptInItsRow() throws IOException {
+    CampaignRow row = campaign.addAttempts(SyntheticAttempt.UNCOVERED, CLEAN).build().rows().get(0);
+
+    assertThat(row.lossBounds()).isEqualTo(new LossBounds(0, 7));
+    assertThat(row.lossProbabilityBound()).isEqualTo(ConfidenceBound.computeUpperBound(1, 2));
+    assertThat(campaign.renderReport(ReportFormat.HTML))
+        .contains("0 to 7 lost in 1 failover, 1 unresolved attempt");
+  }
+
+  @Test
+  void countsRecoveriesApartFromFailovers() throws IOException {
+    CampaignResult result =
+        campaign
+            .addAttempts(CLEAN)
+            .planTrial("safe", Expectation.ZERO_LOSS, "fault.type=crash-restart")
+            .addAttempts(SyntheticAttempt.RECOVERY)
+            .build();
+
+    assertThat(result.headline())
+        .startsWith("No acknowledged write was lost in 1 failover and 1 recovery");
+    assertThat(result.rows()).extracting(row -> row.totals().failovers()).containsExactly(1, 0);
+  }
+
+  @Test
+  void statesLoadShortfall() throws IOException {
+    assertThat(campaign.addAttempts(SyntheticAttempt.SHORTFALL).renderReport(ReportFormat.TEXT))
+        .contains("Verdict: zero_loss", "did not send 5,000 of 60,000 scheduled writes");
+  }
+
+  @Test
+  void isInconclusiveWithoutProfileUnderTest(@TempDir Path directory) throws IOException {
+    SyntheticCampaign controls =
+        new SyntheticCampaign(directory, 1)
+            .planTrial("control", Expectation.LOSS)
+            .addAttempts(LOSS);
+
+    assertThat(controls.build().verdict()).isEqualTo(Verdict.INCONCLUSIVE);
+    assertThat(controls.renderReport(ReportFormat.JUNIT)).contains("errors=\"1\"");
+    assertThat(controls.renderReport(ReportFormat.CSV)).contains(",inconclusive,");
   }
 
   @Test
@@ -62,14 +122,19 @@ class CampaignVerdictTest {
   void reportsNoEvidenceInsteadOfZero() throws IOException {
     CampaignRow row =
         campaign
-            .addAttempts(SyntheticAttempt.UNCOVERED, SyntheticAttempt.LEDGER_MAJORITY_LOST)
+            .addAttempts(
+                SyntheticAttempt.DEGRADED_BEFORE_FAULT, SyntheticAttempt.LEDGER_MAJORITY_LOST)
             .build()
             .rows()
             .get(0);
 
-    assertThat(row.counts()).isNull();
+    assertThat(row.totals().counts()).isNull();
     assertThat(row.lossProbabilityBound()).isNull();
-    assertThat(List.of(row.failovers(), row.invalidAttempts(), row.inconclusiveAttempts()))
+    assertThat(
+            List.of(
+                row.totals().failovers(),
+                row.totals().invalidAttempts(),
+                row.totals().inconclusiveAttempts()))
         .containsExactly(0, 1, 1);
     for (ReportFormat format :
         List.of(ReportFormat.TEXT, ReportFormat.HTML, ReportFormat.MARKDOWN, ReportFormat.CSV)) {
@@ -86,7 +151,7 @@ class CampaignVerdictTest {
 
     CampaignResult result = campaign.build();
     assertThat(result.rows())
-        .extracting(row -> row.describeFault() + ": " + row.describeLoss())
+        .extracting(row -> Phrases.describeFault(row) + ": " + Phrases.describeLoss(row.totals()))
         .containsExactly(
             "kill-9: 27,000 lost in 2 of 3 failovers",
             "kill-9 + unplanned fault: 13,500 lost in 1 of 1 failover");
@@ -136,6 +201,11 @@ class CampaignVerdictTest {
     assertThat(result.trials().get(1).attempts().get(0).calibration().status())
         .isEqualTo(expectedStatus);
     assertThat(result.verdict()).isEqualTo(expectedVerdict);
+    assertThat(
+            CampaignResult.of(result.campaigns(), result.settings(), result.trials().subList(1, 2))
+                .verdict())
+        .as("the calibration alone")
+        .isEqualTo(Verdict.INCONCLUSIVE);
   }
 
   @ParameterizedTest

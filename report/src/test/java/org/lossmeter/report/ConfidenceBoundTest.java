@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.lossmeter.report.campaign.ConfidenceBound;
+import org.lossmeter.report.rules.ConfidenceBound;
 import org.lossmeter.report.view.Phrases;
 
 class ConfidenceBoundTest {

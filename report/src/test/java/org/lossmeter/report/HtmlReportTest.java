@@ -16,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.core.Json;
+import org.lossmeter.report.rules.Expectation;
 
 class HtmlReportTest {
   @TempDir Path directory;
@@ -35,6 +36,27 @@ class HtmlReportTest {
 
     assertThat(html.getBytes(UTF_8).length).isLessThan(5_000_000);
     assertThat(Jsoup.parse(html).select("article path.lost").size()).isEqualTo(300);
+  }
+
+  @Test
+  void linksCardAndCellToWorstTrialAndTableToInvalidAttempt() throws IOException {
+    SyntheticCampaign campaign =
+        new SyntheticCampaign(directory, 1)
+            .planTrial("safe", Expectation.ZERO_LOSS)
+            .addAttempts(SyntheticAttempt.NO_PRIMARY, SyntheticAttempt.SCATTERED_LOSS)
+            .planTrial("safe", Expectation.ZERO_LOSS)
+            .addAttempts(SyntheticAttempt.LOSS);
+
+    Document page = Jsoup.parse(campaign.renderReport(ReportFormat.HTML));
+
+    assertThat(page.select("#answers a, #matrix a, #unusable a").eachAttr("href"))
+        .containsExactly(
+            "trials/attempt-3/report.html",
+            "trials/attempt-3/report.html",
+            "trials/attempt-1/report.html");
+    assertThat(page.select("#rows td:last-child").text())
+        .as("trials needed after a loss")
+        .isEqualTo("-");
   }
 
   @Test
@@ -67,10 +89,10 @@ class HtmlReportTest {
     assertThat(page.select("#unusable tbody tr")).hasSize(expectedUnusableCount);
     assertThat(page.select("article")).hasSize(2);
     assertThat(readColumn(page, 2)).isEqualTo(rows.findValuesAsText("failovers"));
-    assertThat(readColumn(page, 5))
+    assertThat(readColumn(page, 6))
         .isEqualTo(
             rows.valueStream().map(row -> row.at("/counts/lost").asText("no evidence")).toList());
-    assertThat(readColumn(page, 6))
+    assertThat(readColumn(page, 7))
         .isEqualTo(
             rows.valueStream().map(row -> row.at("/loss_bounds/upper").asText("-")).toList());
   }

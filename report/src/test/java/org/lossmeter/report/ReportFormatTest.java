@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.lossmeter.core.TrialAnalyzer;
+import org.lossmeter.report.rules.Expectation;
 import org.xml.sax.InputSource;
 
 class ReportFormatTest {
@@ -68,7 +69,7 @@ class ReportFormatTest {
   @Test
   void removesTerminalEscapesFromText() throws IOException {
     assertThat(campaign.renderReport(ReportFormat.TEXT))
-        .startsWith("Verdict: loss\n")
+        .contains("\nVerdict: loss\n")
         .contains("=1+1 <script>")
         .doesNotContain("\u001b");
   }
@@ -78,7 +79,7 @@ class ReportFormatTest {
     assertThat(
             queryJUnit(
                 "concat(/testsuite/@tests, ' ', /testsuite/@failures, ' ', /testsuite/@errors)"))
-        .isEqualTo("4 2 1");
+        .isEqualTo("5 3 1");
     assertThat(queryJUnit("//testcase[failure and @name='trial-1']/@classname"))
         .isEqualTo(PROFILE.replace('\u001b', ' ') + ".kill-9");
     assertThat(queryJUnit("//testcase[error]/@name")).isEqualTo("trial-3");

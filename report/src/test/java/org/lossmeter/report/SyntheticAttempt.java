@@ -21,6 +21,7 @@ import org.lossmeter.core.RowScan;
 import org.lossmeter.core.SealEvidence;
 import org.lossmeter.core.StepEvidence;
 import org.lossmeter.core.TrialRecord;
+import org.lossmeter.core.observation.ServerObservation;
 import org.lossmeter.settings.TrialSettings;
 
 /** Kinds of synthetic attempt. Client {@code n} has the rate of Zipf rank {@code n}. */
@@ -32,12 +33,34 @@ enum SyntheticAttempt {
   SCATTERED_LOSS,
   UNPLANNED_LOSS,
   UNCOVERED,
+  /** One acknowledged write is in the log but not in the state. */
+  LOG_ONLY,
+  RECOVERY,
+  /** Slots were dropped, but not around the fault. */
+  SHORTFALL,
+  FORMAT_1,
+  DEGRADED_BEFORE_FAULT,
+  SETUP_FAILED,
+  INTERRUPTED,
+  AGENT_LOST,
+  /** Its message, but none of its typed facts, blames the harness. */
+  TIMED_OUT,
+  FINAL_READ_FAILED,
   ANOMALY,
   LEDGER_MAJORITY_LOST,
   NO_PRIMARY,
   MULTIPLE_PRIMARIES;
 
-  Recording createRecording(String attemptId, String buildVersion, TrialSettings settings) {
+  String getNewPrimary() {
+    return this == RECOVERY ? "database-1" : "database-3";
+  }
+
+  Recording createRecording(
+      String attemptId,
+      String buildVersion,
+      TrialSettings settings,
+      Map<String, String> labels,
+      ServerObservation server) {
     Outcomes outcomes = new Outcomes();
     IdentitySet absent = new IdentitySet();
     List<Marker> markers = new ArrayList<>();
@@ -46,7 +69,9 @@ enum SyntheticAttempt {
       long rate = 9_000 / clientId;
       long before = 30 * rate;
       markers.add(new Marker(clientId, Marker.REFERENCE_STEP, before, before + rate / 100));
-      outcomes.add(clientId, 1, 60 * rate, Outcome.ACKNOWLEDGED, "database-1");
+      markers.add(new Marker(clientId, Marker.WINDOW_STEP, 25 * rate, 25 * rate));
+      outcomes.add(clientId, 1, 31 * rate, Outcome.ACKNOWLEDGED, "database-1");
+      outcomes.add(clientId, 31 * rate + 1, 60 * rate, Outcome.ACKNOWLEDGED, getNewPrimary());
       if (this == LOSS || this == UNPLANNED_LOSS) {
         absent.add(clientId, before - rate + 2, before + 1);
       } else if (this == SCATTERED_LOSS) {
@@ -58,42 +83,56 @@ enum SyntheticAttempt {
     if (this == ANOMALY) {
       outcomes.add(1, 600_000, 600_000, Outcome.REJECTED, "database-1");
     }
-    RowScan rows = RowScan.of(outcomes.getIssued().subtract(absent));
+    RowScan log = RowScan.of(outcomes.getIssued().subtract(absent));
+    if (this == LOG_ONLY) {
+      absent.add(1, 5, 5);
+    }
+    RowScan state = RowScan.of(outcomes.getIssued().subtract(absent));
     outcomes.add(
         1, 540_001, 540_007, this == UNCOVERED ? Outcome.UNCOVERED : Outcome.UNANSWERED, "");
+    TrialRecord trial = createTrialRecord(attemptId, buildVersion, settings, labels);
     return new Recording(
-        createTrialRecord(attemptId, buildVersion, settings),
+        this == FORMAT_1 || trial.invalidity() != null
+            ? trial
+            : trial.withObservations(SyntheticObservations.createObservations(this, server)),
         List.of(new Event("database-1", EventKinds.FALLBACK_TO_ASYNC, "database-1", Map.of())),
         outcomes,
         markers,
-        rows,
-        rows);
+        state,
+        log);
+  }
+
+  private Invalidity createInvalidity() {
+    Invalidity failure =
+        new Invalidity(Reason.HARNESS_FAILED, "the attempt was interrupted by a signal");
+    return switch (this) {
+      case LEDGER_MAJORITY_LOST, NO_PRIMARY, MULTIPLE_PRIMARIES, FINAL_READ_FAILED ->
+          new Invalidity(Reason.valueOf(name()), "synthetic failure");
+      case SETUP_FAILED -> failure.markBeforeFault();
+      case INTERRUPTED, AGENT_LOST -> failure.withCause(Invalidity.Cause.valueOf(name()));
+      case TIMED_OUT -> failure;
+      default -> null;
+    };
   }
 
   private TrialRecord createTrialRecord(
-      String attemptId, String buildVersion, TrialSettings settings) {
-    Invalidity invalidity =
-        switch (this) {
-          case LEDGER_MAJORITY_LOST, NO_PRIMARY, MULTIPLE_PRIMARIES ->
-              new Invalidity(Reason.valueOf(name()), "synthetic failure");
-          default -> null;
-        };
+      String attemptId, String buildVersion, TrialSettings settings, Map<String, String> labels) {
     FaultEvidence fault =
         new FaultEvidence(
             true,
             List.of(new StepEvidence("fault", "signal", List.of("database-1"), true, "")),
-            this == UNPLANNED_LOSS ? List.of("database-3 exited") : List.of(),
+            List.of(),
             List.of());
     return new TrialRecord(
-        TrialRecord.FORMAT_VERSION,
+        this == FORMAT_1 ? 1 : TrialRecord.FORMAT_VERSION,
         buildVersion,
         attemptId,
-        Map.of(),
+        labels,
         settings.fault().type(),
         settings.seed(),
         Json.getMapper().valueToTree(settings),
         Map.of(),
-        invalidity,
+        createInvalidity(),
         new SealEvidence(1, List.of(), 2_000, 35),
         fault,
         new FailoverEvidence("database-1", 1, "database-3", 2, true),

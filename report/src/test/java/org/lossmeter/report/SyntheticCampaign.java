@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.lossmeter.core.BuildInfo;
 import org.lossmeter.core.Json;
@@ -16,6 +17,9 @@ import org.lossmeter.core.Reconciler;
 import org.lossmeter.core.Recording;
 import org.lossmeter.core.RecordingWriter;
 import org.lossmeter.core.TrialResult;
+import org.lossmeter.core.observation.ServerObservation;
+import org.lossmeter.report.campaign.AutoRate;
+import org.lossmeter.report.rules.Expectation;
 import org.lossmeter.settings.SettingsLoader;
 import org.lossmeter.settings.TrialSettings;
 
@@ -24,10 +28,12 @@ final class SyntheticCampaign {
   final Path directory;
   String buildVersion = BuildInfo.getVersion();
   int clientCount = 2;
+  long measuredRate = 1_000;
 
   private final CampaignBuilder builder;
   private final int day;
   private TrialSettings settings;
+  private ServerObservation server;
   private int trialCount;
   private int attemptCount;
 
@@ -37,6 +43,14 @@ final class SyntheticCampaign {
     builder =
         new CampaignBuilder(
             "night-" + day, Instant.parse("2027-01-01T00:00:00Z").plus(Duration.ofDays(day)));
+    setServer("1.0", "on");
+  }
+
+  /** Sets what the server reports in later attempts. */
+  void setServer(String version, String strictMode) {
+    server =
+        new ServerObservation(
+            "database-1", version, new TreeMap<>(Map.of("strict_mode", strictMode)));
   }
 
   SyntheticCampaign planTrial(String profile, Expectation expectation, String... overrides) {
@@ -56,19 +70,26 @@ final class SyntheticCampaign {
 
   /** Adds attempts to the trial that was planned last. */
   SyntheticCampaign addAttempts(SyntheticAttempt... kinds) throws IOException {
+    boolean autoRate = settings.load().autoRate();
     for (SyntheticAttempt kind : kinds) {
       Path attemptDirectory = getAttemptDirectory(++attemptCount);
       Path recordingDirectory = attemptDirectory.resolve(TrialFiles.RECORDING);
       Recording recording =
           kind.createRecording(
-              HexFormat.of().toHexDigits(1_000L * day + attemptCount), buildVersion, settings);
+              HexFormat.of().toHexDigits(1_000L * day + attemptCount),
+              buildVersion,
+              autoRate ? settings.withRate(measuredRate) : settings,
+              autoRate
+                  ? Map.of(AutoRate.LIMIT_LABEL, Long.toString(settings.load().rate()))
+                  : Map.of(),
+              server);
       RecordingWriter.commit(
           recordingDirectory, RecordingWriter.writeFiles(recording, recordingDirectory));
       Files.write(attemptDirectory.resolve(TrialFiles.METRICS), createMetrics());
       TrialResult result = Reconciler.reconcile(recording);
       TrialReport.write(attemptDirectory, result);
       builder.addAttempt(
-          "trial-" + trialCount, AttemptSummary.read(directory, attemptDirectory, result));
+          "trial-" + trialCount, AttemptReader.readSummary(directory, attemptDirectory, result));
     }
     return this;
   }

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.core.UsageException;
+import org.lossmeter.report.rules.Expectation;
 
 class VerificationTest {
   private SyntheticCampaign campaign;

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.lossmeter.core.UsageException;
 import org.lossmeter.settings.reader.FaultReader;
 import org.lossmeter.settings.reader.SettingsLayer;
 import org.lossmeter.settings.reader.TrialReader;
@@ -36,7 +37,12 @@ public final class CampaignLoader {
 
   private CampaignLoader(Section campaign, int cores) {
     this.campaign = campaign;
-    this.sharedSettings = readSettings(campaign);
+    this.sharedSettings =
+        campaign
+            .findValue("placement")
+            .map(value -> SettingsLayer.of("placement", value))
+            .orElse(SettingsLayer.EMPTY)
+            .applyLayer(readSettings(campaign));
     this.sharedFaults =
         readFaults(
             campaign.findValue("faults").orElse(YamlFile.parseText("faults", "defaults", "all")));
@@ -60,6 +66,10 @@ public final class CampaignLoader {
   }
 
   private static CampaignSettings loadDocument(Value document, int cores) {
+    if (document.asMap().isEmpty()) {
+      throw new UsageException(
+          document.source() + " sets nothing; for the default campaign, write faults: all");
+    }
     return new CampaignLoader(readSection(document), cores).expandCampaign(document);
   }
 
@@ -94,6 +104,13 @@ public final class CampaignLoader {
     }
     for (SettingsLayer fault : faults) {
       TrialSettings resolved = TrialReader.readSettings(settings.applyLayer(fault), cores, 0);
+      if (resolved.database().calibrationLoss() > 0
+          && expectation.isEmpty()
+          && profile.findValue("expect").isPresent()
+          && sharedSettings.findValue("database.calibration_loss").isEmpty()) {
+        throw value.createError(
+            "cannot expect zero_loss, because database.calibration_loss drops writes");
+      }
       for (int repeat = 0; repeat < repeats; repeat++) {
         trials.add(
             new PlannedTrial(

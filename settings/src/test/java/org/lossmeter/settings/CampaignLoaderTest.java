@@ -87,6 +87,8 @@ class CampaignLoaderTest {
           """
       repeat: 2                               | nearest valid name is repeats
       repeats: 10_000                         | limit of 100000 trials
+      {}                                      | sets nothing
+      profiles: {a: {expect: zero_loss, settings: {database.calibration_loss: 1%}}} | cannot expect zero_loss
       faults: []                              | plans no trial
       settings: {seed: 1}                     | has its own seed
       profiles: {a: {expect: maybe}}          | loss or zero_loss
@@ -96,6 +98,18 @@ class CampaignLoaderTest {
       """)
   void refusesInvalidCampaign(String text, String expectedCause) {
     assertRefused(() -> loadCampaign(text), "campaign.yaml", expectedCause);
+  }
+
+  @Test
+  void refusesFileOfComments() {
+    assertRefused(() -> loadCampaign("# faults: [pause]\n"), "campaign.yaml", "sets nothing");
+  }
+
+  @Test
+  void appliesTopLevelPlacementToEveryTrial() {
+    assertThat(loadCampaign("placement: spread").trials())
+        .extracting(trial -> trial.settings().placement())
+        .containsOnly(PlacementMode.SPREAD);
   }
 
   private static CampaignSettings loadCampaign(String text) {

@@ -16,12 +16,13 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.core.RecordingReader;
-import org.lossmeter.report.AttemptSummary;
+import org.lossmeter.report.AttemptReader;
 import org.lossmeter.report.CampaignFiles;
 import org.lossmeter.report.CampaignInfo;
 import org.lossmeter.report.CampaignResult;
-import org.lossmeter.report.Expectation;
-import org.lossmeter.report.TrialSummary;
+import org.lossmeter.report.rules.AttemptSummary;
+import org.lossmeter.report.rules.Expectation;
+import org.lossmeter.report.rules.TrialSummary;
 
 /**
  * Runs the offline commands on a format-1 recording of a real trial: async replication,
@@ -45,10 +46,11 @@ class RecordedTrialTest {
       }
     }
     Path campaignDirectory = directory.resolve("night");
-    AttemptSummary attempt = AttemptSummary.read(campaignDirectory, trialDirectory);
+    AttemptSummary attempt = AttemptReader.readSummary(campaignDirectory, trialDirectory);
     JsonNode settings = RecordingReader.read(FIXTURE.resolve("recording")).trial().settings();
     TrialSummary trial =
         new TrialSummary(
+            "night",
             "first",
             "async",
             "replica-lag",

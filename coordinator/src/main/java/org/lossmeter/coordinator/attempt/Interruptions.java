@@ -2,7 +2,6 @@ package org.lossmeter.coordinator.attempt;
 
 import org.lossmeter.core.Invalidity;
 import org.lossmeter.core.Reason;
-import org.lossmeter.report.AttemptSummary;
 
 /** Marks attempts that ended because the coordinator stopped. They use up no rerun. */
 public final class Interruptions {
@@ -13,10 +12,7 @@ public final class Interruptions {
   private Interruptions() {}
 
   static Invalidity createInvalidity(String cause) {
-    return new Invalidity(Reason.HARNESS_FAILED, DETAIL_PREFIX + cause);
-  }
-
-  public static boolean isInterrupted(AttemptSummary attempt) {
-    return attempt.reasonDetails().stream().anyMatch(detail -> detail.startsWith(DETAIL_PREFIX));
+    return new Invalidity(Reason.HARNESS_FAILED, DETAIL_PREFIX + cause)
+        .withCause(Invalidity.Cause.INTERRUPTED);
   }
 }

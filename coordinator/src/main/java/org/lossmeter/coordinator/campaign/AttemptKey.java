@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import org.lossmeter.coordinator.attempt.AttemptInfo;
+import org.lossmeter.report.campaign.AutoRate;
 
 /**
  * An attempt's position in its campaign. A coordinator that lost its disk can repeat a {@code
@@ -34,6 +35,9 @@ record AttemptKey(String trialId, int number, String attemptId) {
     labels.put("profile", trial.profile());
     labels.put(TRIAL_LABEL, trial.id());
     labels.put(NUMBER_LABEL, Integer.toString(number));
+    if (trial.autoRateLimit() != null) {
+      labels.put(AutoRate.LIMIT_LABEL, trial.autoRateLimit().toString());
+    }
     return labels;
   }
 

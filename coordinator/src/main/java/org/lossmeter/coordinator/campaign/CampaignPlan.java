@@ -9,8 +9,9 @@ import java.util.TreeMap;
 import org.lossmeter.core.BuildInfo;
 import org.lossmeter.core.Json;
 import org.lossmeter.core.Sha256;
-import org.lossmeter.report.Expectation;
+import org.lossmeter.report.rules.Expectation;
 import org.lossmeter.settings.CampaignSettings;
+import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.PlannedTrial;
 import org.lossmeter.settings.TrialSettings;
 
@@ -34,12 +35,14 @@ public record CampaignPlan(List<CampaignTrial> trials, int maxReruns) {
     List<CampaignTrial> trials = new ArrayList<>();
     for (List<PlannedTrial> repeat : trialsByRepeat.values()) {
       for (PlannedTrial trial : repeat) {
+        LoadSettings load = trial.settings().load();
         trials.add(
             new CampaignTrial(
                 formatTrialId(trials.size() + 1, trial),
                 trial.profile(),
                 getExpectation(trial),
-                trial.settings()));
+                trial.settings(),
+                load.autoRate() ? load.rate() : null));
       }
     }
     return new CampaignPlan(trials, campaign.maxReruns());

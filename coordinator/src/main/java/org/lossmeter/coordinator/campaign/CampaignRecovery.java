@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -25,10 +26,10 @@ import org.lossmeter.coordinator.fleet.StoredAttempt;
 import org.lossmeter.core.TrialAnalyzer;
 import org.lossmeter.core.TrialResult;
 import org.lossmeter.core.UsageException;
-import org.lossmeter.core.recording.Manifest;
-import org.lossmeter.report.AttemptSummary;
+import org.lossmeter.report.AttemptReader;
 import org.lossmeter.report.TrialFiles;
 import org.lossmeter.report.TrialReport;
+import org.lossmeter.report.rules.AttemptSummary;
 import org.lossmeter.settings.Endpoint;
 
 /**
@@ -53,6 +54,12 @@ final class CampaignRecovery {
   /** Replays the attempts on disk, and adopts those that only the agents can finish. */
   void restoreAttempts() throws IOException {
     Map<AttemptKey, StoredAttempt> stored = listStoredAttempts();
+    ResumeCheck.requirePublishedAttempts(
+        context.directory(),
+        stored.values().stream()
+            .map(StoredAttempt::committedDigest)
+            .filter(Objects::nonNull)
+            .collect(Collectors.toSet()));
     Path trialsDirectory = context.directory().resolve(AttemptKey.TRIALS_DIRECTORY_NAME);
     try (DirectoryStream<Path> directories =
         Files.newDirectoryStream(Files.createDirectories(trialsDirectory))) {
@@ -60,6 +67,8 @@ final class CampaignRecovery {
         Optional<AttemptInfo> info = AttemptInfo.readFrom(directory);
         if (info.isPresent()) {
           restoreAttempt(directory, info.get(), stored.containsKey(AttemptKey.of(info.get())));
+        } else if (ResumeCheck.hasRecording(directory)) {
+          throw ResumeCheck.createRefusal(directory, "has a recording but no attempt.json");
         }
       }
     }
@@ -120,13 +129,13 @@ final class CampaignRecovery {
       return;
     }
     Path recordingDirectory = directory.resolve(TrialFiles.RECORDING);
-    if (!finished && !Files.exists(recordingDirectory.resolve(Manifest.FILE_NAME))) {
+    if (!finished && !ResumeCheck.hasRecording(directory)) {
       info.writeInvalidRecording(directory, Interruptions.COORDINATOR_EXIT, List.of());
     }
     TrialResult result = TrialAnalyzer.analyze(recordingDirectory);
     if (result.trial() == null) {
       throw new UsageException(
-          "the recording in %s is damaged (%s), and a rerun could hide a loss; restore it, or delete that directory to fetch or run the trial again"
+          "the recording in %s is damaged (%s), and a rerun could hide a loss; restore it, or delete that directory to fetch it again or to rerun a trial that lost nothing"
               .formatted(directory, result.reasonDetails().get(0)));
     }
     if (!finished) {
@@ -134,7 +143,7 @@ final class CampaignRecovery {
     }
     context.retention().restoreDecision(directory);
     queue.recordResult(
-        AttemptKey.of(info), AttemptSummary.read(context.directory(), directory, result));
+        AttemptKey.of(info), AttemptReader.readSummary(context.directory(), directory, result));
   }
 
   private void adoptUncollected(Map<AttemptKey, StoredAttempt> stored) {

@@ -8,9 +8,10 @@ import org.lossmeter.coordinator.attempt.Cancellation;
 import org.lossmeter.coordinator.attempt.ProgressText;
 import org.lossmeter.coordinator.campaign.RunningAttempts.Completion;
 import org.lossmeter.core.Numbers;
-import org.lossmeter.report.AttemptSummary;
 import org.lossmeter.report.CampaignFiles;
 import org.lossmeter.report.CampaignResult;
+import org.lossmeter.report.rules.AttemptSummary;
+import org.lossmeter.report.view.Phrases;
 
 /** Keeps the terminal and the campaign's files current. Confined to the scheduler's thread. */
 final class ProgressPublisher {
@@ -20,25 +21,26 @@ final class ProgressPublisher {
   private final CampaignContext context;
   private final TrialQueue queue;
   private final RunningAttempts running;
+  private final RewritePolicy rewrites;
   private Duration nextFileTime = Duration.ZERO;
   private Duration nextLogTime = Duration.ZERO;
-  private boolean resultChanged;
 
   ProgressPublisher(CampaignContext context, TrialQueue queue, RunningAttempts running) {
     this.context = context;
     this.queue = queue;
     this.running = running;
+    this.rewrites = new RewritePolicy(queue.countPlannedTrials());
   }
 
   void logCompletion(Completion completion) {
-    resultChanged = true;
     AttemptSummary summary = completion.summary();
+    rewrites.recordAttempt(queue.getTrial(completion.key().trialId()).profile(), summary);
     List<String> details = new ArrayList<>();
     if (summary.counts() != null) {
       details.add(
           "%s lost of %s acknowledged"
               .formatted(
-                  Numbers.formatCount(summary.counts().lost()),
+                  Phrases.formatBounds(summary.counts().computeLossBounds()),
                   Numbers.formatCount(summary.counts().countAcknowledged())));
     }
     details.addAll(summary.reasonDetails());
@@ -58,7 +60,7 @@ final class ProgressPublisher {
       return;
     }
     nextFileTime = elapsed.plus(FILE_INTERVAL);
-    if (resultChanged) {
+    if (rewrites.isRewriteDue()) {
       publishResult();
     }
     CampaignProgress progress = writeProgress();
@@ -71,7 +73,7 @@ final class ProgressPublisher {
   CampaignResult publishResult() throws IOException {
     CampaignResult result = queue.buildResult(context.identity());
     CampaignFiles.writeJson(context.directory(), result);
-    resultChanged = false;
+    rewrites.recordRewrite();
     return result;
   }
 
@@ -97,7 +99,7 @@ final class ProgressPublisher {
         new CampaignProgress(
             queue.countPlannedTrials(),
             queue.countFinishedTrials(),
-            queue.listQueuedTrials().size(),
+            queue.countQueuedTrials(),
             context.getFleet().listAgents().size(),
             context.getFleet().listAvailableMachines().size(),
             running.describeAttempts());

@@ -21,9 +21,9 @@ import org.lossmeter.coordinator.attempt.DataRetention;
 import org.lossmeter.coordinator.attempt.ProgressText;
 import org.lossmeter.coordinator.placement.Placement;
 import org.lossmeter.core.TrialResult;
-import org.lossmeter.report.AttemptSummary;
-import org.lossmeter.report.CalibrationOutcome;
-import org.lossmeter.report.Expectation;
+import org.lossmeter.report.AttemptReader;
+import org.lossmeter.report.rules.AttemptSummary;
+import org.lossmeter.report.rules.Expectation;
 import org.lossmeter.settings.AttemptPlan;
 
 /**
@@ -113,9 +113,10 @@ final class RunningAttempts implements AutoCloseable {
               existingPlan == null
                   ? runner.runAttempt(progress -> {})
                   : runner.adoptAttempt(existingPlan);
-          AttemptSummary summary = AttemptSummary.read(context.directory(), directory, result);
+          AttemptSummary summary =
+              AttemptReader.readSummary(context.directory(), directory, result);
           runner.stopProcesses(
-              context.retention(), result, lossExpected && !hasFailedCalibration(summary));
+              context.retention(), result, lossExpected && !summary.hasFailedCalibration());
           // Remote copies stay until the campaign ends, in case this machine loses its disk.
           if (context.getFleet().isLocal() && !DataRetention.isKept(directory)) {
             runner.deleteAgentFiles();
@@ -123,10 +124,5 @@ final class RunningAttempts implements AutoCloseable {
           release.run();
           return new Completion(key, summary);
         });
-  }
-
-  private static boolean hasFailedCalibration(AttemptSummary summary) {
-    return summary.calibration() != null
-        && summary.calibration().status() == CalibrationOutcome.Status.FAILED;
   }
 }

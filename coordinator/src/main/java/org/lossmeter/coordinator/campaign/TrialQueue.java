@@ -1,7 +1,9 @@
 package org.lossmeter.coordinator.campaign;
 
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,23 +13,26 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import org.lossmeter.coordinator.attempt.Interruptions;
 import org.lossmeter.coordinator.placement.ResourceModel;
 import org.lossmeter.coordinator.placement.Resources;
-import org.lossmeter.report.AttemptSummary;
 import org.lossmeter.report.CampaignBuilder;
 import org.lossmeter.report.CampaignResult;
+import org.lossmeter.report.rules.AttemptSummary;
 
 /**
  * Derives which trials still need an attempt from the attempts that have started and finished. A
  * restarted coordinator that replays them gets the same queue. No I/O; not thread-safe.
  */
 final class TrialQueue {
+  /** How often a trial that was degraded before its fault queues again without using a rerun. */
+  static final int MAX_REQUEUE_COUNT = 3;
+
   private static final class Entry {
     final CampaignTrial trial;
     final Resources demand;
     final Set<AttemptKey> running = new HashSet<>();
     final NavigableMap<AttemptKey, AttemptSummary> finished = new TreeMap<>(AttemptKey.ORDER);
+    boolean needsAttempt = true;
 
     Entry(CampaignTrial trial) {
       this.trial = trial;
@@ -36,6 +41,8 @@ final class TrialQueue {
   }
 
   private final Map<String, Entry> entries = new LinkedHashMap<>();
+  private final Map<AttemptKey, String> runningProfiles = new HashMap<>();
+  private final MeasuredRates rates = new MeasuredRates();
   private final int maxReruns;
 
   TrialQueue(CampaignPlan plan) {
@@ -47,12 +54,26 @@ final class TrialQueue {
     return getEntry(trialId).trial;
   }
 
-  /** Returns the trials that wait for an attempt, in plan order. */
+  /**
+   * Returns the trials that may start, in plan order. Until a profile with {@code load.rate: auto}
+   * has its rate, only one of its trials runs at a time.
+   */
   List<CampaignTrial> listQueuedTrials() {
-    return entries.values().stream()
-        .filter(entry -> entry.running.isEmpty() && needsAttempt(entry))
-        .map(entry -> entry.trial)
-        .toList();
+    Set<String> busyProfiles = new HashSet<>(runningProfiles.values());
+    List<CampaignTrial> trials = new ArrayList<>();
+    for (Entry entry : entries.values()) {
+      if (isQueued(entry)) {
+        CampaignTrial trial = rates.applyRate(entry.trial);
+        if (!trial.settings().load().autoRate() || busyProfiles.add(trial.profile())) {
+          trials.add(trial);
+        }
+      }
+    }
+    return trials;
+  }
+
+  int countQueuedTrials() {
+    return (int) entries.values().stream().filter(TrialQueue::isQueued).count();
   }
 
   Resources sumDemand(List<CampaignTrial> trials) {
@@ -66,7 +87,7 @@ final class TrialQueue {
   }
 
   int countFinishedTrials() {
-    return (int) entries.values().stream().filter(entry -> !needsAttempt(entry)).count();
+    return (int) entries.values().stream().filter(entry -> !entry.needsAttempt).count();
   }
 
   int getNextAttemptNumber(String trialId) {
@@ -80,13 +101,17 @@ final class TrialQueue {
 
   void recordStart(AttemptKey key) {
     getEntry(key.trialId()).running.add(key);
+    runningProfiles.put(key, getTrial(key.trialId()).profile());
   }
 
   /** Records an attempt's result, or replaces it. */
   void recordResult(AttemptKey key, AttemptSummary summary) {
     Entry entry = getEntry(key.trialId());
     entry.running.remove(key);
+    runningProfiles.remove(key);
     entry.finished.put(key, summary);
+    entry.needsAttempt = needsAttempt(entry.finished.values());
+    rates.recordAttempt(entry.trial, summary);
   }
 
   CampaignResult buildResult(CampaignIdentity identity) {
@@ -100,11 +125,16 @@ final class TrialQueue {
     return builder.build();
   }
 
-  private boolean needsAttempt(Entry entry) {
-    Collection<AttemptSummary> attempts = entry.finished.values();
+  private static boolean isQueued(Entry entry) {
+    return entry.needsAttempt && entry.running.isEmpty();
+  }
+
+  private boolean needsAttempt(Collection<AttemptSummary> attempts) {
+    long endedCount =
+        attempts.stream().filter(attempt -> !attempt.evidence().interrupted()).count();
+    long degradedCount = attempts.stream().filter(AttemptSummary::isDegradedBeforeFault).count();
     return attempts.stream().noneMatch(attempt -> attempt.verdict().isConclusive())
-        && attempts.stream().filter(attempt -> !Interruptions.isInterrupted(attempt)).count()
-            <= maxReruns;
+        && endedCount - Math.min(degradedCount, MAX_REQUEUE_COUNT) <= maxReruns;
   }
 
   private Entry getEntry(String trialId) {

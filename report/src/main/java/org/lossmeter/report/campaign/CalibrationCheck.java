@@ -17,7 +17,7 @@ import org.lossmeter.core.IdentitySet;
 import org.lossmeter.core.Outcome;
 import org.lossmeter.core.ProbeCodec;
 import org.lossmeter.core.WriteClass;
-import org.lossmeter.report.CalibrationOutcome;
+import org.lossmeter.report.rules.CalibrationOutcome;
 
 /** Compares a recording, identity by identity, with the database's lists of planted losses. */
 public final class CalibrationCheck {

@@ -6,12 +6,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.lossmeter.report.CampaignResult;
-import org.lossmeter.report.CampaignRow;
+import org.lossmeter.report.rules.CampaignRow;
+import org.lossmeter.report.rules.ServerSummary;
+import org.lossmeter.report.view.Phrases;
+import org.lossmeter.report.view.ProfileView;
 
-/** Describes what differs between two campaigns: builds, settings, rows and losses. */
+/** Describes what differs between two campaigns: builds, settings, servers, rows and losses. */
 public final class CampaignChanges {
   private CampaignChanges() {}
 
@@ -44,6 +48,12 @@ public final class CampaignChanges {
             changes.add(label + ": not run; previously " + describeLoss(before) + ".");
           }
         });
+    Map<String, Map<String, String>> previousServers = indexServers(previous);
+    indexServers(latest)
+        .forEach(
+            (profile, after) ->
+                compareSettings(
+                    profile, previousServers.getOrDefault(profile, after), after, changes));
     if (!listBuilds(previous).equals(listBuilds(latest))) {
       changes.add(
           "The build changed from "
@@ -77,26 +87,56 @@ public final class CampaignChanges {
     }
   }
 
-  /** A label has several rows only if the campaign was resumed with another build. */
+  /** A label has several rows only if its servers or its fault's parameters differ. */
   private static Map<String, List<CampaignRow>> indexRows(CampaignResult campaign) {
     return campaign.rows().stream()
         .collect(
             Collectors.groupingBy(
-                row -> "Profile " + row.profile() + ", " + row.describeFault(),
+                row -> "Profile " + row.profile() + ", " + Phrases.describeFault(row),
                 LinkedHashMap::new,
                 Collectors.toList()));
   }
 
+  /** Returns what each profile's servers reported, with the values of its variants in turn. */
+  private static Map<String, Map<String, String>> indexServers(CampaignResult campaign) {
+    Map<String, Map<String, String>> valuesByProfile = new LinkedHashMap<>();
+    for (ProfileView view : campaign.describeProfiles()) {
+      ServerSummary servers = view.getProfile().servers();
+      if (servers != null) {
+        Map<String, List<String>> reported = new TreeMap<>(servers.settings());
+        reported.put("version", servers.versions());
+        Map<String, String> values =
+            valuesByProfile.computeIfAbsent(view.getProfile().name(), absent -> new TreeMap<>());
+        reported.forEach(
+            (key, value) ->
+                values.merge(
+                    "the servers' " + key,
+                    String.join(" or ", value),
+                    (earlier, later) ->
+                        earlier.equals(later) ? earlier : earlier + ", then " + later));
+      }
+    }
+    return valuesByProfile;
+  }
+
   private static boolean isClean(List<CampaignRow> rows) {
-    return rows.stream().allMatch(row -> row.failovers() > 0 && row.failoversWithLoss() == 0);
+    return rows.stream()
+        .map(CampaignRow::totals)
+        .allMatch(
+            totals ->
+                totals.countConclusive() > 0
+                    && totals.countWithLoss() + totals.unresolvedAttempts() == 0);
   }
 
   private static String describeLoss(List<CampaignRow> rows) {
-    return rows.stream().map(CampaignRow::describeLoss).collect(Collectors.joining(" and "));
+    return rows.stream()
+        .map(row -> Phrases.describeLoss(row.totals()))
+        .collect(Collectors.joining(" and "));
   }
 
   private static Map<String, String> readSettings(CampaignResult campaign, CampaignRow row) {
-    return RecordedSettings.flattenSettings(ProfileSummary.findSettings(row, campaign.settings()));
+    return RecordedSettings.flattenSettings(
+        RecordedSettings.findSettings(row, campaign.settings()));
   }
 
   private static String listBuilds(CampaignResult campaign) {

@@ -5,43 +5,51 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.lossmeter.core.Numbers;
 import org.lossmeter.core.Verdict;
-import org.lossmeter.report.Expectation;
+import org.lossmeter.report.rules.CampaignTotals;
+import org.lossmeter.report.view.Phrases;
+import org.lossmeter.report.view.ProfileView;
 
-/**
- * The one-sentence conclusion of a campaign, which names the database and settings that it is
- * about.
- */
+/** The conclusion of a campaign, which names the database and settings that it is about. */
 public final class Headline {
   private Headline() {}
 
-  public static String format(Verdict verdict, List<ProfileSummary> profiles) {
-    List<ProfileSummary> tested =
-        profiles.stream()
-            .filter(profile -> profile.expectation() == Expectation.ZERO_LOSS)
-            .toList();
+  /** {@code tested} holds the profiles under test, and {@code totals} covers all profiles. */
+  public static String format(Verdict verdict, List<ProfileView> tested, CampaignTotals totals) {
+    String conclusion = describeVerdict(verdict, tested);
+    return totals.uncountedFaults() == 0
+        ? conclusion
+        : conclusion
+            + " "
+            + Numbers.formatCount(totals.uncountedFaults(), "injected fault")
+            + " went uncounted.";
+  }
+
+  private static String describeVerdict(Verdict verdict, List<ProfileView> tested) {
     if (tested.isEmpty()) {
       return "No profile is under test, so this campaign supports no promise.";
     }
+    List<CampaignTotals> totals = tested.stream().map(view -> view.getProfile().totals()).toList();
     return switch (verdict) {
       case LOSS ->
           joinProfiles(
-              tested.stream().filter(profile -> profile.countFailoversWithLoss() > 0),
+              tested.stream().filter(view -> view.getProfile().totals().countWithLoss() > 0),
               "Acknowledged writes were lost by ");
       case ZERO_LOSS ->
           joinProfiles(
               tested.stream(),
               "No acknowledged write was lost in "
-                  + Numbers.formatCount(
-                      tested.stream().mapToInt(ProfileSummary::countFailovers).sum(), "failover")
+                  + Phrases.describeSamples(
+                      totals.stream().mapToInt(CampaignTotals::failovers).sum(),
+                      totals.stream().mapToInt(CampaignTotals::recoveries).sum())
                   + " of ");
       case INCONCLUSIVE, INVALID ->
           joinProfiles(tested.stream(), "The evidence does not support zero loss for ");
     };
   }
 
-  private static String joinProfiles(Stream<ProfileSummary> profiles, String prefix) {
-    return profiles
-        .map(profile -> "profile " + profile.name() + " (" + profile.describeDatabase() + ")")
+  private static String joinProfiles(Stream<ProfileView> views, String prefix) {
+    return views
+        .map(view -> "profile " + view.getName() + " (" + view.describeDatabase() + ")")
         .collect(Collectors.joining(" and ", prefix, "."));
   }
 }

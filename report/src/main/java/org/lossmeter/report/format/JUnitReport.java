@@ -4,40 +4,66 @@ import java.io.StringWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
-import java.util.stream.Collectors;
 import javax.xml.stream.XMLOutputFactory;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamWriter;
 import org.lossmeter.core.Verdict;
-import org.lossmeter.report.AttemptSummary;
 import org.lossmeter.report.CampaignResult;
-import org.lossmeter.report.Finding;
-import org.lossmeter.report.TrialSummary;
-import org.lossmeter.report.campaign.CampaignRules;
+import org.lossmeter.report.rules.Answer;
+import org.lossmeter.report.rules.AttemptSummary;
+import org.lossmeter.report.rules.CampaignRules;
+import org.lossmeter.report.rules.TrialSummary;
+import org.lossmeter.report.view.CampaignTables;
 import org.lossmeter.report.view.Phrases;
+import org.lossmeter.report.view.ProfileView;
 
 /**
- * A campaign as JUnit XML: one test case for the campaign's verdict and one per planned trial. Loss
- * is a failure and missing evidence is an error; a control's loss passes.
+ * A campaign as JUnit XML: a test case for each profile's answer, one for the verdict, and one per
+ * planned trial. Loss is a failure and missing evidence is an error; a control's loss passes. An
+ * answer passes only if it is yes, and is skipped if it is not yet.
  */
 public final class JUnitReport {
-  private record TestCase(String className, String name, Verdict verdict, String message) {}
+  private enum Status {
+    PASSED("system-out"),
+    SKIPPED("skipped"),
+    FAILURE("failure"),
+    ERROR("error");
+
+    final String elementName;
+
+    Status(String elementName) {
+      this.elementName = elementName;
+    }
+  }
+
+  private record TestCase(String className, String name, Status status, String message) {}
 
   private JUnitReport() {}
 
   public static String format(CampaignResult result) {
     List<TestCase> testCases = new ArrayList<>();
-    String findings =
-        result.findings().stream().map(Finding::message).collect(Collectors.joining(" "));
+    for (ProfileView view : result.describeProfiles()) {
+      view.findAnswer()
+          .ifPresent(
+              answer ->
+                  testCases.add(
+                      new TestCase(
+                          "answer",
+                          view.getName(),
+                          toStatus(answer),
+                          String.join(" ", CampaignTables.listAnswers(List.of(view))))));
+    }
+    StringJoiner conclusion = new StringJoiner(" ").add(result.headline());
+    result.findings().forEach(finding -> conclusion.add(finding.message()));
+    result.warnings().forEach(conclusion::add);
     testCases.add(
-        new TestCase(
-            "campaign", "verdict", result.verdict(), (result.headline() + " " + findings).strip()));
+        new TestCase("campaign", "verdict", toStatus(result.verdict()), conclusion.toString()));
     for (TrialSummary trial : result.trials()) {
       testCases.add(
           new TestCase(
               trial.profile() + "." + trial.fault(),
               trial.trialId(),
-              CampaignRules.decideTrialVerdict(trial),
+              toStatus(CampaignRules.decideTrialVerdict(trial)),
               describeAttempts(trial)));
     }
     StringWriter text = new StringWriter();
@@ -56,8 +82,9 @@ public final class JUnitReport {
     xml.writeStartElement("testsuite");
     xml.writeAttribute("name", "lossmeter");
     xml.writeAttribute("tests", Integer.toString(testCases.size()));
-    xml.writeAttribute("failures", countVerdicts(testCases, Verdict.LOSS));
-    xml.writeAttribute("errors", countVerdicts(testCases, Verdict.INCONCLUSIVE));
+    xml.writeAttribute("failures", countTestCases(testCases, Status.FAILURE));
+    xml.writeAttribute("errors", countTestCases(testCases, Status.ERROR));
+    xml.writeAttribute("skipped", countTestCases(testCases, Status.SKIPPED));
     for (TestCase testCase : testCases) {
       xml.writeCharacters("\n  ");
       writeTestCase(xml, testCase);
@@ -73,11 +100,13 @@ public final class JUnitReport {
     xml.writeStartElement("testcase");
     xml.writeAttribute("classname", Phrases.replaceUnprintable(testCase.className()));
     xml.writeAttribute("name", Phrases.replaceUnprintable(testCase.name()));
-    if (testCase.verdict() == Verdict.ZERO_LOSS) {
-      xml.writeStartElement("system-out");
-    } else {
-      xml.writeStartElement(testCase.verdict() == Verdict.LOSS ? "failure" : "error");
-      xml.writeAttribute("type", testCase.verdict().getLabel());
+    Status status = testCase.status();
+    xml.writeStartElement(status.elementName);
+    if (status == Status.FAILURE || status == Status.ERROR) {
+      xml.writeAttribute(
+          "type", (status == Status.FAILURE ? Verdict.LOSS : Verdict.INCONCLUSIVE).getLabel());
+    }
+    if (status != Status.PASSED) {
       xml.writeAttribute("message", message);
     }
     xml.writeCharacters(message);
@@ -85,9 +114,25 @@ public final class JUnitReport {
     xml.writeEndElement();
   }
 
-  private static String countVerdicts(List<TestCase> testCases, Verdict verdict) {
+  private static String countTestCases(List<TestCase> testCases, Status status) {
     return Long.toString(
-        testCases.stream().filter(testCase -> testCase.verdict() == verdict).count());
+        testCases.stream().filter(testCase -> testCase.status() == status).count());
+  }
+
+  private static Status toStatus(Verdict verdict) {
+    return switch (verdict) {
+      case ZERO_LOSS -> Status.PASSED;
+      case LOSS -> Status.FAILURE;
+      case INCONCLUSIVE, INVALID -> Status.ERROR;
+    };
+  }
+
+  private static Status toStatus(Answer answer) {
+    return switch (answer) {
+      case YES -> Status.PASSED;
+      case NOT_YET -> Status.SKIPPED;
+      case NO -> Status.FAILURE;
+    };
   }
 
   private static String describeAttempts(TrialSummary trial) {
@@ -97,7 +142,9 @@ public final class JUnitReport {
           attempt.directory()
               + ": "
               + attempt.verdict().getLabel()
-              + (attempt.counts() == null ? "" : ", " + attempt.counts().lost() + " lost"));
+              + (attempt.lossBounds() == null
+                  ? ""
+                  : ", " + Phrases.formatBounds(attempt.lossBounds()) + " lost"));
       Phrases.describeReasons(attempt.reasons(), attempt.reasonDetails()).forEach(text::add);
     }
     return text.toString();

@@ -7,9 +7,9 @@ import java.util.stream.Stream;
 import org.lossmeter.report.CampaignReport;
 import org.lossmeter.report.CampaignResult;
 import org.lossmeter.report.Finding;
-import org.lossmeter.report.campaign.ProfileSummary;
 import org.lossmeter.report.view.CampaignTables;
 import org.lossmeter.report.view.Phrases;
+import org.lossmeter.report.view.ProfileView;
 import org.lossmeter.report.view.Table;
 
 /** A campaign report in GitHub-flavored Markdown, for job summaries and pull requests. */
@@ -24,19 +24,23 @@ public final class MarkdownReport {
   public static String format(CampaignReport report) {
     CampaignResult result = report.result();
     MarkdownReport markdown = new MarkdownReport();
-    markdown.addBlock("# ", "lossmeter verdict: " + result.verdict().getLabel());
+    List<ProfileView> views = result.describeProfiles();
+    markdown.addBlock("# ", Phrases.QUESTION);
+    CampaignTables.listAnswers(views).forEach(line -> markdown.addBlock("", line));
+    markdown.addBlock("## ", "lossmeter verdict: " + result.verdict().getLabel());
     markdown.addBlock("", result.headline());
     markdown.addBlock("", CampaignTables.describeTotals(result));
     markdown.addList("Findings", result.findings().stream().map(Finding::message).toList());
+    markdown.addList("Warnings", result.warnings());
     markdown.addList("Calibration", CampaignTables.describeCalibration(result).stream().toList());
     markdown.addList("Since the previous campaign", report.changes());
-    for (ProfileSummary profile : result.summarizeProfiles()) {
-      markdown.addTable(
-          CampaignTables.describeProfile(profile),
-          CampaignTables.tabulateRows(profile.rows(), report.targetBound()));
+    for (ProfileView view : views) {
+      markdown.addTable(CampaignTables.describeProfile(view), CampaignTables.tabulateRows(view));
     }
     markdown.addTable(
         "Invalid and inconclusive attempts", CampaignTables.tabulateUnusableAttempts(result));
+    markdown.addList(
+        "Settings that the servers reported", CampaignTables.listServerSettings(views));
     markdown.addList("Columns", CampaignTables.COLUMN_NOTES);
     return markdown.text.toString();
   }

@@ -5,15 +5,25 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.net.URLEncoder;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import org.lossmeter.core.LossBounds;
 import org.lossmeter.core.Verdict;
-import org.lossmeter.report.AttemptSummary;
 import org.lossmeter.report.CampaignResult;
 import org.lossmeter.report.TrialFiles;
-import org.lossmeter.report.TrialSummary;
-import org.lossmeter.report.campaign.CampaignRules;
+import org.lossmeter.report.rules.AttemptSummary;
+import org.lossmeter.report.rules.CampaignRules;
+import org.lossmeter.report.rules.TrialSummary;
 
 /** An attempt with the planned trial that it belongs to. */
 public record AttemptEntry(TrialSummary trial, AttemptSummary attempt) {
+  /** Orders by lost writes, then by the upper bound, both descending, and then by verdict. */
+  static final Comparator<AttemptSummary> WORST_FIRST =
+      Comparator.comparingLong((AttemptSummary attempt) -> getBounds(attempt).lower())
+          .thenComparingLong(attempt -> getBounds(attempt).upper())
+          .reversed()
+          .thenComparing(AttemptSummary::isReplaceable)
+          .thenComparing(AttemptSummary::verdict);
+
   /** Returns all attempts, with those that need investigation first and in plan order otherwise. */
   static List<AttemptEntry> listByPriority(CampaignResult result) {
     return result.trials().stream()
@@ -22,14 +32,13 @@ public record AttemptEntry(TrialSummary trial, AttemptSummary attempt) {
         .sorted(
             Comparator.comparing(
                     (AttemptEntry entry) -> CampaignRules.decideTrialVerdict(entry.trial))
-                .thenComparing(entry -> entry.attempt.verdict().isConclusive())
-                .thenComparing(entry -> entry.attempt.verdict()))
+                .thenComparing(AttemptEntry::attempt, WORST_FIRST))
         .toList();
   }
 
-  /** Returns the relative URL of the attempt's own report. */
-  public String formatReportUrl() {
-    return URLEncoder.encode(attempt.directory() + "/" + TrialFiles.REPORT, UTF_8)
+  /** Returns the relative URL of the report in an attempt's {@code directory}. */
+  public static String formatReportUrl(String directory) {
+    return URLEncoder.encode(directory + "/" + TrialFiles.REPORT, UTF_8)
         .replace("%2F", "/")
         .replace("+", "%20");
   }
@@ -39,5 +48,9 @@ public record AttemptEntry(TrialSummary trial, AttemptSummary attempt) {
     return attempt.verdict() == Verdict.LOSS
         ? CampaignPage.getLossStyle(trial.expectation())
         : attempt.verdict().getLabel();
+  }
+
+  private static LossBounds getBounds(AttemptSummary attempt) {
+    return Objects.requireNonNullElse(attempt.lossBounds(), new LossBounds(0, 0));
   }
 }

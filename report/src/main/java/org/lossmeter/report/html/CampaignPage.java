@@ -3,38 +3,34 @@ package org.lossmeter.report.html;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.core.Verdict;
 import org.lossmeter.report.CampaignInfo;
 import org.lossmeter.report.CampaignReport;
-import org.lossmeter.report.CampaignRow;
-import org.lossmeter.report.Expectation;
-import org.lossmeter.report.campaign.ProfileSummary;
+import org.lossmeter.report.rules.Answer;
+import org.lossmeter.report.rules.AttemptSummary;
+import org.lossmeter.report.rules.CampaignRow;
+import org.lossmeter.report.rules.CampaignTotals;
+import org.lossmeter.report.rules.Expectation;
 import org.lossmeter.report.view.Phrases;
+import org.lossmeter.report.view.ProfileView;
 
 /**
- * The template model of a campaign report.
+ * The template model of a campaign report. Only the answer yes has the green style.
  *
  * @param attemptSections rendered HTML of the attempts that fit the size limit
  */
 public record CampaignPage(
-    CampaignReport report, List<ProfileSummary> profiles, List<String> attemptSections) {
-  /** Answers the question "Can we promise zero loss?". */
-  public String formatAnswer() {
-    if (profiles.stream().noneMatch(profile -> profile.expectation() == Expectation.ZERO_LOSS)) {
-      return "Not from this campaign.";
-    }
-    return switch (report.result().verdict()) {
-      case ZERO_LOSS ->
-          profiles.stream()
-                  .allMatch(profile -> profile.countFailoversNeeded(report.targetBound()) == 0)
-              ? "Yes, for these faults and within the bounds below."
-              : "No loss was found. A "
-                  + Phrases.formatPercent(report.targetBound())
-                  + " bound takes more failovers.";
-      case LOSS -> "No.";
-      case INCONCLUSIVE, INVALID -> "Not on this evidence.";
-    };
+    CampaignReport report, List<ProfileView> profiles, List<String> attemptSections) {
+  static final String NEUTRAL_STYLE = "neutral";
+
+  public List<ProfileView> listTestedProfiles() {
+    return profiles.stream().filter(view -> view.getProfile().isUnderTest()).toList();
+  }
+
+  public List<ProfileView> listOtherProfiles() {
+    return profiles.stream().filter(view -> !view.getProfile().isUnderTest()).toList();
   }
 
   /** Identifies the campaign, or the period of several. */
@@ -55,49 +51,59 @@ public record CampaignPage(
 
   /** Returns the row labels of the profile-by-fault matrix. */
   public List<String> listFaults() {
-    return report.result().rows().stream().map(CampaignRow::describeFault).distinct().toList();
+    return report.result().rows().stream().map(Phrases::describeFault).distinct().toList();
   }
 
-  /**
-   * Returns the rows of one matrix cell: several if a fault's parameters differ between campaigns.
-   */
-  public static List<CampaignRow> findRows(ProfileSummary profile, String fault) {
-    return profile.rows().stream().filter(row -> row.describeFault().equals(fault)).toList();
+  /** Returns the rows of one matrix cell: several if a fault ran with different parameters. */
+  public static List<CampaignRow> findRows(ProfileView view, String fault) {
+    return view.getProfile().rows().stream()
+        .filter(row -> Phrases.describeFault(row).equals(fault))
+        .toList();
   }
 
-  /** Says what a profile's result means for the promise. */
-  public String describeConclusion(ProfileSummary profile) {
-    boolean hasLoss = profile.countFailoversWithLoss() > 0;
-    return switch (profile.expectation()) {
-      case ZERO_LOSS ->
-          hasLoss
-              ? profile.rows().stream()
-                  .filter(row -> row.failoversWithLoss() > 0)
-                  .map(CampaignRow::describeFault)
-                  .distinct()
-                  .collect(
-                      Collectors.joining(
-                          ", ", "Zero loss cannot be promised. Writes were lost under ", "."))
-              : profile.describeConfidence(report.targetBound());
-      case LOSS ->
-          hasLoss
-              ? "Loss was expected. It shows that the faults can lose writes and that lossmeter sees it."
-              : "Loss was expected but did not occur.";
-      case CALIBRATION ->
-          "The database drops a listed set of writes, which the count must find exactly.";
-    };
+  /** Returns the URL of the report of the row's worst attempt, or null if it has no attempt. */
+  public static @Nullable String findWorstUrl(ProfileView view, CampaignRow row) {
+    return findWorstUrl(
+        view.getProfile().trials().stream()
+            .filter(trial -> trial.settingsDigest().equals(row.settingsDigest()))
+            .flatMap(trial -> trial.attempts().stream())
+            .filter(attempt -> attempt.hasUnplannedLoss() == row.unplannedDatabaseFault()));
   }
 
-  /** Returns the CSS class for {@code rows}, which belong to one profile. */
-  public static String getStyle(List<CampaignRow> rows) {
-    Expectation expectation = rows.get(0).expectation();
-    if (rows.stream().anyMatch(row -> row.failoversWithLoss() > 0)) {
-      return getLossStyle(expectation);
+  /** Returns the URL of the profile's worst attempt, or null if none can have lost a write. */
+  public static @Nullable String findWorstUrl(ProfileView view) {
+    return findWorstUrl(
+        view.getProfile().listAttempts().stream()
+            .filter(attempt -> attempt.hasMissingAck() || attempt.isUnresolved()));
+  }
+
+  private static @Nullable String findWorstUrl(Stream<AttemptSummary> attempts) {
+    return attempts
+        .min(AttemptEntry.WORST_FIRST)
+        .map(attempt -> AttemptEntry.formatReportUrl(attempt.directory()))
+        .orElse(null);
+  }
+
+  /** Returns the CSS class of a profile. */
+  public static String getStyle(ProfileView view) {
+    return view.findAnswer()
+        .map(Answer::getLabel)
+        .orElseGet(
+            () ->
+                view.getProfile().objections().isEmpty()
+                    ? getStyle(view, view.getProfile().totals())
+                    : Verdict.INCONCLUSIVE.getLabel());
+  }
+
+  /** Returns the CSS class of the {@code totals} of one of the profile's rows. */
+  public static String getStyle(ProfileView view, CampaignTotals totals) {
+    if (totals.countWithLoss() > 0) {
+      return getLossStyle(view.getProfile().expectation());
     }
-    if (rows.stream().anyMatch(row -> row.failovers() == 0)) {
+    if (totals.countConclusive() == 0 || totals.unresolvedAttempts() > 0) {
       return Verdict.INCONCLUSIVE.getLabel();
     }
-    return expectation == Expectation.ZERO_LOSS ? Verdict.ZERO_LOSS.getLabel() : "neutral";
+    return view.findAnswer().filter(Answer.YES::equals).map(Answer::getLabel).orElse(NEUTRAL_STYLE);
   }
 
   static String getLossStyle(Expectation expectation) {

@@ -63,7 +63,7 @@ public final class HtmlRenderer {
     }
     return renderTemplate(
         "campaign.jte",
-        Map.of("page", new CampaignPage(report, report.result().summarizeProfiles(), sections)));
+        Map.of("page", new CampaignPage(report, report.result().describeProfiles(), sections)));
   }
 
   private static String renderTemplate(String name, Map<String, Object> parameters) {

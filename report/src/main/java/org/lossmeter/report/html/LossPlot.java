@@ -7,7 +7,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.core.LossWindow;
 import org.lossmeter.core.Numbers;
-import org.lossmeter.report.WindowSummary;
+import org.lossmeter.core.WindowSummary;
 
 /**
  * The geometry of the loss-window plot: clients from top to bottom, sequence offsets from left to

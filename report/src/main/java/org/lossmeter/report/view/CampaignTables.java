@@ -9,25 +9,30 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.core.Counts;
-import org.lossmeter.report.AttemptSummary;
-import org.lossmeter.report.CalibrationOutcome;
 import org.lossmeter.report.CampaignResult;
-import org.lossmeter.report.CampaignRow;
-import org.lossmeter.report.CampaignTotals;
-import org.lossmeter.report.TrialSummary;
-import org.lossmeter.report.campaign.ProfileSummary;
+import org.lossmeter.report.rules.AttemptSummary;
+import org.lossmeter.report.rules.CalibrationOutcome;
+import org.lossmeter.report.rules.CampaignRow;
+import org.lossmeter.report.rules.CampaignTotals;
+import org.lossmeter.report.rules.TrialSummary;
 
 /** The sentences and tables that the text, Markdown and HTML reports of a campaign share. */
 public final class CampaignTables {
   /** Explains the columns of {@link #tabulateRows}. */
   public static final List<String> COLUMN_NOTES =
       List.of(
-          "Upper bound: lost writes, plus absent writes with no recorded outcome.",
-          "Indeterminate: absent writes that were unanswered/rejected/uncovered.",
+          "Recoveries: conclusive trials in which the same node resumed as primary.",
+          "Upper bound: lost writes, plus acknowledged or uncovered writes that no query returns.",
+          "Indeterminate: other writes that no query returns, such as unanswered ones.",
           "Worst window: sequence offsets from the fault, for the client that lost the most.",
-          "95% bound: upper bound on the probability that one failover loses writes.",
-          "Needed: further failovers without loss that bring the 95% bound to the target.");
+          "Unresolved: invalid or inconclusive attempts that may hide a loss, so that no rerun replaces them.",
+          "95% bound: upper bound on the probability that the fault loses writes; an unresolved attempt counts as a loss.",
+          "Needed: further trials without loss that bring the 95% bound to the target.");
 
   private CampaignTables() {}
 
@@ -43,18 +48,39 @@ public final class CampaignTables {
         formatCount(totals.plannedTrials(), "planned trial"),
         campaigns,
         formatCount(totals.attempts(), "attempt"),
-        totals.failovers(),
+        totals.countConclusive(),
         totals.inconclusiveAttempts(),
         totals.invalidAttempts());
   }
 
-  public static String describeProfile(ProfileSummary profile) {
+  public static String describeProfile(ProfileView view) {
     return "Profile "
-        + profile.name()
+        + view.getName()
         + " ("
-        + profile.expectation().getDescription()
+        + Phrases.describeExpectation(view.getProfile().expectation())
         + "): "
-        + profile.describeDatabase();
+        + view.describeDatabase();
+  }
+
+  /** Returns two lines for each profile under test: its answer, and what was tested. */
+  public static List<String> listAnswers(List<ProfileView> views) {
+    List<String> lines =
+        views.stream()
+            .filter(view -> view.getProfile().isUnderTest())
+            .flatMap(
+                view -> Stream.of(view.describeAnswer(), "Tested: " + view.describeTested() + "."))
+            .toList();
+    return lines.isEmpty() ? List.of("Not from this campaign: no profile is under test.") : lines;
+  }
+
+  /** Returns one line for each profile whose servers reported their settings. */
+  public static List<String> listServerSettings(List<ProfileView> views) {
+    return views.stream()
+        .filter(view -> !view.listServerSettings().isEmpty())
+        .map(
+            view ->
+                "Profile " + view.getName() + ": " + String.join(", ", view.listServerSettings()))
+        .toList();
   }
 
   /** Sums the calibration outcomes of all attempts; empty if no attempt has one. */
@@ -64,14 +90,17 @@ public final class CampaignTables {
         .map(AttemptSummary::calibration)
         .filter(Objects::nonNull)
         .reduce(CalibrationOutcome::add)
-        .map(outcome -> outcome.status().getLabel() + ": " + outcome.describeCounts() + ".");
+        .map(
+            outcome ->
+                outcome.status().getLabel() + ": " + Phrases.describeCalibration(outcome) + ".");
   }
 
-  public static Table tabulateRows(List<CampaignRow> rows, double targetBound) {
+  public static Table tabulateRows(ProfileView view) {
     return new Table(
         List.of(
             ofText("Fault"),
             ofNumbers("Failovers"),
+            ofNumbers("Recoveries"),
             ofNumbers("With loss"),
             ofNumbers("Acknowledged"),
             ofNumbers("Lost"),
@@ -80,9 +109,12 @@ public final class CampaignTables {
             ofNumbers("Uncovered"),
             ofNumbers("Worst window"),
             ofNumbers("Invalid / inconclusive"),
+            ofNumbers("Unresolved"),
             ofNumbers("95% bound"),
-            ofNumbers("Needed (" + Phrases.formatPercent(targetBound) + ")")),
-        rows.stream().map(row -> formatRow(row, targetBound)).toList());
+            ofNumbers("Needed (" + Phrases.formatPercent(view.getTargetBound()) + ")")),
+        view.getProfile().rows().stream()
+            .map(row -> formatRow(row, view.countTrialsNeeded(row)))
+            .toList());
   }
 
   /** Returns every invalid or inconclusive attempt with its reasons. */
@@ -97,6 +129,7 @@ public final class CampaignTables {
                   trial.profile(),
                   trial.fault(),
                   attempt.verdict().getLabel(),
+                  attempt.isUnresolved() ? "yes" : "no",
                   String.join(
                       "; ", Phrases.describeReasons(attempt.reasons(), attempt.reasonDetails()))));
         }
@@ -108,48 +141,32 @@ public final class CampaignTables {
             ofText("Profile"),
             ofText("Fault"),
             ofText("Verdict"),
+            ofText("Unresolved"),
             ofText("Reasons")),
         rows);
   }
 
-  private static List<String> formatRow(CampaignRow row, double targetBound) {
-    String attempts =
-        formatCount(row.invalidAttempts()) + "/" + formatCount(row.inconclusiveAttempts());
-    Counts counts = row.counts();
-    Double bound = row.lossProbabilityBound();
-    Long neededCount = row.countFailoversNeeded(targetBound);
-    String needed = neededCount == null ? "-" : formatCount(neededCount);
-    if (counts == null) {
-      return List.of(
-          row.describeFault(),
-          "0",
-          "-",
-          "-",
-          Phrases.NO_EVIDENCE,
-          "-",
-          "-",
-          "-",
-          "-",
-          attempts,
-          "-",
-          needed);
-    }
+  private static List<String> formatRow(CampaignRow row, @Nullable Long neededCount) {
+    CampaignTotals totals = row.totals();
+    Counts counts = totals.counts();
+    Function<ToLongFunction<Counts>, String> formatCell =
+        accessor -> counts == null ? "-" : formatCount(accessor.applyAsLong(counts));
     return List.of(
-        row.describeFault(),
-        formatCount(row.failovers()),
-        formatCount(row.failoversWithLoss()),
-        formatCount(counts.countAcknowledged()),
-        formatCount(counts.lost()),
-        formatCount(counts.computeLossBounds().upper()),
-        formatCount(counts.unansweredAbsent())
-            + "/"
-            + formatCount(counts.rejectedAbsent())
-            + "/"
-            + formatCount(counts.uncoveredAbsent()),
-        formatCount(counts.countUncovered()),
+        Phrases.describeFault(row),
+        formatCount(totals.failovers()),
+        formatCount(totals.recoveries()),
+        counts == null ? "-" : formatCount(totals.countWithLoss()),
+        formatCell.apply(Counts::countAcknowledged),
+        counts == null ? Phrases.NO_EVIDENCE : formatCount(counts.lost()),
+        formatCell.apply(sum -> sum.computeLossBounds().upper()),
+        formatCell.apply(Counts::indeterminate),
+        formatCell.apply(Counts::countUncovered),
         row.worstWindow() == null ? "-" : row.worstWindow().formatOffsets(),
-        attempts,
-        bound == null ? "-" : Phrases.formatPercent(bound),
-        needed);
+        formatCount(totals.invalidAttempts()) + "/" + formatCount(totals.inconclusiveAttempts()),
+        formatCount(totals.unresolvedAttempts()),
+        row.lossProbabilityBound() == null
+            ? "-"
+            : Phrases.formatPercent(row.lossProbabilityBound()),
+        neededCount == null ? "-" : formatCount(neededCount));
   }
 }

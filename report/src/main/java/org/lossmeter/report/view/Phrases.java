@@ -4,12 +4,16 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.List;
+import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
-import org.lossmeter.core.Counts;
+import org.lossmeter.core.LossBounds;
 import org.lossmeter.core.Numbers;
 import org.lossmeter.core.Reason;
+import org.lossmeter.report.rules.CalibrationOutcome;
+import org.lossmeter.report.rules.CampaignRow;
+import org.lossmeter.report.rules.CampaignTotals;
+import org.lossmeter.report.rules.Expectation;
 
 /** Wording and number formats shared by all report formats. */
 public final class Phrases {
@@ -17,6 +21,9 @@ public final class Phrases {
    * Stands in for every figure of a row without a conclusive attempt, which must never read as 0.
    */
   public static final String NO_EVIDENCE = "no evidence";
+
+  /** Introduces the answers of the profiles under test. */
+  public static final String QUESTION = "Can we promise zero loss?";
 
   private static final MathContext PERCENT_PRECISION = new MathContext(3, RoundingMode.CEILING);
   private static final Pattern UNPRINTABLE = Pattern.compile("[\\p{Cc}\\p{Cs}\\x{FFFE}\\x{FFFF}]");
@@ -36,17 +43,62 @@ public final class Phrases {
   }
 
   /**
-   * Returns, for example, {@code 12 lost in 2 of 25 failovers}. Null {@code counts} means no
-   * evidence.
+   * Returns, for example, {@code 12 lost in 2 of 25 failovers}, or {@code 0 to 40 lost in 3
+   * failovers, 1 unresolved attempt}.
    */
-  public static String describeLoss(@Nullable Counts counts, int failoversWithLoss, int failovers) {
-    if (counts == null) {
-      return NO_EVIDENCE;
+  public static String describeLoss(CampaignTotals totals) {
+    String unresolved =
+        totals.unresolvedAttempts() == 0
+            ? ""
+            : ", " + Numbers.formatCount(totals.unresolvedAttempts(), "unresolved attempt");
+    if (totals.counts() == null) {
+      return NO_EVIDENCE + unresolved;
     }
-    return Numbers.formatCount(counts.lost())
+    return formatBounds(totals.counts().computeLossBounds())
         + " lost in "
-        + (failoversWithLoss > 0 ? Numbers.formatCount(failoversWithLoss) + " of " : "")
-        + Numbers.formatCount(failovers, "failover");
+        + (totals.countWithLoss() > 0 ? Numbers.formatCount(totals.countWithLoss()) + " of " : "")
+        + describeSamples(totals.failovers(), totals.recoveries())
+        + unresolved;
+  }
+
+  /** Returns one number if the bounds are equal, else {@code LOWER to UPPER}. */
+  public static String formatBounds(LossBounds bounds) {
+    return Numbers.formatCount(bounds.lower())
+        + (bounds.upper() > bounds.lower() ? " to " + Numbers.formatCount(bounds.upper()) : "");
+  }
+
+  /** Returns, for example, {@code 22 failovers and 3 recoveries}. */
+  public static String describeSamples(int failoverCount, int recoveryCount) {
+    String failovers = Numbers.formatCount(failoverCount, "failover");
+    if (recoveryCount == 0) {
+      return failovers;
+    }
+    return (failoverCount == 0 ? "" : failovers + " and ")
+        + Numbers.formatCount(recoveryCount)
+        + (recoveryCount == 1 ? " recovery" : " recoveries");
+  }
+
+  public static String describeFault(CampaignRow row) {
+    return row.unplannedDatabaseFault() ? row.fault() + " + unplanned fault" : row.fault();
+  }
+
+  public static String describeExpectation(Expectation expectation) {
+    return switch (expectation) {
+      case ZERO_LOSS -> "under test";
+      case LOSS -> "control";
+      case CALIBRATION -> "calibration";
+    };
+  }
+
+  public static String describeCalibration(CalibrationOutcome outcome) {
+    return String.format(
+        Locale.ROOT,
+        "of %,d planted writes, %,d are lost, %,d indeterminate and %,d misclassified; %,d other writes are lost",
+        outcome.planted(),
+        outcome.plantedLost(),
+        outcome.plantedIndeterminate(),
+        outcome.plantedMisclassified(),
+        outcome.unplantedLost());
   }
 
   /** Returns {@code label: detail} for each reason. The lists are parallel. */

@@ -21,7 +21,7 @@ import org.lossmeter.core.SealEvidence;
 import org.lossmeter.core.TrialRecord;
 import org.lossmeter.core.TrialResult;
 import org.lossmeter.core.Verdict;
-import org.lossmeter.report.WindowSummary;
+import org.lossmeter.core.WindowSummary;
 import org.lossmeter.report.campaign.RecordedSettings;
 
 /** The sentences and tables that the text and HTML reports of a trial share. */

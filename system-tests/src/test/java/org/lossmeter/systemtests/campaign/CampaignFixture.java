@@ -8,10 +8,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.lossmeter.core.Verdict;
-import org.lossmeter.report.AttemptSummary;
 import org.lossmeter.report.CampaignFiles;
 import org.lossmeter.report.CampaignResult;
 import org.lossmeter.report.Verification;
+import org.lossmeter.report.rules.AttemptSummary;
 import org.lossmeter.systemtests.LossmeterProcess;
 
 /** Runs campaigns of small trials in one directory. Closing it kills those that still run. */

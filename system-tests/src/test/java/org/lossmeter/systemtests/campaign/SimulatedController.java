@@ -14,12 +14,10 @@ import org.lossmeter.agent.AttemptProgress;
 import org.lossmeter.agent.Phase;
 import org.lossmeter.agent.attempt.AttemptFiles;
 import org.lossmeter.core.BuildInfo;
-import org.lossmeter.core.FailoverEvidence;
-import org.lossmeter.core.FaultEvidence;
 import org.lossmeter.core.IdentitySet;
 import org.lossmeter.core.Invalidity;
 import org.lossmeter.core.Json;
-import org.lossmeter.core.LoadEvidence;
+import org.lossmeter.core.Marker;
 import org.lossmeter.core.Outcome;
 import org.lossmeter.core.Outcomes;
 import org.lossmeter.core.Reason;
@@ -27,8 +25,15 @@ import org.lossmeter.core.Recording;
 import org.lossmeter.core.RecordingWriter;
 import org.lossmeter.core.RowScan;
 import org.lossmeter.core.SealEvidence;
-import org.lossmeter.core.StepEvidence;
 import org.lossmeter.core.TrialRecord;
+import org.lossmeter.core.observation.LoadObservation;
+import org.lossmeter.core.observation.NodeRole;
+import org.lossmeter.core.observation.Observations;
+import org.lossmeter.core.observation.ReadObservation;
+import org.lossmeter.core.observation.RoleObservation;
+import org.lossmeter.core.observation.RoundObservation;
+import org.lossmeter.core.observation.StepEffect;
+import org.lossmeter.core.observation.StepObservation;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.Endpoint;
 import org.lossmeter.settings.ProcessPlan;
@@ -37,6 +42,7 @@ import org.lossmeter.settings.Role;
 /** Reports a running load to its agent, and ends the attempt when and how the test says. */
 final class SimulatedController {
   static final long WRITE_COUNT = 1000;
+  private static final long FAULT_SEQUENCE = 100;
 
   private final AttemptPlan plan;
   private final Function<Endpoint, AgentApi> agents;
@@ -106,7 +112,8 @@ final class SimulatedController {
 
   private Recording createRecording(long lostCount) {
     Outcomes outcomes = new Outcomes();
-    outcomes.add(1, 1, WRITE_COUNT, Outcome.ACKNOWLEDGED, "database-1");
+    outcomes.add(1, 1, FAULT_SEQUENCE, Outcome.ACKNOWLEDGED, "database-1");
+    outcomes.add(1, FAULT_SEQUENCE + 1, WRITE_COUNT, Outcome.ACKNOWLEDGED, "database-2");
     IdentitySet present = new IdentitySet();
     present.add(1, 1, WRITE_COUNT - lostCount);
     RowScan rows = new RowScan(present, new IdentitySet(), List.of(), 0, present.getCardinality());
@@ -122,14 +129,60 @@ final class SimulatedController {
             Map.of(),
             /* invalidity= */ null,
             new SealEvidence(1, List.of(), 2000, 0),
-            new FaultEvidence(
-                true,
-                List.of(new StepEvidence("fault", "signal", List.of("database-1"), true, "")),
-                List.of(),
-                List.of()),
-            new FailoverEvidence("database-1", 1, "database-2", 2, true),
-            new LoadEvidence(WRITE_COUNT, WRITE_COUNT, WRITE_COUNT, 0, 0),
+            /* faultEvidence= */ null,
+            /* failover= */ null,
+            /* load= */ null,
             /* logReadable= */ true);
-    return new Recording(trial, List.of(), outcomes, List.of(), rows, rows);
+    List<Marker> markers =
+        List.of(
+            new Marker(1, Marker.WINDOW_STEP, 0, 0),
+            new Marker(1, Marker.REFERENCE_STEP, FAULT_SEQUENCE, FAULT_SEQUENCE));
+    return new Recording(
+        trial.withObservations(createObservations()), List.of(), outcomes, markers, rows, rows);
+  }
+
+  /** Describes a failover from database-1 to database-2 under one write per second. */
+  private static Observations createObservations() {
+    LoadObservation fault = createLoad(FAULT_SEQUENCE, "database-1");
+    LoadObservation promotion = createLoad(FAULT_SEQUENCE + 4, "database-2");
+    LoadObservation end = createLoad(WRITE_COUNT, "database-2");
+    StepObservation kill =
+        new StepObservation(
+            Marker.REFERENCE_STEP,
+            "signal",
+            List.of("database-1"),
+            List.of(),
+            fault.millis(),
+            fault.millis(),
+            StepObservation.Status.APPLIED,
+            "",
+            List.of(StepEffect.ofProcess("database-1", 1)));
+    return new Observations(
+        List.of(
+            new RoleObservation(0, "database-1", NodeRole.PRIMARY, 1, "first", null, false),
+            RoleObservation.ofRole(fault.millis() + 1, "database-1", NodeRole.UNREACHABLE),
+            new RoleObservation(
+                promotion.millis(), "database-2", NodeRole.PRIMARY, 2, "second", null, false)),
+        List.of(
+            new RoundObservation(
+                List.of(kill),
+                true,
+                fault.millis(),
+                LoadObservation.ZERO,
+                fault,
+                promotion,
+                end,
+                new ReadObservation("database-2", end.millis(), end.millis()))),
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        /* rateMeasured= */ false,
+        end);
+  }
+
+  private static LoadObservation createLoad(long sequence, String primary) {
+    return new LoadObservation(
+        1000 * sequence, sequence, sequence, 0, 0, 0, Map.of(primary, sequence));
   }
 }

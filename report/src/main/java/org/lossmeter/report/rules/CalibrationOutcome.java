@@ -1,4 +1,4 @@
-package org.lossmeter.report;
+package org.lossmeter.report.rules;
 
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Locale;
@@ -51,16 +51,5 @@ public record CalibrationOutcome(
         plantedLost + other.plantedLost,
         plantedIndeterminate + other.plantedIndeterminate,
         unplantedLost + other.unplantedLost);
-  }
-
-  public String describeCounts() {
-    return String.format(
-        Locale.ROOT,
-        "of %,d planted writes, %,d are lost, %,d indeterminate and %,d misclassified; %,d other writes are lost",
-        planted,
-        plantedLost,
-        plantedIndeterminate,
-        plantedMisclassified,
-        unplantedLost);
   }
 }

@@ -1,9 +1,7 @@
-package org.lossmeter.report;
+package org.lossmeter.core;
 
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
-import org.lossmeter.core.LossWindow;
-import org.lossmeter.core.Numbers;
 
 /**
  * The extent of one client's loss window. Offsets are null for a client without a reference marker.

@@ -2,49 +2,29 @@ package org.lossmeter.report;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.lossmeter.core.Classification;
-import org.lossmeter.core.Counts;
-import org.lossmeter.core.LossBounds;
-import org.lossmeter.core.Reason;
 import org.lossmeter.core.RecordingReader;
 import org.lossmeter.core.RecordingWriter;
 import org.lossmeter.core.TrialAnalyzer;
 import org.lossmeter.core.TrialRecord;
 import org.lossmeter.core.TrialResult;
-import org.lossmeter.core.Verdict;
+import org.lossmeter.core.WindowSummary;
 import org.lossmeter.core.recording.Manifest;
+import org.lossmeter.report.campaign.AutoRate;
 import org.lossmeter.report.campaign.CalibrationCheck;
 import org.lossmeter.report.campaign.RecordedSettings;
+import org.lossmeter.report.rules.AttemptEvidence;
+import org.lossmeter.report.rules.AttemptSummary;
+import org.lossmeter.report.rules.CalibrationOutcome;
 
-/**
- * What a campaign keeps of one attempt. The identifiers and digests are null if its recording is
- * damaged.
- *
- * @param directory the attempt's directory, relative to the campaign's
- * @param recordingDigest the SHA-256 of the recording's {@code SHA256SUMS}
- * @param counts null if the verdict is invalid; likewise {@code lossBounds}
- * @param calibration null unless the trial is valid and sets {@code database.calibration_loss}
- */
-public record AttemptSummary(
-    String directory,
-    @Nullable String attemptId,
-    @Nullable String buildVersion,
-    @Nullable String settingsDigest,
-    @Nullable String recordingDigest,
-    Verdict verdict,
-    List<Reason> reasons,
-    List<String> reasonDetails,
-    @Nullable Counts counts,
-    @Nullable LossBounds lossBounds,
-    @Nullable WindowSummary worstWindow,
-    @Nullable CalibrationOutcome calibration) {
+/** Reads what a campaign keeps of an attempt from the attempt's directory. */
+public final class AttemptReader {
+  private AttemptReader() {}
 
   /** Analyzes the recording in {@code attemptDirectory} and summarizes it. */
-  public static AttemptSummary read(Path campaignDirectory, Path attemptDirectory)
+  public static AttemptSummary readSummary(Path campaignDirectory, Path attemptDirectory)
       throws IOException {
-    return read(
+    return readSummary(
         campaignDirectory,
         attemptDirectory,
         TrialAnalyzer.analyze(attemptDirectory.resolve(TrialFiles.RECORDING)));
@@ -54,7 +34,7 @@ public record AttemptSummary(
    * Summarizes {@code result}, which the caller computed from the recording in {@code
    * attemptDirectory}.
    */
-  public static AttemptSummary read(
+  public static AttemptSummary readSummary(
       Path campaignDirectory, Path attemptDirectory, TrialResult result) throws IOException {
     String directory = relativizePath(campaignDirectory, attemptDirectory);
     TrialRecord trial = result.trial();
@@ -71,7 +51,8 @@ public record AttemptSummary(
           null,
           null,
           null,
-          null);
+          null,
+          AttemptEvidence.NONE);
     }
     Path recordingDirectory = attemptDirectory.resolve(TrialFiles.RECORDING);
     CalibrationOutcome calibration = null;
@@ -85,7 +66,7 @@ public record AttemptSummary(
         directory,
         trial.attemptId(),
         trial.buildVersion(),
-        RecordedSettings.computeDigest(trial.settings()),
+        RecordedSettings.computeDigest(AutoRate.restorePlannedSettings(trial)),
         RecordingWriter.computeDigest(Manifest.readText(recordingDirectory)),
         result.verdict(),
         result.reasons(),
@@ -96,29 +77,11 @@ public record AttemptSummary(
             .map(WindowSummary::of)
             .min(WindowSummary.WORST_FIRST)
             .orElse(null),
-        calibration);
+        calibration,
+        AttemptEvidence.of(trial, result.reasons(), AutoRate.findMeasuredRate(trial)));
   }
 
-  /**
-   * Returns this attempt with its directory relative to {@code newBase} instead of {@code oldBase}.
-   */
-  public AttemptSummary rebaseDirectory(Path oldBase, Path newBase) {
-    return new AttemptSummary(
-        relativizePath(newBase, oldBase.resolve(directory)),
-        attemptId,
-        buildVersion,
-        settingsDigest,
-        recordingDigest,
-        verdict,
-        reasons,
-        reasonDetails,
-        counts,
-        lossBounds,
-        worstWindow,
-        calibration);
-  }
-
-  private static String relativizePath(Path base, Path path) {
+  static String relativizePath(Path base, Path path) {
     return base.toAbsolutePath()
         .normalize()
         .relativize(path.toAbsolutePath().normalize())

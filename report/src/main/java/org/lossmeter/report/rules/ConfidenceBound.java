@@ -1,4 +1,4 @@
-package org.lossmeter.report.campaign;
+package org.lossmeter.report.rules;
 
 import java.math.BigDecimal;
 import java.math.MathContext;

@@ -1,4 +1,4 @@
-package org.lossmeter.report;
+package org.lossmeter.report.rules;
 
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Locale;
@@ -6,21 +6,11 @@ import java.util.Locale;
 /** What a profile is for, which decides how its losses affect the campaign's verdict. */
 public enum Expectation {
   /** The profile is under test: any loss fails the campaign. */
-  ZERO_LOSS("under test"),
+  ZERO_LOSS,
   /** A control: it must lose writes at least once, to show that the faults and the count work. */
-  LOSS("control"),
+  LOSS,
   /** The database drops a listed set of writes, which the count must find exactly. */
-  CALIBRATION("calibration");
-
-  private final String description;
-
-  Expectation(String description) {
-    this.description = description;
-  }
-
-  public String getDescription() {
-    return description;
-  }
+  CALIBRATION;
 
   /** Returns the lowercase name used in files. */
   @JsonValue

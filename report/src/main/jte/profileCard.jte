@@ -1,0 +1,18 @@
+@import org.lossmeter.report.html.CampaignPage
+@import org.lossmeter.report.view.Phrases
+@import org.lossmeter.report.view.ProfileView
+@param ProfileView profile
+!{String worstUrl = CampaignPage.findWorstUrl(profile);}
+<div class="card ${CampaignPage.getStyle(profile)}">
+  <h3>${profile.getName()}: <span class="answer">${profile.formatAnswer()}</span></h3>
+  <p>${profile.explainAnswer()}</p>
+  <p><span class="result">${Phrases.describeLoss(profile.getProfile().totals())}</span>
+    @if(worstUrl != null)
+      <a href="${worstUrl}">Worst trial</a>
+    @endif
+  </p>
+  <p class="note">Tested: ${profile.describeTested()}; build ${profile.getProfile().buildVersion()}.</p>
+  @if(!profile.listServerSettings().isEmpty())
+    <p class="note">The servers reported: ${String.join(", ", profile.listServerSettings())}</p>
+  @endif
+</div>
