@@ -3,6 +3,7 @@ package org.lossmeter.database;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import java.io.IOException;
+import java.nio.file.Path;
 import org.lossmeter.database.replication.DatabaseNode;
 import org.lossmeter.database.replication.NodeEnvironment;
 import org.lossmeter.database.replication.NodeOptions;
@@ -14,6 +15,7 @@ import org.lossmeter.database.server.ServerLoop;
 import org.lossmeter.database.state.StateStore;
 import org.lossmeter.settings.ProcessConfiguration;
 import org.lossmeter.settings.TrialSettings;
+import org.lossmeter.storage.FileStorage;
 import org.lossmeter.storage.Storage;
 import org.lossmeter.transport.Listeners;
 import org.lossmeter.transport.ProcessContext;
@@ -41,10 +43,13 @@ public final class DatabaseServer implements AutoCloseable {
             settings.database().groupCommitInterval(),
             settings.failover().restartAsPrimary(),
             StateStore.DEFAULT_MEMTABLE_BYTES);
+    Path runtimeDirectory = Path.of(configuration.runtimeDirectory());
+    Storage runtimeStorage = FileStorage.open(runtimeDirectory, runtimeDirectory);
     ServerLoop loop = new ServerLoop();
     NodeEnvironment environment =
         new NodeEnvironment(
             storage,
+            runtimeStorage,
             loop,
             (peer, listener) -> ChannelLink.connect(context, loop, peer, listener),
             (kind, details) -> context.getEventLog().record(kind, context.getName(), details));

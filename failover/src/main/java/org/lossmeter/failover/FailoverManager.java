@@ -2,7 +2,6 @@ package org.lossmeter.failover;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -33,24 +32,17 @@ import org.slf4j.LoggerFactory;
 public final class FailoverManager implements ManagerApi, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(FailoverManager.class);
 
-  private static final long SAVE_INTERVAL_MILLIS = 200;
-  private static final long SHUTDOWN_TIMEOUT_SECONDS = 10;
-
   private final ClusterAdmin admin;
   private final EventLog eventLog;
   private final FailoverStateMachine stateMachine;
   private final ScheduledExecutorService decisionExecutor =
       Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("failover", true));
-  private final ScheduledExecutorService fileExecutor =
-      Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("status-file", true));
   private final ExecutorService commandExecutor;
   private final List<CompletableFuture<Void>> pendingSwitchovers = new ArrayList<>();
   private final Future<?> ticks;
-  private final Future<?> saves;
 
   /** Starts to manage the database nodes of {@code plan}. The caller closes {@code admin}. */
-  public FailoverManager(
-      AttemptPlan plan, ClusterAdmin admin, EventLog eventLog, Path dataDirectory) {
+  public FailoverManager(AttemptPlan plan, ClusterAdmin admin, EventLog eventLog) {
     this.admin = admin;
     this.eventLog = eventLog;
     List<String> nodes = plan.getProcesses(Role.DATABASE).stream().map(ProcessPlan::name).toList();
@@ -59,14 +51,6 @@ public final class FailoverManager implements ManagerApi, AutoCloseable {
     stateMachine =
         new FailoverStateMachine(
             nodes, plan.settings(), admin.getPositionUnit(), new ClusterOutput());
-    StatusFile statusFile = new StatusFile(dataDirectory);
-    stateMachine.getDiskMonitor().restoreStatuses(statusFile.readStatuses());
-    saves =
-        fileExecutor.scheduleWithFixedDelay(
-            () -> statusFile.writeStatuses(listTrustedStatuses()),
-            SAVE_INTERVAL_MILLIS,
-            SAVE_INTERVAL_MILLIS,
-            TimeUnit.MILLISECONDS);
     ticks =
         decisionExecutor.scheduleWithFixedDelay(
             () -> runDecision(() -> stateMachine.handleTick(System.nanoTime())),
@@ -87,10 +71,6 @@ public final class FailoverManager implements ManagerApi, AutoCloseable {
     CompletableFuture<Void> promotion = new CompletableFuture<>();
     pendingSwitchovers.add(promotion);
     return promotion;
-  }
-
-  private synchronized List<NodeStatus> listTrustedStatuses() {
-    return stateMachine.getDiskMonitor().listTrustedStatuses();
   }
 
   private void runCommand(NodeCommand command) {
@@ -141,19 +121,8 @@ public final class FailoverManager implements ManagerApi, AutoCloseable {
   }
 
   @Override
-  public void close() {
-    stopExecutors();
-    try {
-      fileExecutor.awaitTermination(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
-  }
-
-  private synchronized void stopExecutors() {
+  public synchronized void close() {
     ticks.cancel(false);
-    saves.cancel(false);
-    fileExecutor.shutdown();
     decisionExecutor.shutdownNow();
     commandExecutor.shutdownNow();
   }

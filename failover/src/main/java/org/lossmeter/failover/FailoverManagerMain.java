@@ -1,8 +1,6 @@
 package org.lossmeter.failover;
 
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.Adapters;
 import org.lossmeter.adapter.ClusterAdmin;
@@ -34,10 +32,6 @@ public final class FailoverManagerMain {
         Handshake.of(plan),
         null,
         ManagerApi.class,
-        new FailoverManager(
-            plan,
-            admin,
-            context.getEventLog(),
-            Files.createDirectories(Path.of(context.getConfiguration().dataDirectory()))));
+        new FailoverManager(plan, admin, context.getEventLog()));
   }
 }

@@ -12,10 +12,10 @@ import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.core.EventKinds;
 import org.lossmeter.failover.detection.ActiveClock;
 import org.lossmeter.failover.detection.ClusterView;
-import org.lossmeter.failover.detection.DiskMonitor;
 import org.lossmeter.failover.detection.FailoverCause;
 import org.lossmeter.failover.detection.PrimaryMonitor;
 import org.lossmeter.failover.election.Election;
+import org.lossmeter.failover.election.VotingRule;
 import org.lossmeter.settings.TrialSettings;
 
 /**
@@ -51,7 +51,7 @@ public final class FailoverStateMachine {
   private final Duration detectionTimeout;
   private final ActiveClock clock;
   private final ClusterView cluster;
-  private final DiskMonitor disks;
+  private final VotingRule votingRule;
   private final Set<String> busyNodes = new HashSet<>();
 
   /** The status of each node whose last command returned one. Any other node is probed first. */
@@ -75,7 +75,7 @@ public final class FailoverStateMachine {
     detectionTimeout = settings.failover().detectionTimeout();
     clock = new ActiveClock(getTickInterval().multipliedBy(2));
     cluster = new ClusterView(settings, clock);
-    disks = new DiskMonitor(nodes.size(), clock, settings.failover().deadline().dividedBy(2));
+    votingRule = new VotingRule(settings);
   }
 
   /** Returns how often {@link #handleTick} must be called. Longer gaps count as a pause. */
@@ -86,21 +86,16 @@ public final class FailoverStateMachine {
             MIN_TICK_INTERVAL.toNanos(), Math.min(intervalNanos, MAX_TICK_INTERVAL.toNanos())));
   }
 
-  /** Returns the only state that a new manager cannot recover from the nodes. */
-  DiskMonitor getDiskMonitor() {
-    return disks;
-  }
-
   /** Checks the timeouts, and probes every node that has no command in flight. */
   public void handleTick(long nowNanos) {
-    advanceClock(nowNanos);
+    clock.advanceTo(nowNanos);
     advanceState();
     nodes.forEach(this::probeIfIdle);
   }
 
   /** Handles the success of {@code command}; {@code status} is null for a promote or repoint. */
   public void handleReply(NodeCommand command, @Nullable NodeStatus status, long nowNanos) {
-    advanceClock(nowNanos);
+    clock.advanceTo(nowNanos);
     finishCommand(command);
     if (status != null) {
       recordStatus(command, status);
@@ -132,12 +127,6 @@ public final class FailoverStateMachine {
     }
   }
 
-  private void advanceClock(long nowNanos) {
-    if (clock.advanceTo(nowNanos).compareTo(getTickInterval()) > 0) {
-      disks.recordObservationGap();
-    }
-  }
-
   private void finishCommand(NodeCommand command) {
     busyNodes.remove(command.node());
     currentStatuses.remove(command.node());
@@ -151,7 +140,6 @@ public final class FailoverStateMachine {
 
   private void recordStatus(NodeCommand command, NodeStatus status) {
     currentStatuses.put(command.node(), status);
-    disks.recordStatus(status, cluster.isResponsive(status.node()));
     cluster.recordStatus(status);
     if (election != null && election.isSupersededBy(status)) {
       startElection(election.getCause());
@@ -207,7 +195,7 @@ public final class FailoverStateMachine {
   }
 
   private void advanceElection(Election current) {
-    NodeCommand.Promote promote = current.decidePromotion(cluster::isResponsive, disks::canVote);
+    NodeCommand.Promote promote = current.decidePromotion(cluster::isResponsive);
     if (promote == null) {
       for (String node : nodes) {
         if (findIdleStatus(node) != null && current.findReport(node) == null) {
@@ -264,7 +252,7 @@ public final class FailoverStateMachine {
       return false;
     }
     // The node may have forgotten that it helped to depose this primary.
-    if (!disks.isTrusted(node) && !disks.isLatestTermKnown()) {
+    if (!votingRule.isTrusted(status) && !cluster.isLatestTermKnown(nodes.size())) {
       return false;
     }
     // A repeated repoint would interrupt a node that is still connecting.

@@ -30,7 +30,7 @@ class FailoverManagerTest {
     HangingPrimaryAdmin admin = new HangingPrimaryAdmin();
 
     try (FailoverManager manager =
-        new FailoverManager(plan, admin, new EventLog("failover-manager", directory), directory)) {
+        new FailoverManager(plan, admin, new EventLog("failover-manager", directory))) {
       await().until(() -> "database-2".equals(admin.getStatus("database-3").upstream()));
       manager.requestSwitchover().get(20, TimeUnit.SECONDS);
     }

@@ -13,6 +13,7 @@ final class FakeNode {
   boolean reachable = true;
   boolean diskStalled;
   boolean diskUnverified;
+  boolean diskIncomplete;
   boolean primary;
   long term;
   @Nullable String upstream;
@@ -62,7 +63,8 @@ final class FakeNode {
         received,
         synced,
         applied,
-        diskUnverified);
+        diskUnverified,
+        diskIncomplete);
   }
 
   void adoptTerm(long newTerm) throws IOException {

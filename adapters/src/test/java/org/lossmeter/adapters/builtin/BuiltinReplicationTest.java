@@ -90,6 +90,7 @@ class BuiltinReplicationTest {
     assertThat(status.applied()).isLessThan(status.received());
 
     admin.promote(NODE_2, 2, List.of(NODE_3), applyBacklog);
+    admin.setApplyStalled(NODE_2, false);
     admin.repoint(NODE_3, 2, NODE_2);
     cluster.pushValues(NODE_2, "new");
 
@@ -170,11 +171,46 @@ class BuiltinReplicationTest {
     cluster.cutPower(NODE_2);
     cluster.eraseDisk(NODE_2);
     cluster.startNode(NODE_2);
-    assertThatThrownBy(() -> admin.fence(NODE_2, 2)).hasMessageContaining("has not caught up");
+    assertThat(admin.fence(NODE_2, 2).diskIncomplete()).isTrue();
+    assertThatThrownBy(() -> admin.promote(NODE_2, 2, List.of(NODE_3), true))
+        .hasMessageContaining("has not caught up");
 
-    admin.repoint(NODE_2, 1, NODE_1);
+    admin.fence(NODE_1, 2);
+    admin.promote(NODE_1, 2, List.of(NODE_2), true);
+    admin.repoint(NODE_2, 2, NODE_1);
 
-    waitUntil(() -> admin.fence(NODE_2, 2).term() == 2);
+    waitUntil(() -> !admin.getStatus(NODE_2).diskIncomplete());
+    assertThat(cluster.readList(NODE_2)).containsExactly("a");
+  }
+
+  @Test
+  void shouldResumeWipedPrimaryButNoWipedReplicaWhenRestartAsPrimaryIsTrue() throws IOException {
+    startCluster("failover.restart_as_primary=true");
+    cluster.pushValues(NODE_1, "a");
+    for (String node : List.of(NODE_2, NODE_1)) {
+      cluster.cutPower(node);
+      cluster.eraseDisk(node);
+      cluster.startNode(node);
+    }
+    cluster.pushValues(NODE_1, "b");
+
+    assertThat(cluster.readList(NODE_1)).containsExactly("b");
+    assertThat(admin.getStatus(NODE_2).primary()).isFalse();
+  }
+
+  @Test
+  void shouldApplyBacklogOnPrimaryWithoutReplicaOnceTheStallEnds() throws IOException {
+    startCluster();
+    admin.setApplyStalled(NODE_2, true);
+    cluster.pushValues(NODE_1, "a");
+    waitForRecords(1, NODE_2);
+    cluster.cutPower(NODE_1);
+    cluster.cutPower(NODE_3);
+    admin.fence(NODE_2, 2);
+    admin.promote(NODE_2, 2, List.of(NODE_3), true);
+    assertThat(cluster.readList(NODE_2)).isEmpty();
+
+    admin.setApplyStalled(NODE_2, false);
     assertThat(cluster.readList(NODE_2)).containsExactly("a");
   }
 

@@ -77,6 +77,9 @@ public final class DatabaseNode implements Closeable {
         termState.term(),
         termState.caughtUp(),
         !store.isDiskVerified(),
+        primary == null
+            ? store.getState().getApplied().equals(store.getLog().getEnd())
+            : primary.isLogApplied(),
         replica == null ? null : termState.primary(),
         replica == null ? termState.replicaSet() : replica.getReplicaSet(),
         connectedPeers,
@@ -91,10 +94,10 @@ public final class DatabaseNode implements Closeable {
    */
   public void fence(long term) throws IOException {
     requireTermWithoutPrimary(term);
-    requireCaughtUp();
-    changeTermState(new TermState(term, null, List.of(), true));
-    // The position reported next decides the promotion, so a power cut must not lower it.
+    stopRole();
+    // The position reported next decides the promotion, so every disk with this term must hold it.
     store.syncLog();
+    store.saveTermState(new TermState(term, null, List.of(), store.getTermState().caughtUp()));
   }
 
   /**
@@ -123,7 +126,6 @@ public final class DatabaseNode implements Closeable {
     if (!applyBacklog) {
       store.truncate(applied, EventKinds.BACKLOG_DISCARDED);
     }
-    store.setApplyStalled(false);
     startPrimary();
   }
 
@@ -145,7 +147,7 @@ public final class DatabaseNode implements Closeable {
     }
   }
 
-  /** Suspends or resumes applying the log. A promotion also resumes it. */
+  /** Suspends or resumes applying the log. A role change keeps the stall. */
   public void setApplyStalled(boolean stalled) throws IOException {
     store.setApplyStalled(stalled);
     advanceRole();

@@ -21,6 +21,7 @@ import org.lossmeter.settings.ReplicationSettings;
 final class LocalStore implements Closeable {
   private final NodeEnvironment environment;
   private final ReplicationSettings settings;
+  private final boolean restartAsPrimary;
   private final IoTask progressListener;
   private final BackgroundWorker syncWorker;
   private final WriteAheadLog log;
@@ -39,7 +40,14 @@ final class LocalStore implements Closeable {
     this.settings = options.replication();
     this.progressListener = progressListener;
     this.syncWorker = scheduler.createWorker("log-sync");
+    this.restartAsPrimary = options.restartAsPrimary();
     this.termState = TermState.load(environment.storage());
+    if (restartAsPrimary) {
+      TermState configured = TermState.load(environment.configuration());
+      if (options.name().equals(configured.primary())) {
+        saveTermState(configured);
+      }
+    }
     this.log = new WriteAheadLog(environment.storage());
     this.state =
         new StateStore(
@@ -73,9 +81,13 @@ final class LocalStore implements Closeable {
     return (settings.ackPoint() == AckPoint.FSYNC ? synced : log.getEnd()).offset();
   }
 
+  /** With {@code failover.restart_as_primary}, the role also goes to the configuration. */
   void saveTermState(TermState newState) throws IOException {
     if (!newState.equals(termState)) {
       newState.save(environment.storage());
+      if (restartAsPrimary) {
+        newState.save(environment.configuration());
+      }
       termState = newState;
     }
   }

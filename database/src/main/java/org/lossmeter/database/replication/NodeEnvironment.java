@@ -5,9 +5,17 @@ import org.lossmeter.database.runtime.Link;
 import org.lossmeter.database.runtime.Scheduler;
 import org.lossmeter.storage.Storage;
 
-/** All time and I/O of a {@link DatabaseNode}, so that it runs unchanged in a simulation. */
+/**
+ * All time and I/O of a {@link DatabaseNode}, so that it runs unchanged in a simulation.
+ *
+ * @param configuration a directory that survives the loss of {@code storage}
+ */
 public record NodeEnvironment(
-    Storage storage, Scheduler scheduler, Link.Connector connector, EventSink events) {
+    Storage storage,
+    Storage configuration,
+    Scheduler scheduler,
+    Link.Connector connector,
+    EventSink events) {
 
   /** Records an event of one of the {@code EventKinds} that can explain a loss. */
   @FunctionalInterface

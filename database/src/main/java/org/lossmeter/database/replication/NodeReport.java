@@ -10,6 +10,8 @@ import org.lossmeter.settings.ReplicationMode;
  *
  * @param caughtUp false from an empty or corrupt disk until the node has copied a primary's log
  * @param diskUnverified true until this process has copied a primary's log or become primary
+ * @param logApplied whether the state holds the whole log, except a primary's own writes that await
+ *     a replica
  * @param upstream the primary that this node replicates from
  * @param replicaSet the term's replica set; on a replica, empty until it has reached its upstream
  * @param connectedPeers the nodes with which replication is established
@@ -22,6 +24,7 @@ public record NodeReport(
     long term,
     boolean caughtUp,
     boolean diskUnverified,
+    boolean logApplied,
     @Nullable String upstream,
     List<String> replicaSet,
     List<String> connectedPeers,

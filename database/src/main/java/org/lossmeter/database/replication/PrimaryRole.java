@@ -13,7 +13,8 @@ import org.lossmeter.settings.ReplicationMode;
 /**
  * A node's time as the primary of one term. A write joins the open batch; the batch is appended,
  * replicated and fsynced concurrently; the write is applied and acknowledged once it is committed.
- * Confined to the node's thread.
+ * The log from before the promotion is applied without waiting for a replica. Confined to the
+ * node's thread.
  */
 public final class PrimaryRole {
   /** A batch of this size is appended without waiting for the group commit interval. */
@@ -26,6 +27,7 @@ public final class PrimaryRole {
   private final LogBatchBuilder openBatch;
   private final PendingWrites pendingWrites = new PendingWrites();
   private final List<ReplicaSession> sessions = new ArrayList<>();
+  private long applyEndOffset;
   private long appliedRecordCount;
   private long nextGroupCommitNanos;
   private boolean groupCommitScheduled;
@@ -44,6 +46,7 @@ public final class PrimaryRole {
             LogPosition.computeEpoch(termState.term(), options.incarnation()),
             store.getLog().getEnd().recordCount());
     this.nextGroupCommitNanos = scheduler.getNanoTime();
+    this.applyEndOffset = store.getLog().getEnd().offset();
   }
 
   /** Returns whether too many writes await their ack for another to be submitted. */
@@ -97,6 +100,12 @@ public final class PrimaryRole {
     return commitTracker.getEffectiveMode();
   }
 
+  boolean isLogApplied() {
+    return openBatch.getByteCount() == 0
+        && store.getConfirmedOffset() == store.getLog().getEnd().offset()
+        && store.getState().getApplied().offset() >= applyEndOffset;
+  }
+
   List<String> getConnectedReplicas() {
     List<String> replicas = new ArrayList<>();
     for (ReplicaSession session : sessions) {
@@ -131,8 +140,9 @@ public final class PrimaryRole {
     long commitOffset = commitTracker.advanceCommitOffset(store.getConfirmedOffset(), nowNanos);
     appliedRecordCount = store.getState().getApplied().recordCount();
     pendingWrites.acknowledgeWrites(appliedRecordCount, 0);
+    applyEndOffset = Math.max(applyEndOffset, commitOffset);
     store.applyLog(
-        commitOffset,
+        applyEndOffset,
         listLength -> pendingWrites.acknowledgeWrites(++appliedRecordCount, listLength));
     scheduleFallbackCheck(commitTracker.computeFallbackDelayNanos(nowNanos));
   }

@@ -2,8 +2,10 @@ package org.lossmeter.failover.detection;
 
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.settings.AckPoint;
@@ -20,6 +22,7 @@ public final class ClusterView {
   private final Duration contactTimeout;
   private final ActiveClock clock;
   private final Map<String, Long> lastReplyNanos = new HashMap<>();
+  private final Set<String> nodesWithVerifiedTerm = new HashSet<>();
   private @Nullable PrimaryMonitor primary;
   private long highestTerm;
   private long highestTermStartNanos;
@@ -39,6 +42,14 @@ public final class ClusterView {
 
   public long getHighestTerm() {
     return highestTerm;
+  }
+
+  /**
+   * Returns whether the statuses so far include the latest term that a majority of the {@code
+   * nodeCount} nodes adopted. A restarted node may have lost its term with its disk.
+   */
+  public boolean isLatestTermKnown(int nodeCount) {
+    return 2 * nodesWithVerifiedTerm.size() >= nodeCount || lastReplyNanos.size() == nodeCount;
   }
 
   /** Returns the primary of the latest term that is known to have had one. */
@@ -82,6 +93,9 @@ public final class ClusterView {
       contactStartNanos = clock.getNanos();
     }
     lastReplyNanos.put(status.node(), clock.getNanos());
+    if (!status.diskUnverified()) {
+      nodesWithVerifiedTerm.add(status.node());
+    }
     raiseTerm(status.term());
     String primaryNode = status.primary() ? status.node() : status.upstream();
     if (primaryNode != null) {

@@ -28,6 +28,7 @@ public final class Election {
   private final FailoverSettings settings;
   private final @Nullable String oldPrimary;
   private final QuorumRule quorumRule;
+  private final VotingRule votingRule;
   private final Set<String> contactedNodes = new HashSet<>();
   private final Set<String> failedNodes = new HashSet<>();
   private final Map<String, NodeStatus> reports = new HashMap<>();
@@ -43,7 +44,8 @@ public final class Election {
     this.nodes = nodes;
     this.settings = settings.failover();
     this.oldPrimary = oldPrimary == null ? null : oldPrimary.getNode();
-    quorumRule = new QuorumRule(nodes, settings.replication(), oldPrimary);
+    quorumRule = new QuorumRule(term, nodes, settings.replication(), oldPrimary);
+    votingRule = new VotingRule(settings);
   }
 
   public FailoverCause getCause() {
@@ -91,22 +93,17 @@ public final class Election {
     }
   }
 
-  /**
-   * Returns the promotion, or null while more nodes must report.
-   *
-   * @param trusted whether a node still has every term and write that it confirmed
-   */
-  public NodeCommand.@Nullable Promote decidePromotion(
-      Predicate<String> responsive, Predicate<String> trusted) {
+  /** Returns the promotion, or null while more nodes must report. */
+  public NodeCommand.@Nullable Promote decidePromotion(Predicate<String> responsive) {
     List<String> fenced = nodes.stream().filter(reports::containsKey).toList();
-    List<String> candidates = selectCandidates(fenced, trusted);
+    List<NodeStatus> candidates = selectCandidates(fenced.stream().map(reports::get).toList());
     if (candidates.isEmpty() || nodes.stream().anyMatch(node -> isAwaited(node, responsive))) {
       return null;
     }
     // A tie goes to the first candidate that is not the old primary.
     Comparator<NodeStatus> ranking =
         createRanking().thenComparing(status -> !status.node().equals(oldPrimary));
-    String winner = candidates.stream().map(reports::get).max(ranking).orElseThrow().node();
+    String winner = candidates.stream().max(ranking).orElseThrow().node();
     return new NodeCommand.Promote(
         winner, term, selectReplicaSet(winner, fenced), settings.applyBacklog());
   }
@@ -120,26 +117,23 @@ public final class Election {
   }
 
   /** The old primary is a candidate only if the other nodes may lack an acknowledged write. */
-  private List<String> selectCandidates(List<String> fenced, Predicate<String> trusted) {
+  private List<NodeStatus> selectCandidates(List<NodeStatus> fenced) {
     if (isResumption()) {
-      return fenced.stream().filter(node -> node.equals(oldPrimary)).toList();
+      return fenced.stream().filter(status -> status.node().equals(oldPrimary)).toList();
     }
-    List<String> replicas = fenced.stream().filter(node -> !node.equals(oldPrimary)).toList();
-    return Stream.of(replicas, fenced)
-        .filter(voters -> isSufficient(voters, trusted))
+    return Stream.of(
+            fenced.stream()
+                .filter(votingRule::isTrusted)
+                .filter(status -> !status.node().equals(oldPrimary))
+                .toList(),
+            votingRule.selectVoters(fenced, nodes.size()))
+        .filter(this::isSufficient)
         .findFirst()
         .orElse(List.of());
   }
 
-  /**
-   * A node that is not trusted has no vote. Once all nodes have reported, none is left to await.
-   */
-  private boolean isSufficient(List<String> fenced, Predicate<String> trusted) {
-    if (!settings.requireQuorum()) {
-      return !fenced.isEmpty();
-    }
-    return fenced.size() == nodes.size()
-        || quorumRule.isSatisfiedBy(fenced.stream().filter(trusted).toList());
+  private boolean isSufficient(List<NodeStatus> voters) {
+    return settings.requireQuorum() ? quorumRule.isSatisfiedBy(voters) : !voters.isEmpty();
   }
 
   private Comparator<NodeStatus> createRanking() {
@@ -156,7 +150,8 @@ public final class Election {
    */
   private List<String> selectReplicaSet(String winner, List<String> fenced) {
     Predicate<String> healthy = node -> !isFailedPrimary(node);
-    return Stream.<Predicate<String>>of(healthy.and(fenced::contains), fenced::contains, healthy)
+    return Stream.<Predicate<String>>of(
+            healthy.and(fenced::contains), fenced::contains, healthy, node -> true)
         .map(
             condition ->
                 nodes.stream().filter(condition.and(node -> !node.equals(winner))).toList())

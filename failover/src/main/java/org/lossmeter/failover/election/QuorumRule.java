@@ -1,8 +1,8 @@
 package org.lossmeter.failover.election;
 
-import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.failover.detection.PrimaryMonitor;
 import org.lossmeter.settings.AckPoint;
 import org.lossmeter.settings.ReplicationMode;
@@ -17,24 +17,35 @@ import org.lossmeter.settings.ReplicationSettings;
  * that can still be saved.
  */
 final class QuorumRule {
+  private final long term;
   private final List<String> nodes;
   private final ReplicationSettings replication;
   private final @Nullable PrimaryMonitor oldPrimary;
 
   QuorumRule(
-      List<String> nodes, ReplicationSettings replication, @Nullable PrimaryMonitor oldPrimary) {
+      long term,
+      List<String> nodes,
+      ReplicationSettings replication,
+      @Nullable PrimaryMonitor oldPrimary) {
+    this.term = term;
     this.nodes = nodes;
     this.replication = replication;
     this.oldPrimary = oldPrimary;
   }
 
-  boolean isSatisfiedBy(Collection<String> fenced) {
+  boolean isSatisfiedBy(List<NodeStatus> voters) {
+    List<String> fenced = voters.stream().map(NodeStatus::node).toList();
     if (fenced.size() <= nodes.size() / 2) {
       return false;
     }
+    // A replicated write is on two nodes, so one node may be missing whatever the earlier terms
+    // were.
+    boolean coversEarlierTerms = fenced.size() >= nodes.size() - 1;
     if (oldPrimary == null) {
-      // A replicated write is on two nodes, so one node may be missing.
-      return fenced.size() >= nodes.size() - 1;
+      return coversEarlierTerms;
+    }
+    if (!coversEarlierTerms && !hasPreviousTermRecord(voters, oldPrimary.getTerm())) {
+      return false;
     }
     // The primary holds every write that it acknowledged, unless a restart dropped unsynced ones.
     String primaryNode = oldPrimary.getNode();
@@ -49,5 +60,14 @@ final class QuorumRule {
     return replication.mode() == ReplicationMode.SYNC
         ? replicaSet.stream().anyMatch(fenced::contains)
         : fenced.containsAll(replicaSet);
+  }
+
+  /**
+   * Returns whether no unknown primary can have followed {@code oldTerm}, and a voter has a record
+   * of that term, which follows every write that earlier terms acknowledged.
+   */
+  private boolean hasPreviousTermRecord(List<NodeStatus> voters, long oldTerm) {
+    return term == oldTerm + 1
+        && voters.stream().anyMatch(voter -> voter.received().term() == oldTerm);
   }
 }

@@ -76,7 +76,8 @@ final class SimulatedNode {
             database =
                 DatabaseNode.open(
                     options,
-                    new NodeEnvironment(storage, process, connector, (kind, details) -> {})));
+                    new NodeEnvironment(
+                        storage, new MemoryStorage(), process, connector, (kind, details) -> {})));
   }
 
   /**

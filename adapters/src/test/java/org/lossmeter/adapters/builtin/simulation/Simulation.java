@@ -46,7 +46,7 @@ final class Simulation {
 
   /** Adds a fault: the node at {@code nodeIndex} restarts from old copies of its disk. */
   Simulation enableDiskRollbacks(int nodeIndex) {
-    rollbacks = new DiskRollbacks(this, nodes.get(nodeIndex), manager, invariants);
+    rollbacks = new DiskRollbacks(this, nodes.get(nodeIndex), invariants);
     return this;
   }
 
