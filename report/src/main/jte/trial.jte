@@ -1,3 +1,4 @@
+@import org.lossmeter.core.Numbers
 @import org.lossmeter.core.TrialResult
 @import org.lossmeter.report.html.TrialDetail
 @param TrialDetail detail
@@ -11,7 +12,7 @@
 </header>
 <section class="banner ${result.verdict().getLabel()}">
   <span class="badge" id="verdict">${result.verdict().getLabel()}</span>
-  <b>Did the failover lose acknowledged writes?</b>
+  <b>Did the ${detail.view().isRecovery() ? "recovery" : "failover"} lose acknowledged writes?</b>
   <h1>${detail.formatAnswer()}</h1>
   <p>${detail.view().describeLoss()}</p>
 </section>
@@ -19,9 +20,12 @@
 @if(!result.lossWindows().isEmpty())
   <section id="windows">
     <h2>Loss windows by client</h2>
-    <p class="note">A window of several ranges has gaps; result.json lists every range. Resolution is the number of
+    <p class="note">A window of several ranges has gaps; <code>lossmeter writes</code> lists every lost write. Resolution is the number of
       writes that the client sent while the fault was being injected.</p>
-    @template.table(detail.view().tabulateWindows(result.lossWindows().size()))
+    @template.table(detail.view().tabulateWindows(TrialDetail.MAX_WINDOW_ROWS))
+    @if(result.lossWindows().size() > TrialDetail.MAX_WINDOW_ROWS)
+      <p class="note">${Numbers.formatCount(result.lossWindows().size() - TrialDetail.MAX_WINDOW_ROWS, "more client")} in result.json.</p>
+    @endif
   </section>
 @endif
 `)

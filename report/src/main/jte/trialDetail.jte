@@ -5,6 +5,7 @@
 <div class="columns">
 <div>
 @template.list("Reasons", view.listReasons())
+@template.list("Caveats", view.listCaveats())
 @if(view.result().counts() != null)
   <h4>Every issued write</h4>
   @template.table(TrialView.tabulateCounts(view.result().counts()))
@@ -16,6 +17,9 @@
 <div>
 @if(detail.lossPlot() != null)
   @template.lossPlot(detail.lossPlot())
+  @if(detail.hasOmittedRanges())
+    <p class="note">There are too many ranges to plot. Each client's later ranges are drawn as one, without their gaps.</p>
+  @endif
 @elseif(!view.result().lossWindows().isEmpty())
   <p class="note">No client that lost writes has a fault marker, so there are no offsets to plot.</p>
 @endif

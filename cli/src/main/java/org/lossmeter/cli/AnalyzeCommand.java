@@ -1,10 +1,10 @@
 package org.lossmeter.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
+import java.io.Writer;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.lossmeter.core.Json;
 import org.lossmeter.core.TrialAnalyzer;
 import org.lossmeter.core.TrialResult;
 import org.lossmeter.report.TrialFiles;
@@ -34,8 +34,13 @@ final class AnalyzeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     TrialResult result = TrialAnalyzer.analyze(TrialFiles.locateRecording(directory));
-    StandardOutput.printText(
-        format == Format.JSON ? new String(result.toJsonBytes(), UTF_8) : TrialText.format(result));
+    if (format == Format.JSON) {
+      try (Writer output = StandardOutput.openWriter()) {
+        Json.writeIndented(result, output);
+      }
+    } else {
+      StandardOutput.printText(TrialText.format(result));
+    }
     return result.verdict().getExitCode();
   }
 }

@@ -39,6 +39,9 @@ final class VerifyCommand implements Callable<Integer> {
         "Verified "
             + Numbers.formatCount(verification.recordingCount(), "recording")
             + ": every checksum, result and total matches.\n");
+    for (String correction : verification.corrections()) {
+      StandardOutput.printText("Correction: " + correction + "\n");
+    }
     return ExitCode.OK;
   }
 

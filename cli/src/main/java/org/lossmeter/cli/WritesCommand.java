@@ -10,7 +10,6 @@ import org.lossmeter.core.Invalidity;
 import org.lossmeter.core.Recording;
 import org.lossmeter.core.RecordingReader;
 import org.lossmeter.core.Verdict;
-import org.lossmeter.core.WriteClass;
 import org.lossmeter.core.analysis.VerdictRules;
 import org.lossmeter.report.TrialFiles;
 import org.lossmeter.report.WriteListing;
@@ -31,8 +30,9 @@ final class WritesCommand implements Callable<Integer> {
       names = "--class",
       paramLabel = "CLASS",
       defaultValue = "lost",
-      description = "lost, indeterminate or present.")
-  WriteClass writeClass;
+      description =
+          "lost, indeterminate, present, or log_only: the indeterminate writes that are in the log.")
+  WriteListing.Selection selection;
 
   @Override
   public Integer call() throws IOException {
@@ -47,7 +47,7 @@ final class WritesCommand implements Callable<Integer> {
       return reportInvalidity(invalidity.get());
     }
     try (Writer output = StandardOutput.openWriter()) {
-      WriteListing.writeCsv(recording, writeClass, output);
+      WriteListing.writeCsv(recording, selection, output);
     }
     return ExitCode.OK;
   }

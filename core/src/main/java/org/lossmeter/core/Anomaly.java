@@ -3,14 +3,17 @@ package org.lossmeter.core;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rows of one kind that a correct database would not have returned.
  *
  * @param count identities, or rows for {@link Kind#CORRUPT}
  * @param identities for {@link Kind#CORRUPT}, the identities that the listed rows claim
+ * @param omittedRangeCount the ranges after {@code identities}; null if there are none
  */
-public record Anomaly(Kind kind, long count, List<IdentityRange> identities) {
+public record Anomaly(
+    Kind kind, long count, List<IdentityRange> identities, @Nullable Long omittedRangeCount) {
   /** How a row is anomalous. */
   public enum Kind {
     LOG_ONLY,

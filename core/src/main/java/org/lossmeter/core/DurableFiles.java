@@ -1,6 +1,7 @@
 package org.lossmeter.core;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,8 +18,15 @@ public final class DurableFiles {
    * file.
    */
   public static void replace(Path file, byte[] content) throws IOException {
+    replace(file, output -> output.write(content));
+  }
+
+  /** Like {@link #replace(Path, byte[])}, without holding the content in memory. */
+  public static void replace(Path file, StreamedContent content) throws IOException {
     Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
-    Files.write(temporaryFile, content);
+    try (OutputStream output = Files.newOutputStream(temporaryFile)) {
+      content.writeTo(output);
+    }
     sync(temporaryFile);
     Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     syncParent(file);

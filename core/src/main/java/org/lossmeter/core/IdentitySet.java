@@ -1,12 +1,14 @@
 package org.lossmeter.core;
 
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +45,10 @@ public final class IdentitySet {
         .reduce(0, Math::addExact);
   }
 
+  public long getRangeCount() {
+    return rangesByClient.values().stream().mapToLong(RangeSet::getRangeCount).sum();
+  }
+
   public boolean isEmpty() {
     return rangesByClient.isEmpty();
   }
@@ -51,16 +57,29 @@ public final class IdentitySet {
     return getRanges(clientId).contains(sequence);
   }
 
-  /** Returns every range, ordered by client ID and sequence number. */
-  public List<IdentityRange> listRanges() {
-    List<IdentityRange> result = new ArrayList<>();
-    rangesByClient.forEach(
-        (clientId, ranges) -> {
-          for (int index = 0; index < ranges.getRangeCount(); index++) {
-            result.add(new IdentityRange(clientId, ranges.getFirst(index), ranges.getLast(index)));
-          }
-        });
-    return result;
+  /** Decodes the ranges lazily, ordered by client ID and sequence number. */
+  public Stream<IdentityRange> streamRanges() {
+    RangeCursor cursor = new RangeCursor();
+    return Stream.iterate(cursor.pollRange(), Objects::nonNull, previous -> cursor.pollRange());
+  }
+
+  /** Replaces {@link Stream#flatMap}, whose iterator would buffer all ranges of a client. */
+  private final class RangeCursor {
+    private final Iterator<Integer> clientIds = rangesByClient.keySet().iterator();
+    private Iterator<RangeSet.Range> ranges = Collections.emptyIterator();
+    private int clientId;
+
+    @Nullable IdentityRange pollRange() {
+      if (!ranges.hasNext()) {
+        if (!clientIds.hasNext()) {
+          return null;
+        }
+        clientId = clientIds.next();
+        ranges = getRanges(clientId).streamRanges().iterator();
+      }
+      RangeSet.Range range = ranges.next();
+      return new IdentityRange(clientId, range.first(), range.last());
+    }
   }
 
   public IdentitySet union(IdentitySet other) {

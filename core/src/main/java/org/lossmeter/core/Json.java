@@ -19,8 +19,12 @@ import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.OutputStreamWriter;
 import java.io.UncheckedIOException;
+import java.io.Writer;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -72,10 +76,23 @@ public final class Json {
   /** Serializes {@code value} as an indented UTF-8 document that ends with a line feed. */
   public static byte[] toIndentedBytes(Object value) {
     try {
-      return (INDENTING_WRITER.writeValueAsString(value) + "\n").getBytes(UTF_8);
+      ByteArrayOutputStream output = new ByteArrayOutputStream();
+      writeIndented(value, output);
+      return output.toByteArray();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Writes the bytes of {@link #toIndentedBytes} to {@code output}, and leaves it open. */
+  public static void writeIndented(Object value, OutputStream output) throws IOException {
+    writeIndented(value, new OutputStreamWriter(output, UTF_8));
+  }
+
+  /** Writes the text of {@link #toIndentedBytes} to {@code writer}, and leaves it open. */
+  public static void writeIndented(Object value, Writer writer) throws IOException {
+    INDENTING_WRITER.without(JsonGenerator.Feature.AUTO_CLOSE_TARGET).writeValue(writer, value);
+    writer.append('\n').flush();
   }
 
   /**

@@ -1,12 +1,15 @@
 package org.lossmeter.core;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
+import java.util.Iterator;
 import java.util.Map;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +50,20 @@ public final class Outcomes {
         .add(clientId, first, last);
   }
 
+  /** Adds each range of {@code other} as {@link #add} does. */
+  public void addAll(Outcomes other) {
+    other
+        .streamRanges()
+        .forEachOrdered(
+            range ->
+                add(
+                    range.clientId(),
+                    range.firstSequence(),
+                    range.lastSequence(),
+                    range.outcome(),
+                    range.node()));
+  }
+
   /** Returns every write that has an outcome. Callers must not modify the set. */
   public IdentitySet getIssued() {
     return issued;
@@ -70,38 +87,52 @@ public final class Outcomes {
     return result;
   }
 
-  /** Returns the maximal ranges of all writes, ordered by client ID and sequence number. */
+  /**
+   * Returns the maximal ranges of all writes, ordered by client ID and sequence number. The
+   * stream's iterator buffers all ranges of a client; {@code forEachOrdered} buffers none.
+   */
   public Stream<OutcomeRange> streamRanges() {
     return streamRanges(issued);
   }
 
-  /**
-   * Like {@link #streamRanges()}, restricted to {@code selection}. Materializes one client at a
-   * time.
-   */
+  /** Like {@link #streamRanges()}, restricted to {@code selection}. */
   public Stream<OutcomeRange> streamRanges(IdentitySet selection) {
     return Arrays.stream(selection.getClientIds())
         .boxed()
-        .flatMap(clientId -> listRanges(clientId, selection.getRanges(clientId)).stream());
+        .flatMap(clientId -> mergeGroups(clientId, selection.getRanges(clientId)));
   }
 
-  private List<OutcomeRange> listRanges(int clientId, RangeSet selection) {
-    List<OutcomeRange> result = new ArrayList<>();
+  /** Lazily merges the sorted ranges that each group has of one client. */
+  private Stream<OutcomeRange> mergeGroups(int clientId, RangeSet selection) {
+    record Head(Group group, RangeSet.Range range, Iterator<RangeSet.Range> successors) {}
+
+    Queue<Head> heads = new PriorityQueue<>(Comparator.comparingLong(head -> head.range().first()));
+    BiConsumer<Group, Iterator<RangeSet.Range>> enqueueNext =
+        (group, ranges) -> {
+          if (ranges.hasNext()) {
+            heads.add(new Head(group, ranges.next(), ranges));
+          }
+        };
     groups.forEach(
-        (group, identities) -> {
-          RangeSet ranges = identities.getRanges(clientId).intersect(selection);
-          for (int index = 0; index < ranges.getRangeCount(); index++) {
-            result.add(
+        (group, identities) ->
+            enqueueNext.accept(
+                group,
+                identities.getRanges(clientId).intersect(selection).streamRanges().iterator()));
+    return Stream.iterate(
+            heads.poll(),
+            Objects::nonNull,
+            head -> {
+              enqueueNext.accept(head.group(), head.successors());
+              return heads.poll();
+            })
+        .map(
+            head ->
                 new OutcomeRange(
                     clientId,
-                    ranges.getFirst(index),
-                    ranges.getLast(index),
-                    group.outcome(),
-                    group.node()));
-          }
-        });
-    result.sort(Comparator.comparingLong(OutcomeRange::firstSequence));
-    return result;
+                    head.range().first(),
+                    head.range().last(),
+                    head.group().outcome(),
+                    head.group().node()));
   }
 
   @Override

@@ -1,25 +1,39 @@
 package org.lossmeter.core;
 
-import java.util.Arrays;
 import java.util.Objects;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A set of non-negative sequence numbers, stored as sorted, maximal, inclusive ranges.
+ * A set of non-negative sequence numbers, read as sorted, maximal, inclusive ranges.
  *
- * <p>Adding in ascending order takes constant time; an insertion in the middle shifts the later
- * ranges. Set operations take linear time and return a new set. Not thread-safe.
+ * <p>It stores the lengths of the gaps and ranges in a {@link GammaList}, so it takes at most 1.5
+ * bits per sequence number up to its largest member, however many ranges there are. Adding in
+ * ascending order takes constant time, and in any other order amortized logarithmic time. Lookups
+ * and set operations take linear time. Not thread-safe, even for reading.
  */
 public final class RangeSet {
   /** The largest member, chosen so that {@code last + 1} cannot overflow. */
   public static final long MAX_VALUE = Long.MAX_VALUE - 1;
 
-  /** Range {@code i} is {@code [bounds[2 * i], bounds[2 * i + 1]]}. */
-  private long[] bounds = new long[2];
+  /** Consecutive members, both ends inclusive. */
+  public record Range(long first, long last) {}
 
-  private int rangeCount;
+  /** For each range before the tail: its distance from the previous member, and its length. */
+  private GammaList lengths = new GammaList();
+
+  private long encodedLast = -1;
+
+  /** The highest range is not encoded, because an addition may extend it. */
+  private long tailFirst;
+
+  private long tailLast = -1;
+  private long rangeCount;
+  private long cardinality;
+
+  /** Additions that started below the tail. Every read merges them first. */
+  private @Nullable RangeSet pending;
 
   public static RangeSet of(long first, long last) {
     RangeSet set = new RangeSet();
@@ -36,15 +50,13 @@ public final class RangeSet {
     if (first < 0 || last < first || last > MAX_VALUE) {
       throw new IllegalArgumentException("invalid range: first=" + first + ", last=" + last);
     }
-    int start = findFirstEndingAtOrAfter(first - 1);
-    int end = start;
-    while (end < rangeCount && getFirst(end) <= last + 1) {
-      end++;
-    }
-    if (start == end) {
-      replaceRanges(start, end, first, last);
-    } else {
-      replaceRanges(start, end, Math.min(first, getFirst(start)), Math.max(last, getLast(end - 1)));
+    if (first < tailFirst) {
+      addPending(first, last);
+    } else if (rangeCount == 0 || first > tailLast + 1) {
+      startTail(first, last);
+    } else if (last > tailLast) {
+      cardinality += last - tailLast;
+      tailLast = last;
     }
   }
 
@@ -54,124 +66,183 @@ public final class RangeSet {
 
   /** Returns whether any of {@code first} through {@code last} is a member. */
   public boolean overlaps(long first, long last) {
-    int index = findFirstEndingAtOrAfter(first);
-    return index < rangeCount && getFirst(index) <= last;
+    if (isEmpty() || first > tailLast) {
+      return false;
+    }
+    Cursor cursor = openCursor();
+    cursor.advanceTo(first);
+    return cursor.first <= last;
   }
 
   public long getCardinality() {
-    long cardinality = 0;
-    for (int index = 0; index < rangeCount; index++) {
-      cardinality += getLast(index) - getFirst(index) + 1;
-    }
+    mergePending();
     return cardinality;
   }
 
   public boolean isEmpty() {
-    return rangeCount == 0;
+    return getRangeCount() == 0;
   }
 
-  public int getRangeCount() {
+  public long getRangeCount() {
+    mergePending();
     return rangeCount;
   }
 
-  public long getFirst(int index) {
-    return bounds[2 * Objects.checkIndex(index, rangeCount)];
+  /** Returns the largest member, or -1 if the set is empty. */
+  public long getMaximum() {
+    mergePending();
+    return tailLast;
   }
 
-  public long getLast(int index) {
-    return bounds[2 * Objects.checkIndex(index, rangeCount) + 1];
+  /** Decodes the ranges lazily, in ascending order. The set must not change meanwhile. */
+  public Stream<Range> streamRanges() {
+    Cursor cursor = openCursor();
+    return Stream.iterate(cursor.pollRange(), Objects::nonNull, previous -> cursor.pollRange());
   }
 
   public RangeSet union(RangeSet other) {
     RangeSet result = new RangeSet();
-    int index = 0;
-    int otherIndex = 0;
-    while (index < rangeCount || otherIndex < other.rangeCount) {
-      if (otherIndex == other.rangeCount
-          || (index < rangeCount && getFirst(index) <= other.getFirst(otherIndex))) {
-        result.add(getFirst(index), getLast(index));
-        index++;
-      } else {
-        result.add(other.getFirst(otherIndex), other.getLast(otherIndex));
-        otherIndex++;
-      }
+    Cursor left = openCursor();
+    Cursor right = other.openCursor();
+    while (left.hasRange() || right.hasRange()) {
+      Cursor lower = left.first <= right.first ? left : right;
+      result.add(lower.first, lower.last);
+      lower.advance();
     }
     return result;
   }
 
   public RangeSet intersect(RangeSet other) {
-    return subtract(subtract(other));
-  }
-
-  public RangeSet subtract(RangeSet other) {
     RangeSet result = new RangeSet();
-    int otherIndex = 0;
-    for (int index = 0; index < rangeCount; index++) {
-      long next = getFirst(index);
-      long last = getLast(index);
-      while (otherIndex < other.rangeCount && other.getFirst(otherIndex) <= last) {
-        if (other.getFirst(otherIndex) > next) {
-          result.add(next, other.getFirst(otherIndex) - 1);
-        }
-        next = Math.max(next, other.getLast(otherIndex) + 1);
-        if (next > last) {
-          // The same range of other may also overlap the next range of this set.
-          break;
-        }
-        otherIndex++;
+    Cursor left = openCursor();
+    Cursor right = other.openCursor();
+    while (left.hasRange() && right.hasRange()) {
+      Cursor earlier = left.last <= right.last ? left : right;
+      long first = Math.max(left.first, right.first);
+      if (first <= earlier.last) {
+        result.add(first, earlier.last);
       }
-      if (next <= last) {
-        result.add(next, last);
-      }
+      earlier.advance();
     }
     return result;
   }
 
-  private int findFirstEndingAtOrAfter(long value) {
-    int low = rangeCount > 1 && getLast(rangeCount - 2) < value ? rangeCount - 1 : 0;
-    int high = rangeCount;
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (getLast(middle) < value) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
+  public RangeSet subtract(RangeSet other) {
+    return isEmpty() ? new RangeSet() : intersect(other.computeComplement());
   }
 
-  /**
-   * Replaces the ranges from index {@code start} up to, but excluding, {@code end} with one range.
-   */
-  private void replaceRanges(int start, int end, long first, long last) {
-    int newCount = rangeCount - (end - start) + 1;
-    if (2 * newCount > bounds.length) {
-      bounds = Arrays.copyOf(bounds, Math.multiplyExact(bounds.length, 2));
+  private RangeSet computeComplement() {
+    RangeSet result = new RangeSet();
+    long next = 0;
+    for (Cursor cursor = openCursor(); cursor.hasRange(); cursor.advance()) {
+      if (next < cursor.first) {
+        result.add(next, cursor.first - 1);
+      }
+      next = cursor.last + 1;
     }
-    if (newCount != rangeCount) {
-      System.arraycopy(bounds, 2 * end, bounds, 2 * (start + 1), 2 * (rangeCount - end));
+    if (next <= MAX_VALUE) {
+      result.add(next, MAX_VALUE);
     }
-    bounds[2 * start] = first;
-    bounds[2 * start + 1] = last;
-    rangeCount = newCount;
+    return result;
+  }
+
+  private void startTail(long first, long last) {
+    if (rangeCount > 0) {
+      lengths.append(tailFirst - encodedLast);
+      lengths.append(tailLast - tailFirst + 1);
+      encodedLast = tailLast;
+    }
+    tailFirst = first;
+    tailLast = last;
+    rangeCount++;
+    cardinality += last - first + 1;
+  }
+
+  /** Each pending set has at most half the ranges of its owner, which limits their nesting. */
+  private void addPending(long first, long last) {
+    if (pending == null) {
+      pending = new RangeSet();
+    }
+    pending.add(first, last);
+    if (2 * pending.rangeCount > rangeCount) {
+      mergePending();
+    }
+  }
+
+  private void mergePending() {
+    RangeSet additions = pending;
+    if (additions != null) {
+      pending = null;
+      RangeSet merged = union(additions);
+      lengths = merged.lengths;
+      encodedLast = merged.encodedLast;
+      tailFirst = merged.tailFirst;
+      tailLast = merged.tailLast;
+      rangeCount = merged.rangeCount;
+      cardinality = merged.cardinality;
+    }
+  }
+
+  private Cursor openCursor() {
+    mergePending();
+    Cursor cursor = new Cursor();
+    cursor.advance();
+    return cursor;
+  }
+
+  /** Holds one range at a time. After the last range, both ends are above {@link #MAX_VALUE}. */
+  private final class Cursor {
+    private final GammaList.Reader reader = lengths.openReader();
+    private long first;
+    private long last = -1;
+
+    boolean hasRange() {
+      return first <= MAX_VALUE;
+    }
+
+    void advance() {
+      if (last < encodedLast) {
+        first = last + reader.readNext();
+        last = first + reader.readNext() - 1;
+      } else if (last < tailLast) {
+        first = tailFirst;
+        last = tailLast;
+      } else {
+        first = Long.MAX_VALUE;
+        last = Long.MAX_VALUE;
+      }
+    }
+
+    /** Moves to the first range that ends at or after {@code value}. */
+    void advanceTo(long value) {
+      while (last < value) {
+        advance();
+      }
+    }
+
+    @Nullable Range pollRange() {
+      Range range = hasRange() ? new Range(first, last) : null;
+      advance();
+      return range;
+    }
   }
 
   @Override
   public boolean equals(@Nullable Object object) {
     return object instanceof RangeSet other
-        && Arrays.equals(bounds, 0, 2 * rangeCount, other.bounds, 0, 2 * other.rangeCount);
+        && getCardinality() == other.getCardinality()
+        && getCardinality() == intersect(other).getCardinality();
   }
 
   @Override
   public int hashCode() {
-    return Arrays.hashCode(Arrays.copyOf(bounds, 2 * rangeCount));
+    return Objects.hash(getCardinality(), getRangeCount(), getMaximum());
   }
 
   @Override
   public String toString() {
-    return IntStream.range(0, rangeCount)
-        .mapToObj(index -> getFirst(index) + ".." + getLast(index))
+    return streamRanges()
+        .map(range -> range.first() + ".." + range.last())
         .collect(Collectors.joining(", ", "[", "]"));
   }
 }

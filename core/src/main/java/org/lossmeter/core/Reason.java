@@ -11,8 +11,10 @@ public enum Reason {
   MULTIPLE_PRIMARIES,
   FINAL_READ_FAILED,
   RECORDING_DAMAGED,
-  /** Set-up failed, a phase missed its deadline, or the trial's machines were lost. */
+  /** Set-up failed, a harness process failed, or the trial's machines were lost. */
   HARNESS_FAILED,
+  /** The attempt outlived the coordinator's deadline although its agents answered. */
+  DEADLINE_MISSED,
 
   // Reasons for an inconclusive trial.
   UNCOVERED_ABSENT,

@@ -32,11 +32,16 @@ public final class Reconciler {
         clients.stream().map(TrialResult.ClientCounts::counts).reduce(Counts.ZERO, Counts::add);
     IdentitySet lost = classification.getIdentities(WriteClass.LOST);
     List<Anomaly> anomalies = AnomalyFinder.findAnomalies(recording);
-    SortedMap<Reason, String> reasons = VerdictRules.findReasons(trial, counts, anomalies);
+    SortedMap<Reason, String> reasons = VerdictRules.findReasons(recording, counts, anomalies);
     Map<String, Long> lostByNode = countLostByNode(recording.outcomes(), lost);
+    TrialResult.Round round =
+        new TrialResult.Round(
+            VerdictRules.decideVerdict(counts, reasons.keySet()),
+            List.copyOf(reasons.keySet()),
+            counts);
     return new TrialResult(
-        VerdictRules.decideVerdict(counts, reasons.keySet()),
-        List.copyOf(reasons.keySet()),
+        round.verdict(),
+        round.reasons(),
         trial.fault(),
         counts,
         counts.computeLossBounds(),
@@ -45,6 +50,7 @@ public final class Reconciler {
             ? List.of()
             : LossCauses.describeCauses(trial, recording.events(), lostByNode.keySet()),
         lostByNode,
+        List.of(round),
         trial,
         anomalies,
         computeLossWindows(recording, lost),
@@ -64,9 +70,14 @@ public final class Reconciler {
 
   private static List<LossWindow> computeLossWindows(Recording recording, IdentitySet lost) {
     Map<Integer, Marker> markers = recording.indexReferenceMarkers();
+    int maxRanges =
+        lost.getRangeCount() <= TrialResult.MAX_LISTED_RANGES
+            ? TrialResult.MAX_LISTED_RANGES
+            : Math.max(1, TrialResult.MAX_LISTED_RANGES / lost.getClientIds().length);
     return Arrays.stream(lost.getClientIds())
         .mapToObj(
-            clientId -> LossWindow.of(clientId, lost.getRanges(clientId), markers.get(clientId)))
+            clientId ->
+                LossWindow.of(clientId, lost.getRanges(clientId), markers.get(clientId), maxRanges))
         .toList();
   }
 }

@@ -2,6 +2,7 @@ package org.lossmeter.core;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.function.Function;
@@ -31,20 +32,25 @@ public final class RecordingReader {
   }
 
   private Recording readRecording() throws IOException {
+    // Decoding damaged bytes could exhaust the heap, or blame the damage on the file's writer.
+    for (String fileName : Manifest.LISTED_FILES) {
+      manifest.verifyFile(directory, fileName);
+    }
     int formatVersion =
         decodeFile(
             Manifest.TRIAL,
-            content -> Json.fromBytes(content, JsonNode.class).required("format_version").asInt());
-    if (formatVersion != TrialRecord.FORMAT_VERSION) {
+            content -> decodeJson(content, JsonNode.class).required("format_version").asInt());
+    if (formatVersion != Format1Migration.FORMAT_VERSION
+        && formatVersion != TrialRecord.FORMAT_VERSION) {
       throw new UsageException(
           directory
               + " has format_version "
               + formatVersion
-              + "; this build reads version "
+              + "; this build reads versions up to "
               + TrialRecord.FORMAT_VERSION);
     }
     return new Recording(
-        decodeFile(Manifest.TRIAL, content -> Json.fromBytes(content, TrialRecord.class)),
+        decodeFile(Manifest.TRIAL, content -> decodeJson(content, TrialRecord.class)),
         decodeFile(Manifest.EVENTS, RecordingTables::decodeEvents),
         decodeFile(Manifest.OUTCOMES, RecordingTables::decodeOutcomes),
         decodeFile(Manifest.MARKERS, RecordingTables::decodeMarkers),
@@ -57,10 +63,17 @@ public final class RecordingReader {
     return decodeFile(Manifest.ANOMALIES, content -> AnomalyTable.decode(content, source, valid));
   }
 
-  private <T> T decodeFile(String fileName, Function<byte[], T> decoder) throws IOException {
-    byte[] content = manifest.readVerified(directory, fileName);
+  private static <T> T decodeJson(InputStream content, Class<T> type) {
     try {
-      return decoder.apply(content);
+      return Json.fromBytes(content.readAllBytes(), type);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private <T> T decodeFile(String fileName, Function<InputStream, T> decoder) throws IOException {
+    try {
+      return manifest.readVerified(directory, fileName, decoder);
     } catch (IllegalArgumentException | ArithmeticException | UncheckedIOException e) {
       throw new DamagedRecordingException(fileName + " is malformed: " + e.getMessage(), e);
     }

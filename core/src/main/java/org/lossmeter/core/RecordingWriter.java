@@ -34,7 +34,8 @@ public final class RecordingWriter {
             directory, Manifest.OUTCOMES, RecordingTables.encodeOutcomes(recording.outcomes()))
         + writeFile(
             directory, Manifest.STATE, RecordingTables.encodeIdentities(recording.state().valid()))
-        + writeFile(directory, Manifest.TRIAL, Json.toIndentedBytes(recording.trial()));
+        + writeFile(
+            directory, Manifest.TRIAL, output -> Json.writeIndented(recording.trial(), output));
   }
 
   /**
@@ -46,7 +47,7 @@ public final class RecordingWriter {
   public static void commit(Path directory, String checksums) throws IOException {
     Manifest manifest = Manifest.parse(checksums);
     for (String fileName : Manifest.LISTED_FILES) {
-      manifest.readVerified(directory, fileName);
+      manifest.verifyFile(directory, fileName);
       // The file may be a copy that its writer did not fsync.
       DurableFiles.sync(directory.resolve(fileName));
     }
@@ -60,9 +61,9 @@ public final class RecordingWriter {
     return Sha256.computeHex(checksums.getBytes(UTF_8));
   }
 
-  private static String writeFile(Path directory, String fileName, byte[] content)
+  private static String writeFile(Path directory, String fileName, StreamedContent content)
       throws IOException {
     DurableFiles.replace(directory.resolve(fileName), content);
-    return Manifest.formatLine(fileName, content);
+    return Manifest.formatLine(directory.resolve(fileName));
   }
 }

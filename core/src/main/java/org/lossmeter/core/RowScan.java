@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 
 /**
@@ -88,19 +89,28 @@ public record RowScan(
 
   private static void writeIdentities(IdentitySet identities, DataOutputStream output)
       throws IOException {
-    List<IdentityRange> ranges = identities.listRanges();
-    output.writeInt(ranges.size());
-    for (IdentityRange range : ranges) {
-      output.writeInt(range.clientId());
-      output.writeLong(range.firstSequence());
-      output.writeLong(range.lastSequence());
+    int[] clientIds = identities.getClientIds();
+    output.writeInt(clientIds.length);
+    for (int clientId : clientIds) {
+      RangeSet ranges = identities.getRanges(clientId);
+      output.writeInt(clientId);
+      output.writeLong(ranges.getRangeCount());
+      for (Iterator<RangeSet.Range> iterator = ranges.streamRanges().iterator();
+          iterator.hasNext(); ) {
+        RangeSet.Range range = iterator.next();
+        output.writeLong(range.first());
+        output.writeLong(range.last());
+      }
     }
   }
 
   private static IdentitySet readIdentities(DataInputStream input) throws IOException {
     IdentitySet identities = new IdentitySet();
-    for (int remaining = input.readInt(); remaining > 0; remaining--) {
-      identities.add(input.readInt(), input.readLong(), input.readLong());
+    for (int remainingClients = input.readInt(); remainingClients > 0; remainingClients--) {
+      int clientId = input.readInt();
+      for (long remainingRanges = input.readLong(); remainingRanges > 0; remainingRanges--) {
+        identities.add(clientId, input.readLong(), input.readLong());
+      }
     }
     return identities;
   }

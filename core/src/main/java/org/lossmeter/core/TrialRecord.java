@@ -13,7 +13,8 @@ import org.lossmeter.core.observation.Observations;
  * @param labels the attempt's position in a campaign; empty for a single trial
  * @param settings the resolved trial settings
  * @param placement machine by process name
- * @param logReadable false if the database has no readable log, so that presence rests on its state
+ * @param logReadable false if the database has no readable log
+ * @param logPurged true if the server had deleted the oldest part of its log; otherwise null
  * @param faultEvidence like {@code failover} and {@code load}, the evidence of format 1. Later
  *     formats hold them as summaries of {@code observations}, and no rule reads them
  * @param observations null in format 1, and if the controller reported none
@@ -33,8 +34,9 @@ public record TrialRecord(
     @Nullable FailoverEvidence failover,
     @Nullable LoadEvidence load,
     boolean logReadable,
+    @Nullable Boolean logPurged,
     @Nullable Observations observations) {
-  public static final int FORMAT_VERSION = 1;
+  public static final int FORMAT_VERSION = 2;
 
   public TrialRecord {
     Objects.requireNonNull(buildVersion, "buildVersion");
@@ -76,6 +78,7 @@ public record TrialRecord(
         failover,
         load,
         logReadable,
+        null,
         null);
   }
 
@@ -96,6 +99,32 @@ public record TrialRecord(
         EvidenceSummaries.summarizeFailover(observed),
         EvidenceSummaries.summarizeLoad(observed),
         logReadable,
+        logPurged,
         observed);
+  }
+
+  public TrialRecord markLogPurged() {
+    return new TrialRecord(
+        formatVersion,
+        buildVersion,
+        attemptId,
+        labels,
+        fault,
+        seed,
+        settings,
+        placement,
+        invalidity,
+        seal,
+        faultEvidence,
+        failover,
+        load,
+        logReadable,
+        true,
+        observations);
+  }
+
+  /** Returns whether the log that was read must hold every row of the state. */
+  public boolean hasCompleteLog() {
+    return logReadable && !Objects.equals(logPurged, true);
   }
 }

@@ -1,5 +1,7 @@
 package org.lossmeter.core;
 
+import java.io.IOException;
+import java.io.OutputStream;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param reasonDetails one description for each element of {@code reasons}
  * @param causes what the settings and events say about the cause of a loss
  * @param lostByNode lost writes by the node that acknowledged them
+ * @param rounds one for each injection of the fault
  * @param trial the recording's {@code trial.json}; null only if the recording is damaged
  * @param lossWindows one for each client that lost writes, by client ID
  */
@@ -25,10 +28,20 @@ public record TrialResult(
     List<String> reasonDetails,
     List<String> causes,
     Map<String, Long> lostByNode,
+    List<Round> rounds,
     @Nullable TrialRecord trial,
     List<Anomaly> anomalies,
     List<LossWindow> lossWindows,
     List<ClientCounts> clients) {
+
+  /**
+   * The most ranges that the loss windows together, or one anomaly, list. Every window lists at
+   * least one.
+   */
+  public static final int MAX_LISTED_RANGES = 50_000;
+
+  /** The result of one injection of the fault. {@code counts} is null if the verdict is invalid. */
+  public record Round(Verdict verdict, List<Reason> reasons, @Nullable Counts counts) {}
 
   /** The accounting of one client's writes. */
   public record ClientCounts(int clientId, Counts counts) {}
@@ -43,13 +56,15 @@ public record TrialResult(
         List.of(invalidity.detail()),
         List.of(),
         Map.of(),
+        List.of(new Round(Verdict.INVALID, List.of(invalidity.reason()), null)),
         trial,
         List.of(),
         List.of(),
         List.of());
   }
 
-  public byte[] toJsonBytes() {
-    return Json.toIndentedBytes(this);
+  /** Writes the bytes of {@code result.json}, and leaves {@code output} open. */
+  public void writeJson(OutputStream output) throws IOException {
+    Json.writeIndented(this, output);
   }
 }

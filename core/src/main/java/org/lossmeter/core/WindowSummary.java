@@ -1,6 +1,7 @@
 package org.lossmeter.core;
 
 import java.util.Comparator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,8 +21,9 @@ public record WindowSummary(
           .thenComparingInt(WindowSummary::clientId);
 
   public static WindowSummary of(LossWindow window) {
-    LossWindow.LostRange first = window.ranges().get(0);
-    LossWindow.LostRange last = window.ranges().get(window.ranges().size() - 1);
+    List<LossWindow.LostRange> ranges = window.listCoveringRanges();
+    LossWindow.LostRange first = ranges.get(0);
+    LossWindow.LostRange last = ranges.get(ranges.size() - 1);
     return new WindowSummary(
         window.clientId(),
         window.lost(),

@@ -3,7 +3,10 @@ package org.lossmeter.core;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
 import java.util.Random;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
@@ -26,6 +29,26 @@ class RangeSetTest {
     assertMatches(left.intersect(right), combineModels(leftModel, rightModel, BitSet::and));
     assertMatches(left.subtract(right), combineModels(leftModel, rightModel, BitSet::andNot));
     assertMatches(left, leftModel);
+  }
+
+  @Property(seed = "12", tries = 500)
+  void returnsRangesOfAnyMagnitudeAddedInAnyOrder(@ForAll long seed) {
+    Random random = new Random(seed);
+    List<RangeSet.Range> expected = new ArrayList<>();
+    long next = random.nextLong(1L << random.nextInt(63));
+    for (int index = 0; index < 60; index++) {
+      long last = next + random.nextLong(1L << random.nextInt(55));
+      expected.add(new RangeSet.Range(next, last));
+      next = last + 2 + random.nextLong(1L << random.nextInt(55));
+    }
+    List<RangeSet.Range> shuffled = new ArrayList<>(expected);
+    Collections.shuffle(shuffled, random);
+    RangeSet ranges = new RangeSet();
+
+    shuffled.forEach(range -> ranges.add(range.first(), range.last()));
+
+    assertThat(ranges.streamRanges()).containsExactlyElementsOf(expected);
+    assertThat(ranges.getRangeCount()).isEqualTo(expected.size());
   }
 
   @Test
@@ -62,11 +85,11 @@ class RangeSetTest {
 
   private static void assertMatches(RangeSet actual, BitSet expected) {
     int end = 0;
-    for (int index = 0; index < actual.getRangeCount(); index++) {
+    for (RangeSet.Range range : actual.streamRanges().toList()) {
       int start = expected.nextSetBit(end);
-      assertThat(actual.getFirst(index)).isEqualTo(start);
+      assertThat(range.first()).isEqualTo(start);
       end = expected.nextClearBit(start);
-      assertThat(actual.getLast(index)).isEqualTo(end - 1L);
+      assertThat(range.last()).isEqualTo(end - 1L);
     }
     assertThat(actual.getCardinality()).isEqualTo(expected.cardinality());
     assertThat(IntStream.range(0, 200).filter(actual::contains).toArray())

@@ -69,7 +69,7 @@ class ReconcilerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"ACKNOWLEDGED,4", "UNCOVERED,4", "UNANSWERED,0", "REJECTED,0"})
+  @CsvSource({"ACKNOWLEDGED,4", "UNCOVERED,4", "REJECTED,0"})
   void countsLogOnlyWritesAsIndeterminate(Outcome outcome, long expectedUpperBound) {
     RecordingBuilder builder =
         new RecordingBuilder()
@@ -83,6 +83,41 @@ class ReconcilerTest {
     assertThat(result.counts().indeterminate()).isEqualTo(4);
     assertThat(result.lossBounds()).isEqualTo(new LossBounds(0, expectedUpperBound));
     assertThat(result.anomalies()).extracting(Anomaly::kind).containsExactly(Anomaly.Kind.LOG_ONLY);
+  }
+
+  @Test
+  void findsNoAnomalyInUnansweredCommitThatIsOnlyLogged() {
+    RecordingBuilder builder = new RecordingBuilder().addAbsent(1, 1, 4, Outcome.UNANSWERED);
+    builder.log.add(1, 1, 4);
+
+    TrialResult result = builder.reconcile();
+
+    assertThat(result.counts().unansweredLogOnly()).isEqualTo(4);
+    assertThat(result.lossBounds()).isEqualTo(new LossBounds(0, 0));
+    assertThat(result.anomalies()).isEmpty();
+  }
+
+  @Test
+  void findsNoAnomalyInPurgedLog() {
+    RecordingBuilder builder =
+        new RecordingBuilder()
+            .addAbsent(1, 1, 60, Outcome.ACKNOWLEDGED)
+            .addPresent(1, 61, 100, Outcome.ACKNOWLEDGED);
+    builder.state.add(1, 1, 60);
+    Recording complete = builder.build();
+    Recording purged =
+        new Recording(
+            complete.trial().markLogPurged(),
+            complete.events(),
+            complete.outcomes(),
+            complete.markers(),
+            complete.state(),
+            complete.log());
+
+    assertThat(Reconciler.reconcile(complete).anomalies())
+        .extracting(Anomaly::kind)
+        .containsExactly(Anomaly.Kind.STATE_ONLY);
+    assertThat(Reconciler.reconcile(purged).anomalies()).isEmpty();
   }
 
   @Test
@@ -108,8 +143,9 @@ class ReconcilerTest {
                 100L,
                 103L,
                 3L,
-                List.of(new LostRange(95, 100, -5L, 0L), new LostRange(102, 104, 2L, 4L))),
-            new LossWindow(2, 2, null, null, null, List.of(new LostRange(1, 2, null, null))));
+                List.of(new LostRange(95, 100, -5L, 0L), new LostRange(102, 104, 2L, 4L)),
+                null),
+            new LossWindow(2, 2, null, null, null, List.of(new LostRange(1, 2, null, null)), null));
   }
 
   @Test
@@ -166,7 +202,7 @@ class ReconcilerTest {
   }
 
   private static Anomaly createAnomaly(Anomaly.Kind kind, long sequence) {
-    return new Anomaly(kind, 1, List.of(new IdentityRange(1, sequence, sequence)));
+    return new Anomaly(kind, 1, List.of(new IdentityRange(1, sequence, sequence)), null);
   }
 
   private static Stream<ModelWrite> expandWindow(LossWindow window) {

@@ -89,7 +89,7 @@ class RecordingTest {
   @CsvSource({"tr-TR,Asia/Kathmandu", "de-DE,America/St_Johns", "ar-EG-u-nu-arab,Pacific/Apia"})
   void producesIdenticalBytesInAnyLocaleAndTimeZone(String languageTag, String zoneId)
       throws IOException {
-    byte[] expected = builder.reconcile().toJsonBytes();
+    byte[] expected = Json.toIndentedBytes(builder.reconcile());
     Locale originalLocale = Locale.getDefault();
     TimeZone originalZone = TimeZone.getDefault();
     try {
@@ -100,7 +100,7 @@ class RecordingTest {
 
       assertThat(copy.resolve("SHA256SUMS"))
           .hasSameBinaryContentAs(directory.resolve("SHA256SUMS"));
-      assertThat(TrialAnalyzer.analyze(copy).toJsonBytes()).isEqualTo(expected);
+      assertThat(Json.toIndentedBytes(TrialAnalyzer.analyze(copy))).isEqualTo(expected);
     } finally {
       Locale.setDefault(originalLocale);
       TimeZone.setDefault(originalZone);
@@ -146,11 +146,14 @@ class RecordingTest {
 
   @Test
   void refusesNewerFormatVersion() throws IOException {
-    replaceWithChecksum("trial.json", "\"format_version\": 1", "\"format_version\": 2");
+    replaceWithChecksum(
+        "trial.json",
+        "\"format_version\": " + TrialRecord.FORMAT_VERSION,
+        "\"format_version\": 99");
 
     assertThatThrownBy(() -> TrialAnalyzer.analyze(directory))
         .isInstanceOf(UsageException.class)
-        .hasMessageContaining("format_version 2");
+        .hasMessageContaining("format_version 99");
   }
 
   @Test
@@ -167,12 +170,11 @@ class RecordingTest {
   private void replaceWithChecksum(String fileName, String original, String replacement)
       throws IOException {
     Path file = directory.resolve(fileName);
-    String oldLine = Manifest.formatLine(fileName, Files.readAllBytes(file));
+    String oldLine = Manifest.formatLine(file);
     Files.writeString(file, Files.readString(file).replace(original, replacement));
     Files.writeString(
         directory.resolve("SHA256SUMS"),
-        Manifest.readText(directory)
-            .replace(oldLine, Manifest.formatLine(fileName, Files.readAllBytes(file))));
+        Manifest.readText(directory).replace(oldLine, Manifest.formatLine(file)));
   }
 
   private void assertDamaged(String expectedDetail) throws IOException {

@@ -92,7 +92,7 @@ class VerdictTest {
     TrialResult result = builder.reconcile();
     assertThat(result.verdict()).isEqualTo(Verdict.INVALID);
     assertThat(result.reasons()).containsExactly(defect.reason());
-    assertThat(new String(result.toJsonBytes(), UTF_8))
+    assertThat(new String(Json.toIndentedBytes(result), UTF_8))
         .doesNotContain("\"counts\"", "\"loss_bounds\"", "\"lost\"");
   }
 }

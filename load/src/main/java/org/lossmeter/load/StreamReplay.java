@@ -13,7 +13,7 @@ import org.lossmeter.load.stream.WorkerReplay;
 
 /**
  * Turns the sealed ledger streams into outcomes and markers. The result does not depend on the
- * order of the streams. Memory grows with the changes of outcome, not with the writes.
+ * order of the streams. The outcomes take at most a few bits per write.
  *
  * <p>Different streams may be fed from different threads. Malformed or inconsistent streams cause
  * an {@link IllegalArgumentException}, and no result can be built afterwards.

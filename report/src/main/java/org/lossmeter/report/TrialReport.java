@@ -20,6 +20,6 @@ public final class TrialReport {
     DurableFiles.replace(
         trialDirectory.resolve(TrialFiles.REPORT),
         HtmlRenderer.renderTrial(trialDirectory, result).getBytes(UTF_8));
-    DurableFiles.replace(trialDirectory.resolve(TrialFiles.RESULT), result.toJsonBytes());
+    DurableFiles.replace(trialDirectory.resolve(TrialFiles.RESULT), result::writeJson);
   }
 }

@@ -22,6 +22,7 @@ public final class TrialText {
     text.addLine("Verdict: " + result.verdict().getLabel());
     text.addLine(view.describeLoss());
     text.addList("Reasons", view.listReasons());
+    text.addList("Caveats", view.listCaveats());
     if (!result.lossWindows().isEmpty()) {
       text.addHeading("Loss windows (offset 0 is the client's last write before the fault)");
       text.addTable(view.tabulateWindows(MAX_WINDOWS));

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -21,8 +20,9 @@ import org.lossmeter.report.rules.TrialSummary;
  * The outcome of checking published results against their recordings.
  *
  * @param problems one line per mismatch; empty if everything agrees
+ * @param corrections one line per intact format 1 result that counted log-only writes as present
  */
-public record Verification(int recordingCount, List<String> problems) {
+public record Verification(int recordingCount, List<String> problems, List<String> corrections) {
   private static final String TRIALS_DIRECTORY = "trials";
 
   /** Deep enough for {@code trials/TRIAL/ATTEMPT/recording/SHA256SUMS}. */
@@ -33,8 +33,11 @@ public record Verification(int recordingCount, List<String> problems) {
     Path recordingDirectory = TrialFiles.locateRecording(trialDirectory);
     Path resultFile =
         recordingDirectory.toAbsolutePath().normalize().resolveSibling(TrialFiles.RESULT);
+    TrialResult result = TrialAnalyzer.analyze(recordingDirectory);
     return new Verification(
-        1, checkResult(resultFile, TrialAnalyzer.analyze(recordingDirectory)).stream().toList());
+        1,
+        ResultCheck.findProblem(resultFile, recordingDirectory, result).stream().toList(),
+        ResultCheck.describeCorrection(result).stream().toList());
   }
 
   /**
@@ -44,6 +47,7 @@ public record Verification(int recordingCount, List<String> problems) {
   public static Verification verifyCampaign(Path campaignDirectory, CampaignResult campaign)
       throws IOException {
     List<String> problems = new ArrayList<>();
+    List<String> corrections = new ArrayList<>();
     Set<Path> listedDirectories = new HashSet<>();
     Set<String> attemptIds = new HashSet<>();
     for (TrialSummary trial : campaign.trials()) {
@@ -53,7 +57,12 @@ public record Verification(int recordingCount, List<String> problems) {
           problems.add(
               attempt.directory() + ": attempt " + attempt.attemptId() + " is listed twice");
         }
-        checkAttempt(campaignDirectory, trial, attempt)
+        TrialResult result =
+            TrialAnalyzer.analyze(
+                campaignDirectory.resolve(attempt.directory()).resolve(TrialFiles.RECORDING));
+        ResultCheck.describeCorrection(result)
+            .ifPresent(correction -> corrections.add(attempt.directory() + ": " + correction));
+        checkAttempt(campaignDirectory, trial, attempt, result)
             .ifPresent(problem -> problems.add(attempt.directory() + ": " + problem));
       }
     }
@@ -74,14 +83,17 @@ public record Verification(int recordingCount, List<String> problems) {
         problems.add(directory + ": the recording is not listed in campaign.json");
       }
     }
-    return new Verification(listedDirectories.size(), problems);
+    return new Verification(listedDirectories.size(), problems, corrections);
   }
 
   private static Optional<String> checkAttempt(
-      Path campaignDirectory, TrialSummary trial, AttemptSummary attempt) throws IOException {
+      Path campaignDirectory, TrialSummary trial, AttemptSummary attempt, TrialResult result)
+      throws IOException {
     Path directory = campaignDirectory.resolve(attempt.directory());
-    TrialResult result = TrialAnalyzer.analyze(directory.resolve(TrialFiles.RECORDING));
-    Optional<String> problem = checkResult(directory.resolve(TrialFiles.RESULT), result);
+
+    Optional<String> problem =
+        ResultCheck.findProblem(
+            directory.resolve(TrialFiles.RESULT), directory.resolve(TrialFiles.RECORDING), result);
     if (problem.isPresent()) {
       return problem;
     }
@@ -93,19 +105,6 @@ public record Verification(int recordingCount, List<String> problems) {
       return Optional.of("the recorded settings are not those of trial " + trial.trialId());
     }
     return Optional.empty();
-  }
-
-  private static Optional<String> checkResult(Path resultFile, TrialResult result)
-      throws IOException {
-    if (result.trial() == null) {
-      return Optional.of("the recording is damaged: " + result.reasonDetails().get(0));
-    }
-    if (!Files.exists(resultFile)) {
-      return Optional.of("result.json is missing");
-    }
-    return Arrays.equals(Files.readAllBytes(resultFile), result.toJsonBytes())
-        ? Optional.empty()
-        : Optional.of("result.json differs from the result that the recording gives");
   }
 
   private static List<Path> findAttemptDirectories(Path trialsDirectory) throws IOException {

@@ -13,7 +13,8 @@ import org.lossmeter.core.RowScan;
 import org.lossmeter.settings.ManagerKind;
 
 class FinalReadTest {
-  private static final FinalRows ROWS = new FinalRows(RowScan.empty(), RowScan.empty(), true);
+  private static final FinalRows ROWS =
+      new FinalRows(RowScan.empty(), RowScan.empty(), true, false);
 
   private final FakeCluster cluster = new FakeCluster();
   private final ClusterObserver observer =

@@ -1,13 +1,19 @@
 package org.lossmeter.core.analysis;
 
+import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.lossmeter.core.Anomaly;
+import org.lossmeter.core.Format1Migration;
 import org.lossmeter.core.IdentityRange;
 import org.lossmeter.core.IdentitySet;
 import org.lossmeter.core.Outcome;
+import org.lossmeter.core.Outcomes;
 import org.lossmeter.core.Recording;
 import org.lossmeter.core.RowScan;
+import org.lossmeter.core.TrialResult;
 
 /** Compares the new primary's state and log with each other and with the ledger. */
 public final class AnomalyFinder {
@@ -15,27 +21,48 @@ public final class AnomalyFinder {
 
   /** Returns one anomaly for each kind that occurs, in the order of {@link Anomaly.Kind}. */
   public static List<Anomaly> findAnomalies(Recording recording) {
-    RowScan state = recording.state();
-    RowScan log = recording.log();
-    IdentitySet stored = state.valid().union(log.valid());
-    IdentitySet stateOnly =
-        recording.trial().logReadable() ? state.valid().subtract(log.valid()) : new IdentitySet();
-    return Stream.of(
-            createAnomaly(Anomaly.Kind.LOG_ONLY, log.valid().subtract(state.valid())),
-            createAnomaly(Anomaly.Kind.STATE_ONLY, stateOnly),
-            createAnomaly(Anomaly.Kind.DUPLICATE, state.duplicates().union(log.duplicates())),
-            createAnomaly(
-                Anomaly.Kind.UNEXPECTED, stored.subtract(recording.outcomes().getIssued())),
-            collectCorruptRows(state, log),
-            createAnomaly(
-                Anomaly.Kind.REJECTED_PRESENT,
-                recording.outcomes().getIdentities(Outcome.REJECTED).intersect(state.valid())))
+    return Stream.concat(
+            findIdentities(recording).entrySet().stream()
+                .map(entry -> createAnomaly(entry.getKey(), entry.getValue())),
+            Stream.of(collectCorruptRows(recording.state(), recording.log())))
         .filter(anomaly -> anomaly.count() > 0)
+        .sorted(Comparator.comparing(Anomaly::kind))
         .toList();
   }
 
+  /** Returns a new map of the identities of each kind but {@link Anomaly.Kind#CORRUPT}. */
+  public static Map<Anomaly.Kind, IdentitySet> findIdentities(Recording recording) {
+    Outcomes outcomes = recording.outcomes();
+    IdentitySet state = recording.state().valid();
+    IdentitySet log = recording.log().valid();
+    // A commit that waits for a replica is logged, but neither visible nor answered.
+    // Format 1 read after a replicated barrier write, when no commit could still be waiting.
+    IdentitySet waiting =
+        Format1Migration.isFormat1(recording.trial())
+            ? new IdentitySet()
+            : outcomes.getIdentities(Outcome.UNANSWERED);
+    Map<Anomaly.Kind, IdentitySet> identities = new EnumMap<>(Anomaly.Kind.class);
+    identities.put(Anomaly.Kind.LOG_ONLY, log.subtract(state).subtract(waiting));
+    if (recording.trial().hasCompleteLog()) {
+      identities.put(Anomaly.Kind.STATE_ONLY, state.subtract(log));
+    }
+    identities.put(
+        Anomaly.Kind.DUPLICATE, recording.state().duplicates().union(recording.log().duplicates()));
+    identities.put(Anomaly.Kind.UNEXPECTED, state.union(log).subtract(outcomes.getIssued()));
+    identities.put(
+        Anomaly.Kind.REJECTED_PRESENT, state.intersect(outcomes.getIdentities(Outcome.REJECTED)));
+    return identities;
+  }
+
   private static Anomaly createAnomaly(Anomaly.Kind kind, IdentitySet identities) {
-    return new Anomaly(kind, identities.getCardinality(), identities.listRanges());
+    List<IdentityRange> listed =
+        identities.streamRanges().limit(TrialResult.MAX_LISTED_RANGES).toList();
+    long omittedRangeCount = identities.getRangeCount() - listed.size();
+    return new Anomaly(
+        kind,
+        identities.getCardinality(),
+        listed,
+        omittedRangeCount == 0 ? null : omittedRangeCount);
   }
 
   private static Anomaly collectCorruptRows(RowScan state, RowScan log) {
@@ -46,6 +73,6 @@ public final class AnomalyFinder {
             .distinct()
             .toList();
     return new Anomaly(
-        Anomaly.Kind.CORRUPT, state.corruptRowCount() + log.corruptRowCount(), identities);
+        Anomaly.Kind.CORRUPT, state.corruptRowCount() + log.corruptRowCount(), identities, null);
   }
 }

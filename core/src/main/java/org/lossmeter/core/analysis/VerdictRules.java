@@ -50,11 +50,12 @@ public final class VerdictRules {
   /** Returns each reason why a valid trial cannot support zero loss, with a description. */
   public static SortedMap<Reason, String> findReasons(
       Recording recording, Counts counts, List<Anomaly> anomalies) {
-    if (recording.trial().observations() == null) {
-      return findReasons(recording.trial(), counts, anomalies);
-    }
     SortedMap<Reason, String> reasons = findCountReasons(counts, anomalies);
-    EvidenceRules.checkEvidence(recording, reasons);
+    if (recording.trial().observations() == null) {
+      Format1Rules.checkEvidence(recording.trial(), counts, reasons);
+    } else {
+      EvidenceRules.checkEvidence(recording, reasons);
+    }
     return reasons;
   }
 
@@ -79,18 +80,13 @@ public final class VerdictRules {
     return reasons;
   }
 
-  public static SortedMap<Reason, String> findReasons(
-      TrialRecord trial, Counts counts, List<Anomaly> anomalies) {
-    SortedMap<Reason, String> reasons = findCountReasons(counts, anomalies);
-    Format1Rules.checkEvidence(trial, counts, reasons);
-    return reasons;
-  }
-
   /** Returns the verdict of a valid trial. */
   public static Verdict decideVerdict(Counts counts, Set<Reason> reasons) {
     if (counts.lost() > 0) {
       return Verdict.LOSS;
     }
-    return reasons.isEmpty() ? Verdict.ZERO_LOSS : Verdict.INCONCLUSIVE;
+    return reasons.isEmpty() && counts.computeLossBounds().upper() == 0
+        ? Verdict.ZERO_LOSS
+        : Verdict.INCONCLUSIVE;
   }
 }

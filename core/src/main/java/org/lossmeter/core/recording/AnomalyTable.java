@@ -1,13 +1,14 @@
 package org.lossmeter.core.recording;
 
+import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.commons.csv.CSVRecord;
 import org.lossmeter.core.CorruptRow;
-import org.lossmeter.core.IdentityRange;
 import org.lossmeter.core.IdentitySet;
 import org.lossmeter.core.RowScan;
+import org.lossmeter.core.StreamedContent;
 
 /**
  * The codec for {@code anomalies.csv}.
@@ -28,16 +29,16 @@ public final class AnomalyTable {
 
   private AnomalyTable() {}
 
-  public static byte[] encode(RowScan state, RowScan log) {
-    return TABLE.encode(
-        Stream.concat(listRows(STATE, state).stream(), listRows(LOG, log).stream()));
+  public static StreamedContent encode(RowScan state, RowScan log) {
+    return output ->
+        TABLE.encode(Stream.concat(streamRows(STATE, state), streamRows(LOG, log)), output);
   }
 
   /**
    * Combines {@code valid} with the lines of {@code source}, which is {@link #STATE} or {@link
    * #LOG}.
    */
-  public static RowScan decode(byte[] content, String source, IdentitySet valid) {
+  public static RowScan decode(InputStream content, String source, IdentitySet valid) {
     ScanDecoder decoder = new ScanDecoder();
     TABLE.decode(
         content,
@@ -57,19 +58,21 @@ public final class AnomalyTable {
         valid.getCardinality() + decoder.duplicateRowCount + decoder.corruptRowCount);
   }
 
-  private static List<List<?>> listRows(String source, RowScan scan) {
+  private static Stream<List<?>> streamRows(String source, RowScan scan) {
+    Stream<List<?>> duplicates =
+        scan.duplicates()
+            .streamRanges()
+            .map(
+                range ->
+                    List.of(
+                        range.clientId(),
+                        range.firstSequence(),
+                        range.lastSequence(),
+                        DUPLICATE,
+                        source,
+                        range.countWrites(),
+                        ""));
     List<List<?>> rows = new ArrayList<>();
-    for (IdentityRange range : scan.duplicates().listRanges()) {
-      rows.add(
-          List.of(
-              range.clientId(),
-              range.firstSequence(),
-              range.lastSequence(),
-              DUPLICATE,
-              source,
-              range.countWrites(),
-              ""));
-    }
     long laterCopyCount =
         scan.rowCount()
             - scan.corruptRowCount()
@@ -87,7 +90,7 @@ public final class AnomalyTable {
     if (unlistedCount > 0) {
       rows.add(List.of("", "", "", CORRUPT, source, unlistedCount, ""));
     }
-    return rows;
+    return Stream.concat(duplicates, rows.stream());
   }
 
   private static final class ScanDecoder {

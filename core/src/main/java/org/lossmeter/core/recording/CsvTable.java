@@ -2,8 +2,9 @@ package org.lossmeter.core.recording;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.Iterator;
 import java.util.List;
@@ -18,33 +19,47 @@ final class CsvTable {
   private static final CSVFormat FORMAT =
       CSVFormat.DEFAULT.builder().setRecordSeparator('\n').get();
 
+  private static final int CHUNK_CHARS = 1 << 16;
+
   private final List<String> header;
 
   CsvTable(String... header) {
     this.header = List.of(header);
   }
 
-  byte[] encode(Stream<List<?>> rows) {
-    StringBuilder text = new StringBuilder();
-    Stream.concat(Stream.of(header), rows)
-        .forEachOrdered(
-            row -> {
-              try {
-                FORMAT.printRecord(text, row.toArray());
-              } catch (IOException e) {
-                throw new UncheckedIOException(e);
-              }
-            });
-    return text.toString().getBytes(UTF_8);
+  void encode(Stream<List<?>> rows, OutputStream output) throws IOException {
+    StringBuilder chunk = new StringBuilder();
+    try {
+      Stream.concat(Stream.of(header), rows)
+          .forEachOrdered(
+              row -> {
+                try {
+                  FORMAT.printRecord(chunk, row.toArray());
+                  if (chunk.length() >= CHUNK_CHARS) {
+                    flushChunk(chunk, output);
+                  }
+                } catch (IOException e) {
+                  throw new UncheckedIOException(e);
+                }
+              });
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+    flushChunk(chunk, output);
+  }
+
+  private static void flushChunk(StringBuilder chunk, OutputStream output) throws IOException {
+    output.write(chunk.toString().getBytes(UTF_8));
+    chunk.setLength(0);
   }
 
   /**
    * Passes each row after the header to {@code consumer}; throws an unchecked exception if
-   * malformed.
+   * malformed. Leaves {@code content} open.
    */
-  void decode(byte[] content, Consumer<CSVRecord> consumer) {
-    try (CSVParser parser = CSVParser.parse(new ByteArrayInputStream(content), UTF_8, FORMAT)) {
-      Iterator<CSVRecord> rows = parser.iterator();
+  void decode(InputStream content, Consumer<CSVRecord> consumer) {
+    try {
+      Iterator<CSVRecord> rows = CSVParser.parse(content, UTF_8, FORMAT).iterator();
       if (!rows.hasNext() || !rows.next().toList().equals(header)) {
         throw new IllegalArgumentException("expected the header " + String.join(",", header));
       }

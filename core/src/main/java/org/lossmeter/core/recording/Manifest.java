@@ -3,13 +3,19 @@ package org.lossmeter.core.recording;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.security.DigestInputStream;
+import java.security.MessageDigest;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.lossmeter.core.DamagedRecordingException;
@@ -39,8 +45,8 @@ public final class Manifest {
   }
 
   /** Returns the manifest line of one file. */
-  public static String formatLine(String fileName, byte[] content) {
-    return Sha256.computeHex(content) + "  " + fileName + "\n";
+  public static String formatLine(Path file) throws IOException {
+    return Sha256.computeHex(file) + "  " + file.getFileName() + "\n";
   }
 
   /** Parses {@code text}, which must list each of {@link #LISTED_FILES} once and nothing else. */
@@ -64,22 +70,37 @@ public final class Manifest {
 
   /** Returns the text of the manifest in {@code directory}. */
   public static String readText(Path directory) throws IOException {
-    return new String(readFile(directory, FILE_NAME), UTF_8);
-  }
-
-  /** Returns the content of {@code fileName} after checking its digest. */
-  public byte[] readVerified(Path directory, String fileName) throws IOException {
-    byte[] content = readFile(directory, fileName);
-    if (!Sha256.computeHex(content).equals(digestsByFile.get(fileName))) {
-      throw new DamagedRecordingException(
-          fileName + " does not match its checksum in " + FILE_NAME);
+    try (InputStream input = openFile(directory, FILE_NAME)) {
+      return new String(input.readAllBytes(), UTF_8);
     }
-    return content;
   }
 
-  private static byte[] readFile(Path directory, String fileName) throws IOException {
+  /** Checks the digest of {@code fileName}. */
+  public void verifyFile(Path directory, String fileName) throws IOException {
+    readVerified(directory, fileName, input -> fileName);
+  }
+
+  /**
+   * Streams {@code fileName} through {@code decoder}, and returns its result only if the bytes that
+   * it was given match their digest. The decoder must leave the stream open.
+   */
+  public <T> T readVerified(Path directory, String fileName, Function<InputStream, T> decoder)
+      throws IOException {
+    MessageDigest digest = Sha256.createDigest();
+    try (InputStream input = new DigestInputStream(openFile(directory, fileName), digest)) {
+      T result = decoder.apply(input);
+      input.transferTo(OutputStream.nullOutputStream());
+      if (!HexFormat.of().formatHex(digest.digest()).equals(digestsByFile.get(fileName))) {
+        throw new DamagedRecordingException(
+            fileName + " does not match its checksum in " + FILE_NAME);
+      }
+      return result;
+    }
+  }
+
+  private static InputStream openFile(Path directory, String fileName) throws IOException {
     try {
-      return Files.readAllBytes(directory.resolve(fileName));
+      return Files.newInputStream(directory.resolve(fileName));
     } catch (NoSuchFileException e) {
       throw new DamagedRecordingException(fileName + " is missing", e);
     }

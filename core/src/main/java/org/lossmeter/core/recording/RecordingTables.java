@@ -3,6 +3,7 @@ package org.lossmeter.core.recording;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -14,6 +15,7 @@ import org.lossmeter.core.Json;
 import org.lossmeter.core.Marker;
 import org.lossmeter.core.Outcome;
 import org.lossmeter.core.Outcomes;
+import org.lossmeter.core.StreamedContent;
 
 /**
  * Codecs for the recording's CSV files. Decoders throw an unchecked exception on malformed input.
@@ -28,19 +30,21 @@ public final class RecordingTables {
 
   private RecordingTables() {}
 
-  public static byte[] encodeEvents(List<Event> events) {
-    return EVENTS.encode(
-        events.stream()
-            .map(
-                event ->
-                    List.of(
-                        event.source(),
-                        event.kind(),
-                        event.node(),
-                        new String(Json.toBytes(event.details()), UTF_8))));
+  public static StreamedContent encodeEvents(List<Event> events) {
+    return output ->
+        EVENTS.encode(
+            events.stream()
+                .map(
+                    event ->
+                        List.of(
+                            event.source(),
+                            event.kind(),
+                            event.node(),
+                            new String(Json.toBytes(event.details()), UTF_8))),
+            output);
   }
 
-  public static List<Event> decodeEvents(byte[] content) {
+  public static List<Event> decodeEvents(InputStream content) {
     List<Event> events = new ArrayList<>();
     EVENTS.decode(
         content,
@@ -53,21 +57,23 @@ public final class RecordingTables {
     return events;
   }
 
-  public static byte[] encodeOutcomes(Outcomes outcomes) {
-    return OUTCOMES.encode(
-        outcomes
-            .streamRanges()
-            .map(
-                range ->
-                    List.of(
-                        range.clientId(),
-                        range.firstSequence(),
-                        range.lastSequence(),
-                        range.outcome().getLabel(),
-                        range.node())));
+  public static StreamedContent encodeOutcomes(Outcomes outcomes) {
+    return output ->
+        OUTCOMES.encode(
+            outcomes
+                .streamRanges()
+                .map(
+                    range ->
+                        List.of(
+                            range.clientId(),
+                            range.firstSequence(),
+                            range.lastSequence(),
+                            range.outcome().getLabel(),
+                            range.node())),
+            output);
   }
 
-  public static Outcomes decodeOutcomes(byte[] content) {
+  public static Outcomes decodeOutcomes(InputStream content) {
     Outcomes outcomes = new Outcomes();
     OUTCOMES.decode(
         content,
@@ -81,15 +87,17 @@ public final class RecordingTables {
     return outcomes;
   }
 
-  public static byte[] encodeMarkers(List<Marker> markers) {
-    return MARKERS.encode(
-        markers.stream()
-            .map(
-                marker ->
-                    List.of(marker.clientId(), marker.step(), marker.before(), marker.after())));
+  public static StreamedContent encodeMarkers(List<Marker> markers) {
+    return output ->
+        MARKERS.encode(
+            markers.stream()
+                .map(
+                    marker ->
+                        List.of(marker.clientId(), marker.step(), marker.before(), marker.after())),
+            output);
   }
 
-  public static List<Marker> decodeMarkers(byte[] content) {
+  public static List<Marker> decodeMarkers(InputStream content) {
     List<Marker> markers = new ArrayList<>();
     MARKERS.decode(
         content,
@@ -103,13 +111,18 @@ public final class RecordingTables {
     return markers;
   }
 
-  public static byte[] encodeIdentities(IdentitySet identities) {
-    return IDENTITIES.encode(
-        identities.listRanges().stream()
-            .map(range -> List.of(range.clientId(), range.firstSequence(), range.lastSequence())));
+  public static StreamedContent encodeIdentities(IdentitySet identities) {
+    return output ->
+        IDENTITIES.encode(
+            identities
+                .streamRanges()
+                .map(
+                    range ->
+                        List.of(range.clientId(), range.firstSequence(), range.lastSequence())),
+            output);
   }
 
-  public static IdentitySet decodeIdentities(byte[] content) {
+  public static IdentitySet decodeIdentities(InputStream content) {
     IdentitySet identities = new IdentitySet();
     IDENTITIES.decode(
         content,

@@ -10,11 +10,11 @@ import org.lossmeter.core.IdentitySet;
 import org.lossmeter.core.scan.PageTable.PageKey;
 
 /**
- * One bit per identity, in uncompressed pages that are allocated on first use. Not thread-safe. See
- * journal/reconciliation.md for the comparison with compressed bitmaps.
+ * One bit per identity, in uncompressed pages that grow with their highest sequence number. Not
+ * thread-safe. See journal/reconciliation.md for the comparison with compressed bitmaps.
  */
 final class PagedBitset {
-  /** A page holds 2^15 sequence numbers of one client in 4 KiB. */
+  /** A page holds 2^15 sequence numbers of one client in up to 4 KiB. */
   static final int PAGE_SHIFT = 15;
 
   private static final int WORD_SHIFT = 6;
@@ -32,6 +32,10 @@ final class PagedBitset {
     }
     long[] words = pages[pageNumber];
     int wordIndex = (int) (sequence >>> WORD_SHIFT) & (WORDS_PER_PAGE - 1);
+    if (wordIndex >= words.length) {
+      words = Arrays.copyOf(words, 2 * Integer.highestOneBit(wordIndex));
+      pages[pageNumber] = words;
+    }
     long mask = 1L << sequence;
     long word = words[wordIndex];
     words[wordIndex] = word | mask;
@@ -57,7 +61,7 @@ final class PagedBitset {
     if (pageCount == pages.length) {
       pages = Arrays.copyOf(pages, 2 * pageCount);
     }
-    pages[pageCount++] = new long[WORDS_PER_PAGE];
+    pages[pageCount++] = new long[1];
   }
 
   private static void addRuns(PageKey key, BitSet bits, IdentitySet identities) {

@@ -1,18 +1,15 @@
 package org.lossmeter.load.stream;
 
-import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import org.lossmeter.core.Marker;
 import org.lossmeter.core.Outcome;
-import org.lossmeter.core.OutcomeRange;
 import org.lossmeter.core.Outcomes;
 
 /** One client's reservations and outcomes, rebuilt from its records in stream order. */
 final class ClientReplay {
   private final int clientId;
-  private final List<OutcomeRange> closedRuns = new ArrayList<>();
+  private final Outcomes outcomes;
   private final Set<String> markedSteps = new HashSet<>();
   private Outcome openRunOutcome = Outcome.ACKNOWLEDGED;
   private long openRunFirstSequence = 1;
@@ -22,8 +19,10 @@ final class ClientReplay {
   private long markedThrough;
   private long releasedAbove = Long.MAX_VALUE;
 
-  ClientReplay(int clientId) {
+  /** Adds each run of equal outcomes to {@code outcomes} as soon as the run ends. */
+  ClientReplay(int clientId, Outcomes outcomes) {
     this.clientId = clientId;
+    this.outcomes = outcomes;
   }
 
   void addReservation(long count) {
@@ -90,22 +89,20 @@ final class ClientReplay {
     return requireReserved(sentThrough) >= Math.max(resolvedThrough, markedThrough);
   }
 
-  /** Adds every issued write once. Released numbers were never issued. */
-  void exportOutcomes(Outcomes outcomes) {
-    closeRun();
-    for (OutcomeRange run : closedRuns) {
-      outcomes.add(clientId, run.firstSequence(), run.lastSequence(), run.outcome(), run.node());
-    }
+  /**
+   * Adds the issued writes without an outcome to {@code target}. Released numbers were never
+   * issued.
+   */
+  void exportUncovered(Outcomes target) {
     long issuedThrough = Math.min(reservedThrough, releasedAbove);
     if (resolvedThrough < issuedThrough) {
-      outcomes.add(clientId, resolvedThrough + 1, issuedThrough, Outcome.UNCOVERED, "");
+      target.add(clientId, resolvedThrough + 1, issuedThrough, Outcome.UNCOVERED, "");
     }
   }
 
-  private void closeRun() {
+  void closeRun() {
     if (openRunFirstSequence <= resolvedThrough) {
-      closedRuns.add(
-          new OutcomeRange(clientId, openRunFirstSequence, resolvedThrough, openRunOutcome, node));
+      outcomes.add(clientId, openRunFirstSequence, resolvedThrough, openRunOutcome, node);
       openRunFirstSequence = resolvedThrough + 1;
     }
   }

@@ -18,6 +18,7 @@ import org.lossmeter.core.Outcomes;
 public final class WorkerReplay {
   private final Int2ObjectHashMap<ClientReplay> clients = new Int2ObjectHashMap<>();
   private final Map<Integer, Long> markByClientId = new TreeMap<>();
+  private final Outcomes recordedOutcomes = new Outcomes();
   private final List<Marker> markers = new ArrayList<>();
 
   /** Takes the next entry of the worker's own stream. */
@@ -66,7 +67,9 @@ public final class WorkerReplay {
     if (marksValid) {
       markByClientId.forEach((clientId, mark) -> getClient(clientId).releaseAbove(mark));
     }
-    clients.values().forEach(client -> client.exportOutcomes(outcomes));
+    clients.values().forEach(ClientReplay::closeRun);
+    outcomes.addAll(recordedOutcomes);
+    clients.values().forEach(client -> client.exportUncovered(outcomes));
     return new TreeSet<>(clients.keySet());
   }
 
@@ -75,6 +78,7 @@ public final class WorkerReplay {
   }
 
   private ClientReplay getClient(int clientId) {
-    return clients.computeIfAbsent(clientId, ClientReplay::new);
+    return clients.computeIfAbsent(
+        clientId, (int newId) -> new ClientReplay(newId, recordedOutcomes));
   }
 }

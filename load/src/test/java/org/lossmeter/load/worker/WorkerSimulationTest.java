@@ -194,7 +194,7 @@ class WorkerSimulationTest {
       IdentitySet sent = new IdentitySet();
       database.writes.forEach(write -> sent.add(write.clientId, write.sequence, write.sequence));
       assertThat(sent.getCardinality()).as("distinct identities").isEqualTo(database.writes.size());
-      assertThat(sent.subtract(outcomes.getIssued()).listRanges())
+      assertThat(sent.subtract(outcomes.getIssued()).streamRanges())
           .as("sent without a committed reservation")
           .isEmpty();
       for (Write write : database.writes) {

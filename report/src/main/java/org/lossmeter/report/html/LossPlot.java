@@ -92,7 +92,7 @@ public record LossPlot(
     for (int band = 0; band < bandCount; band++) {
       BitSet columns = new BitSet(WIDTH);
       for (LossWindow window : selectBand(windows, band, bandCount)) {
-        for (LossWindow.LostRange range : window.ranges()) {
+        for (LossWindow.LostRange range : window.listCoveringRanges()) {
           // The write at offset n covers the interval from n - 1 to n, so offset 0 ends at the
           // fault.
           int left = scale.toX(Objects.requireNonNull(range.firstOffset()).doubleValue() - 1);

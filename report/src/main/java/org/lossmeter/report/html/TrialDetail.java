@@ -2,7 +2,9 @@ package org.lossmeter.report.html;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.core.Format1Migration;
 import org.lossmeter.core.TrialResult;
 import org.lossmeter.report.TrialFiles;
 import org.lossmeter.report.view.TrialView;
@@ -10,6 +12,8 @@ import org.lossmeter.report.view.TrialView;
 /** The template model of one attempt: its figures and whichever plots its files allow. */
 public record TrialDetail(
     TrialView view, @Nullable LossPlot lossPlot, @Nullable LoadPlot loadPlot) {
+  public static final int MAX_WINDOW_ROWS = 10_000;
+
   static TrialDetail read(Path trialDirectory, TrialResult result, int maxPlotSegments)
       throws IOException {
     return new TrialDetail(
@@ -18,11 +22,18 @@ public record TrialDetail(
         LoadPlot.read(trialDirectory.resolve(TrialFiles.METRICS)));
   }
 
+  public boolean hasOmittedRanges() {
+    return view.result().lossWindows().stream().anyMatch(window -> window.omitted() != null);
+  }
+
   /** Answers the question "Did the failover lose acknowledged writes?". */
   public String formatAnswer() {
     return switch (view.result().verdict()) {
       case LOSS -> "Yes, writes were lost.";
-      case ZERO_LOSS -> "No, every one survived.";
+      case ZERO_LOSS ->
+          Format1Migration.isFormat1(Objects.requireNonNull(view.result().trial()))
+              ? "No loss was found, on the weaker evidence of format 1."
+              : "No, every one survived.";
       case INCONCLUSIVE -> "Not shown: the trial is inconclusive.";
       case INVALID -> "Unknown: the trial is invalid.";
     };

@@ -7,22 +7,16 @@ import static org.lossmeter.report.view.Table.Column.ofText;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.lossmeter.core.Counts;
-import org.lossmeter.core.FailoverEvidence;
-import org.lossmeter.core.LoadEvidence;
 import org.lossmeter.core.LossBounds;
 import org.lossmeter.core.LossWindow;
 import org.lossmeter.core.Outcome;
-import org.lossmeter.core.SealEvidence;
-import org.lossmeter.core.TrialRecord;
 import org.lossmeter.core.TrialResult;
 import org.lossmeter.core.Verdict;
 import org.lossmeter.core.WindowSummary;
-import org.lossmeter.report.campaign.RecordedSettings;
 
 /** The sentences and tables that the text and HTML reports of a trial share. */
 public record TrialView(TrialResult result) {
@@ -43,7 +37,12 @@ public record TrialView(TrialResult result) {
         + formatCount(bounds.lower())
         + " to "
         + formatCount(bounds.upper())
-        + (bounds.lower() == bounds.upper() ? " (exact)." : ".");
+        + (bounds.lower() == bounds.upper() ? " (exact)." : ".")
+        + (counts.acknowledgedLogOnly() == 0
+            ? ""
+            : " The new primary has "
+                + formatCount(counts.acknowledgedLogOnly(), "acknowledged write")
+                + " only in its log, which no query returns.");
   }
 
   public List<String> listReasons() {
@@ -90,48 +89,21 @@ public record TrialView(TrialResult result) {
 
   /** Returns what was tested and the evidence that the trial ran as planned. */
   public List<String> listEvidence() {
-    TrialRecord trial = result.trial();
-    if (trial == null) {
-      return List.of();
-    }
-    List<String> lines = new ArrayList<>();
-    lines.add("Tested: " + RecordedSettings.describeDatabase(trial.settings()));
-    FailoverEvidence failover = trial.failover();
-    lines.add(
-        "Fault: "
-            + trial.fault()
-            + (failover == null
-                ? ""
-                : String.format(
-                    Locale.ROOT,
-                    "; primary %s in term %d, then %s in term %d",
-                    failover.oldPrimary(),
-                    failover.oldTerm(),
-                    failover.newPrimary(),
-                    failover.newTerm())));
-    LoadEvidence load = trial.load();
-    lines.add(
-        "Load: "
-            + RecordedSettings.describeLoad(trial.settings())
-            + (load == null
-                ? ""
-                : "; "
-                    + formatCount(load.skippedSlots(), "scheduled write")
-                    + " skipped without a connection"));
-    SealEvidence seal = trial.seal();
-    if (seal != null && load != null) {
-      lines.add(
-          String.format(
-              Locale.ROOT,
-              "Ledger: stalled clients for %,d ms; longest quorum gap %,d ms (limit %,d ms)",
-              load.ledgerStallMillis(),
-              seal.longestQuorumGapMillis(),
-              seal.quorumTimeoutMillis()));
-    }
-    if (result.counts() != null && !trial.logReadable()) {
-      lines.add("Final read: the log is not readable, so presence rests on the state");
-    }
-    return lines;
+    return createEvidenceView().map(EvidenceView::listEvidence).orElse(List.of());
+  }
+
+  /** Returns the facts that limit what the verdict shows. */
+  public List<String> listCaveats() {
+    return createEvidenceView().map(EvidenceView::listCaveats).orElse(List.of());
+  }
+
+  /** Returns whether the fault ended, as it was allowed to, with the same node as primary. */
+  public boolean isRecovery() {
+    return createEvidenceView().filter(EvidenceView::isRecovery).isPresent();
+  }
+
+  private Optional<EvidenceView> createEvidenceView() {
+    return Optional.ofNullable(result.trial()).map(trial -> new EvidenceView(result, trial));
   }
 
   public Optional<String> formatRerunCommand() {
@@ -173,7 +145,7 @@ public record TrialView(TrialResult result) {
                 formatCount(counts.countAcknowledged()),
                 formatCount(counts.acknowledgedPresent()),
                 formatCount(counts.lost()),
-                "-"),
+                formatCount(counts.acknowledgedLogOnly())),
             formatUnacknowledged(
                 Outcome.UNANSWERED, counts.unansweredPresent(), counts.unansweredAbsent()),
             formatUnacknowledged(
@@ -204,7 +176,7 @@ public record TrialView(TrialResult result) {
         formatCount(window.lost()),
         formatRange(extent.firstSequence(), extent.lastSequence()),
         extent.formatOffsets(),
-        formatCount(window.ranges().size()),
+        formatCount(window.countRanges()),
         window.resolution() == null ? "-" : formatCount(window.resolution()));
   }
 
