@@ -22,11 +22,17 @@ public final class AgentClient implements AutoCloseable {
   private final RpcClient<AgentApi> client;
   private final AgentApi api;
 
+  /** A second connection, opened on first use, so that no heartbeat queues behind a file. */
+  private final RpcClient<AgentApi> transferClient;
+
   public AgentClient(Endpoint endpoint, Credentials credentials, EventLoopGroup group) {
     client =
         RpcClient.create(
             AgentApi.class, endpoint, credentials.clientContext(), credentials.handshake(), group);
     api = client.getProxy();
+    transferClient =
+        RpcClient.create(
+            AgentApi.class, endpoint, credentials.clientContext(), credentials.handshake(), group);
   }
 
   public AgentApi getApi() {
@@ -65,12 +71,14 @@ public final class AgentClient implements AutoCloseable {
                   offset <= Files.size(directory.resolve(name));
                   offset += AttemptFiles.CHUNK_BYTES) {
                 awaitReply(
-                    api.stageChunk(
-                        attemptId,
-                        digest,
-                        name,
-                        offset,
-                        input.readNBytes(AttemptFiles.CHUNK_BYTES)));
+                    transferClient
+                        .getProxy()
+                        .stageChunk(
+                            attemptId,
+                            digest,
+                            name,
+                            offset,
+                            input.readNBytes(AttemptFiles.CHUNK_BYTES)));
               }
             }
           }
@@ -97,6 +105,7 @@ public final class AgentClient implements AutoCloseable {
   @Override
   public void close() {
     client.close();
+    transferClient.close();
   }
 
   private void downloadArea(String attemptId, FileArea area, Path directory) throws IOException {
@@ -112,7 +121,7 @@ public final class AgentClient implements AutoCloseable {
       long offset = 0;
       byte[] chunk;
       do {
-        chunk = awaitReply(api.readChunk(attemptId, area, name, offset));
+        chunk = awaitReply(transferClient.getProxy().readChunk(attemptId, area, name, offset));
         output.write(chunk);
         offset += chunk.length;
       } while (chunk.length == AttemptFiles.CHUNK_BYTES);

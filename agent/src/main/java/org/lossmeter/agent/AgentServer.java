@@ -13,6 +13,7 @@ import org.lossmeter.agent.service.AttemptRegistry;
 import org.lossmeter.core.UsageException;
 import org.lossmeter.settings.Endpoint;
 import org.lossmeter.settings.LocalConfiguration;
+import org.lossmeter.transport.EventLoops;
 import org.lossmeter.transport.Polling;
 import org.lossmeter.transport.RpcServer;
 
@@ -21,8 +22,14 @@ public final class AgentServer implements AutoCloseable {
   /** The previous agent of a killed campaign may still be stopping its processes. */
   private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(15);
 
+  private static final int RPC_THREAD_COUNT = 2;
+
   private final FileChannel lockFile;
   private final AttemptRegistry attempts;
+
+  /** Apart from the link proxies' event loops, so that replication traffic delays no heartbeat. */
+  private final EventLoopGroup rpcGroup;
+
   private final RpcServer server;
   private final Endpoint endpoint;
 
@@ -49,10 +56,11 @@ public final class AgentServer implements AutoCloseable {
           "Another agent uses the data directory " + options.dataDirectory() + ".");
     }
     attempts = new AttemptRegistry(options, group);
+    rpcGroup = EventLoops.createGroup(RPC_THREAD_COUNT, "agent-rpc");
     try {
       server =
           RpcServer.start(
-              group,
+              rpcGroup,
               address.host(),
               address.port(),
               credentials.handshake(),
@@ -82,6 +90,7 @@ public final class AgentServer implements AutoCloseable {
   }
 
   private void releaseDataDirectory() throws IOException {
+    EventLoops.shutDownGroup(rpcGroup);
     try (lockFile) {
       attempts.shutDownAttempts();
     }

@@ -17,6 +17,7 @@ import org.lossmeter.agent.process.OsProcesses;
 import org.lossmeter.agent.service.BlockingTasks;
 import org.lossmeter.core.Durations;
 import org.lossmeter.settings.Endpoint;
+import org.lossmeter.settings.Signal;
 import org.lossmeter.transport.EventLoops;
 import org.slf4j.LoggerFactory;
 
@@ -39,6 +40,7 @@ public final class LocalAgent implements AutoCloseable {
   private final Endpoint endpoint;
   private final EventLoopGroup group;
   private final AgentClient client;
+  private volatile boolean shuttingDown;
 
   private LocalAgent(Process process, Credentials credentials) throws IOException {
     this.process = process;
@@ -88,8 +90,23 @@ public final class LocalAgent implements AutoCloseable {
     return process.isAlive();
   }
 
+  /** Continues the agent whenever it is stopped from now on, so that it can delete its data. */
+  public void prepareShutdown() {
+    shuttingDown = true;
+    try {
+      if (OsProcesses.isStopped(process.toHandle())) {
+        OsProcesses.sendSignal(Signal.CONT, List.of(process.toHandle()));
+      }
+    } catch (IOException e) {
+      LoggerFactory.getLogger(LocalAgent.class).warn("cannot continue the local agent", e);
+    }
+  }
+
   /** {@code stopDuration} is counted in samples, so a pause of this process does not add to it. */
   private void checkProcessState(Duration stopDuration) {
+    if (shuttingDown) {
+      prepareShutdown();
+    }
     boolean stopped = OsProcesses.isStopped(process.toHandle());
     if (stopped && stopDuration.compareTo(STOP_TIMEOUT) >= 0) {
       LoggerFactory.getLogger(LocalAgent.class)

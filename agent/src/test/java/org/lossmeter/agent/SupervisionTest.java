@@ -1,9 +1,11 @@
 package org.lossmeter.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -182,6 +184,46 @@ class SupervisionTest extends AgentFixture {
     waitUntil(() -> log.toFile().length() > 0);
     assertThat(log).hasContent("cannot start database-3: the server binary is missing");
     assertThat(getProcess().unplannedExits()).isEqualTo(1);
+  }
+
+  @Test
+  void stopsRestartingAProcessInACrashLoopAndReportsItsError() {
+    // The controller's classes are not on this module's class path.
+    startAttempt("controller");
+
+    waitUntil(() -> !api.getAttempt(ATTEMPT_ID).join().failures().isEmpty());
+
+    assertThat(api.getAttempt(ATTEMPT_ID).join().failures().get(0).description())
+        .contains("crash loop", "controller exited with code 1", "ClassNotFoundException");
+    int incarnation = getProcess().incarnation();
+    await().during(OBSERVATION_PERIOD).until(() -> getProcess().incarnation() == incarnation);
+  }
+
+  @Test
+  void faultStartSurvivesRestartAndIsRefusedAfterStop() throws IOException {
+    startAttempt(SHELL);
+    assertThat(api.getAttempt(ATTEMPT_ID).join().faultBegan()).isFalse();
+
+    api.recordFaultStart(ATTEMPT_ID).join();
+    api.stopAttempt(GENERATION, ATTEMPT_ID, true).join();
+    restartAgent();
+
+    assertThat(api.getAttempt(ATTEMPT_ID).join().faultBegan()).isTrue();
+    assertThatThrownBy(() -> api.recordFaultStart(ATTEMPT_ID).join())
+        .hasMessageContaining("has been stopped");
+  }
+
+  @Test
+  void deletesAttemptAlthoughNoFileCanBeWritten() throws IOException {
+    startShell();
+    Path attemptDirectory = getDataDirectory().resolve("attempts").resolve(ATTEMPT_ID);
+    // A directory at a temporary file's path fails each write of that file, as a full disk does.
+    Files.createDirectory(attemptDirectory.resolve("private/attempt.json.tmp"));
+    Files.createDirectory(getDataDirectory().resolve("generation.json.tmp"));
+
+    api.deleteAttempt(GENERATION + 1, ATTEMPT_ID).join();
+
+    assertThat(attemptDirectory).doesNotExist();
   }
 
   @Test

@@ -11,6 +11,7 @@ import org.lossmeter.coordinator.fleet.FleetOptions;
 import org.lossmeter.core.UsageException;
 import org.lossmeter.settings.Inventory;
 import org.lossmeter.settings.InventoryLoader;
+import org.lossmeter.settings.LocalConfiguration;
 import picocli.CommandLine.Option;
 
 /** The options that {@code trial} and {@code campaign} share. */
@@ -75,10 +76,13 @@ final class RunOptionsMixin {
       }
       return new FleetOptions(List.of(), null, localConfigurationFile);
     }
-    if (localConfigurationFile != null) {
-      throw new UsageException("with --inventory, pass --local-config to each agent instead");
+    LocalConfiguration configuration = LocalConfiguration.load(localConfigurationFile);
+    if (localConfigurationFile != null && configuration.clusters().isEmpty()) {
+      throw new UsageException(
+          "with --inventory, pass hooks and binary_directories in each agent's --local-config instead");
     }
     Inventory inventory = InventoryLoader.load(inventoryFile);
-    return new FleetOptions(inventory.agents(), credentialsDirectory, null);
+    return new FleetOptions(
+        inventory.agents(), inventory.network(), credentialsDirectory, localConfigurationFile);
   }
 }

@@ -29,6 +29,8 @@ public record RunOptions(
   }
 
   Fleet openFleet() throws IOException {
-    return Fleet.open(fleet, getLocalDataDirectory(), log);
+    Fleet opened = Fleet.open(fleet, getLocalDataDirectory(), log);
+    cancellation.addListener(opened::prepareShutdown);
+    return opened;
   }
 }

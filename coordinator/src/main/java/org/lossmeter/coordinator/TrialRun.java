@@ -68,7 +68,7 @@ public final class TrialRun {
       Preflight.checkMachines(List.of(settings), machines, options.log());
       StoredAttempt.requireInactive(StoredAttempt.listAttempts(fleet).values().stream());
       Placement placement =
-          Placer.requirePlacement(ResourceModel.listProcesses(settings), machines);
+          Placer.requirePlacement(ResourceModel.estimateDemand(settings), machines);
       AttemptInfo info = AttemptPlans.createInfo(settings, Map.of(), placement);
       fleet.claimAgents();
       logStart(info, placement);
@@ -111,7 +111,8 @@ public final class TrialRun {
     Path directory = options.outputDirectory();
     info.writeInvalidRecording(
         directory,
-        new Invalidity(Reason.HARNESS_FAILED, "the local agent exited unexpectedly"),
+        new Invalidity(Reason.HARNESS_FAILED, "the local agent exited unexpectedly")
+            .withCause(Invalidity.Cause.AGENT_LOST),
         List.of());
     TrialResult result = TrialAnalyzer.analyze(directory.resolve(TrialFiles.RECORDING));
     TrialReport.write(directory, result);

@@ -63,6 +63,11 @@ public record AttemptPlan(
 
   /** Returns this plan with the nodes of {@code cluster} as its database nodes, and no proxies. */
   public AttemptPlan attachCluster(AttachedCluster cluster) {
+    return attachNodes(cluster.nodes());
+  }
+
+  /** Like {@link #attachCluster}, for a caller that knows only the addresses. */
+  public AttemptPlan attachNodes(List<Endpoint> nodes) {
     List<ProcessPlan> attached = new ArrayList<>(processes);
     attached.replaceAll(
         process ->
@@ -73,7 +78,7 @@ public record AttemptPlan(
                     process.role(),
                     process.number(),
                     process.agent(),
-                    cluster.nodes().get(process.number() - 1)));
+                    nodes.get(process.number() - 1)));
     return new AttemptPlan(
         attemptId, token, labels, settings, attached, List.of(), controllerGeneration);
   }

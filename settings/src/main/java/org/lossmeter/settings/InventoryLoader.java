@@ -13,8 +13,8 @@ import org.lossmeter.settings.yaml.Value;
 import org.lossmeter.settings.yaml.YamlFile;
 
 /**
- * Reads {@code hosts} and a default {@code port}. An entry may have its own port, and ranges such
- * as {@code db[001-300]}.
+ * Reads {@code hosts}, a default {@code port} and {@code network}. An entry may have its own port,
+ * and ranges such as {@code db[001-300]}.
  */
 public final class InventoryLoader {
   public static final int DEFAULT_PORT = 7400;
@@ -29,6 +29,11 @@ public final class InventoryLoader {
     Section section = new Section(document.asMap());
     int port = section.getInt("port", DEFAULT_PORT, 1, 65_535);
     List<Value> hosts = section.getList("hosts", MAX_AGENTS, Function.identity());
+    NetworkCapacity network =
+        section
+            .findValue("network")
+            .map(value -> value.asRecord(InventoryLoader::readNetwork))
+            .orElse(NetworkCapacity.DEFAULT);
     section.refuseUnknownNames();
     Set<Endpoint> agents = new LinkedHashSet<>();
     hosts.forEach(
@@ -36,7 +41,14 @@ public final class InventoryLoader {
     if (agents.isEmpty()) {
       throw document.createError("lists no hosts");
     }
-    return new Inventory(List.copyOf(agents));
+    return new Inventory(List.copyOf(agents), network);
+  }
+
+  private static NetworkCapacity readNetwork(Section section) {
+    NetworkCapacity defaults = NetworkCapacity.DEFAULT;
+    return new NetworkCapacity(
+        section.getInt("packets_per_second", defaults.packetsPerSecond(), 1_000, Integer.MAX_VALUE),
+        section.getInt("megabits_per_second", defaults.megabitsPerSecond(), 1, Integer.MAX_VALUE));
   }
 
   private static void expandEntry(Value entry, String text, int defaultPort, Set<Endpoint> agents) {

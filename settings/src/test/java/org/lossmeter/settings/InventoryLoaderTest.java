@@ -24,6 +24,13 @@ class InventoryLoaderTest {
         .containsExactly("db09:7000", "db10:7000", "r1n9:81", "r1n10:81", "r2n9:81", "r2n10:81");
   }
 
+  @Test
+  void readsNetworkCapacityWithDefaults() throws IOException {
+    assertThat(loadText("hosts: a").network()).isEqualTo(NetworkCapacity.DEFAULT);
+    assertThat(loadText("hosts: a\nnetwork: {packets_per_second: 2_000_000}").network())
+        .isEqualTo(new NetworkCapacity(2_000_000, NetworkCapacity.DEFAULT.megabitsPerSecond()));
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

@@ -33,7 +33,7 @@ public final class OsProcesses {
    * Sends {@code signal} to the live ones among {@code handles}. For SIGSTOP, waits until none of
    * their threads can execute another instruction.
    */
-  static void sendSignal(Signal signal, List<ProcessHandle> handles) throws IOException {
+  public static void sendSignal(Signal signal, List<ProcessHandle> handles) throws IOException {
     switch (signal) {
       case KILL -> handles.forEach(ProcessHandle::destroyForcibly);
       case TERM -> handles.forEach(ProcessHandle::destroy);

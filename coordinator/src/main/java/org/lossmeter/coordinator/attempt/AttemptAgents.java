@@ -10,16 +10,23 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.agent.AgentApi;
+import org.lossmeter.agent.AttemptProgress;
 import org.lossmeter.agent.AttemptStatus;
+import org.lossmeter.agent.Phase;
 import org.lossmeter.coordinator.fleet.Fleet;
 import org.lossmeter.coordinator.fleet.Replies;
 import org.lossmeter.coordinator.placement.Placement;
 import org.lossmeter.core.Event;
+import org.lossmeter.core.Invalidity;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.Endpoint;
 import org.lossmeter.settings.TrialSettings;
+import org.lossmeter.transport.RpcException;
 
-/** Blocking operations on the agents of one attempt. Each runs on all its agents at once. */
+/**
+ * Blocking operations on the agents of one attempt. Each runs on all its agents at once. A machine
+ * that fails to start, stop, read or delete an attempt gets no trial for a while.
+ */
 public final class AttemptAgents {
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration OPERATION_TIMEOUT = Duration.ofMinutes(3);
@@ -39,15 +46,11 @@ public final class AttemptAgents {
   }
 
   public Replies<Void> stopAttempt(boolean keepData) {
-    return callApi(
-        agents,
-        OPERATION_TIMEOUT,
-        api -> api.stopAttempt(fleet.getGeneration(), attemptId, keepData));
+    return runOperation(agents, api -> api.stopAttempt(fleet.getGeneration(), attemptId, keepData));
   }
 
   public Replies<Void> deleteAttempt() {
-    return callApi(
-        agents, OPERATION_TIMEOUT, api -> api.deleteAttempt(fleet.getGeneration(), attemptId));
+    return runOperation(agents, api -> api.deleteAttempt(fleet.getGeneration(), attemptId));
   }
 
   Replies<List<Endpoint>> prepareAttempt(TrialSettings settings, Placement placement) {
@@ -63,13 +66,16 @@ public final class AttemptAgents {
                         attemptId,
                         settings,
                         AttemptPlans.countPorts(placement, agent)));
-    fleet.recordSetup(replies);
+    replies.failures().keySet().forEach(fleet::recordFailure);
     return replies;
   }
 
+  Replies<List<Endpoint>> listClusterNodes(TrialSettings settings) {
+    return runOperation(agents, api -> api.listClusterNodes(settings));
+  }
+
   Replies<Void> sendPlan(Collection<Endpoint> recipients, AttemptPlan plan) {
-    return callApi(
-        recipients, OPERATION_TIMEOUT, api -> api.startAttempt(fleet.getGeneration(), plan));
+    return runOperation(recipients, api -> api.startAttempt(fleet.getGeneration(), plan));
   }
 
   /** Also renews the attempt's leases. */
@@ -85,6 +91,13 @@ public final class AttemptAgents {
         .get(agent);
   }
 
+  /** Leaves {@code invalidity} with the agents, for a later coordinator that adopts the attempt. */
+  Replies<Void> publishAbort(Invalidity invalidity) {
+    AttemptProgress progress =
+        new AttemptProgress(Phase.ABORTED, 0, 0, 0, 0, "", null, invalidity, null);
+    return callApi(agents, STATUS_TIMEOUT, api -> api.publishProgress(attemptId, progress));
+  }
+
   Replies<Void> confirmExternalStep(String step) {
     return callApi(agents, STATUS_TIMEOUT, api -> api.confirmExternalStep(attemptId, step));
   }
@@ -95,19 +108,17 @@ public final class AttemptAgents {
   }
 
   List<Event> readEvents() {
-    return callApi(agents, OPERATION_TIMEOUT, api -> api.readEvents(attemptId))
-        .values()
-        .values()
-        .stream()
+    return runOperation(agents, api -> api.readEvents(attemptId)).values().values().stream()
         .flatMap(List::stream)
         .toList();
   }
 
   Replies<Void> fetchRecording(Endpoint source, Path directory) {
-    return fleet.callAgents(
-        List.of(source),
-        TRANSFER_TIMEOUT,
-        (agent, client) -> client.fetchRecording(attemptId, directory));
+    return recordErrors(
+        fleet.callAgents(
+            List.of(source),
+            TRANSFER_TIMEOUT,
+            (agent, client) -> client.fetchRecording(attemptId, directory)));
   }
 
   /** Gives each of several agents a subdirectory, because a moved controller has two logs. */
@@ -126,6 +137,24 @@ public final class AttemptAgents {
                           ? directory
                           : directory.resolve(agent.host() + "-" + agent.port()))));
     }
+    return recordErrors(replies);
+  }
+
+  private <T> Replies<T> runOperation(
+      Collection<Endpoint> recipients, Function<AgentApi, CompletableFuture<T>> request) {
+    return recordErrors(callApi(recipients, OPERATION_TIMEOUT, request));
+  }
+
+  /** Covers the errors that agents report. Heartbeats cover the agents that are unreachable. */
+  private <T> Replies<T> recordErrors(Replies<T> replies) {
+    replies
+        .failures()
+        .forEach(
+            (agent, failure) -> {
+              if (failure instanceof RpcException) {
+                fleet.recordFailure(agent);
+              }
+            });
     return replies;
   }
 

@@ -1,33 +1,80 @@
 package org.lossmeter.coordinator.attempt;
 
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
+import org.lossmeter.settings.Action;
+import org.lossmeter.settings.FailoverSettings;
 import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.TrialSettings;
 
 /**
  * The time after which the coordinator abandons an attempt. The controller has its own deadline for
- * each phase, so this one expires only if the controller hangs or all machines are lost.
+ * each phase, so this one expires only if the controller hangs or all machines are lost. Not
+ * thread-safe.
  */
 final class AttemptDeadline {
   /** Covers set-up, seal and recording. */
   private static final Duration FIXED_ALLOWANCE = Duration.ofMinutes(10);
 
-  private AttemptDeadline() {}
+  private static final Duration RATE_SEARCH_ALLOWANCE = Duration.ofMinutes(10);
+
+  /** Covers a step that waits for an operator, a hook or a server's start. */
+  private static final Duration BLOCKING_STEP_ALLOWANCE = Duration.ofMinutes(5);
+
+  private static final Set<Action> BLOCKING_ACTIONS =
+      Set.of(Action.EXTERNAL, Action.RESTART, Action.WIPE, Action.SNAPSHOT, Action.SWITCHOVER);
+
+  /** Each further election restarts the settle time, and a read that overlaps one is repeated. */
+  private static final int MAX_SETTLE_COUNT = 4;
+
+  private final TrialSettings settings;
+  private Duration loadDuration;
+  private long sentCount;
+
+  AttemptDeadline(TrialSettings settings) {
+    this.settings = settings;
+    this.loadDuration =
+        Collections.max(List.of(settings.load().computeDuration(), settings.computeFaultOffset()));
+  }
+
+  /** With a measured rate, {@code load.writes} takes as long as the load is seen to need. */
+  void recordProgress(long newSentCount, Duration elapsed) {
+    Long writeCount = settings.load().writes();
+    if (settings.load().autoRate()
+        && writeCount != null
+        && sentCount < Math.min(newSentCount, writeCount)) {
+      loadDuration = Collections.max(List.of(loadDuration, elapsed));
+    }
+    sentCount = newSentCount;
+  }
 
   /** Allows half the load's duration for replica catch-up and the final read. */
-  static Duration computeTimeout(TrialSettings settings) {
-    Duration load = settings.load().computeDuration();
-    Duration failover = settings.failover().deadline();
+  Duration computeTimeout() {
+    FailoverSettings failover = settings.failover();
+    Duration phases =
+        FIXED_ALLOWANCE
+            .plus(settings.load().autoRate() ? RATE_SEARCH_ALLOWANCE : Duration.ZERO)
+            .plus(loadDuration)
+            .plus(loadDuration.dividedBy(2))
+            .plus(settings.load().timeout())
+            .plus(failover.deadline().plus(failover.settleTime()).multipliedBy(MAX_SETTLE_COUNT));
     return Stream.concat(
             settings.fault().steps().stream(),
             settings.harnessFaults().stream().flatMap(fault -> fault.steps().stream()))
-        .map(step -> computeStepTimeout(step, failover))
-        .reduce(FIXED_ALLOWANCE.plus(load).plus(load.dividedBy(2)).plus(failover), Duration::plus);
+        .map(this::computeStepTimeout)
+        .reduce(phases, Duration::plus);
   }
 
-  private static Duration computeStepTimeout(FaultStep step, Duration failoverTimeout) {
-    Duration duration = step.duration() == null ? Duration.ZERO : step.duration();
-    return step.until() == null ? duration : duration.plus(failoverTimeout);
+  /** Any step's effect may be held, or its condition awaited, until {@code failover.deadline}. */
+  private Duration computeStepTimeout(FaultStep step) {
+    return settings
+        .failover()
+        .deadline()
+        .plus(Objects.requireNonNullElse(step.duration(), Duration.ZERO))
+        .plus(BLOCKING_ACTIONS.contains(step.action()) ? BLOCKING_STEP_ALLOWANCE : Duration.ZERO);
   }
 }

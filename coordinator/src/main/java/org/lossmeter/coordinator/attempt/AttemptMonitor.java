@@ -4,21 +4,23 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.agent.AttemptProgress;
 import org.lossmeter.agent.AttemptStatus;
-import org.lossmeter.agent.Phase;
+import org.lossmeter.agent.ProcessFailure;
+import org.lossmeter.coordinator.fleet.Replies;
 import org.lossmeter.coordinator.placement.Placer;
-import org.lossmeter.core.Durations;
 import org.lossmeter.core.Invalidity;
 import org.lossmeter.core.Reason;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.Endpoint;
+import org.lossmeter.transport.RpcException;
 
 /**
  * Polls a running attempt's agents until it ends. Forwards operators' confirmations, and moves the
@@ -35,6 +37,7 @@ final class AttemptMonitor {
   private final Path directory;
 
   private final Set<Endpoint> agentsWithOldPlan = new HashSet<>();
+  private final Set<String> reportedProcesses = new HashSet<>();
   private AttemptPlan plan;
   private long changeCount;
   private @Nullable Long controllerMissingSinceMillis;
@@ -64,39 +67,37 @@ final class AttemptMonitor {
    */
   Invalidity awaitEnd(Invalidity stopped, Consumer<AttemptProgress> listener)
       throws IOException, InterruptedException {
-    Duration timeout = AttemptDeadline.computeTimeout(plan.settings());
+    AttemptDeadline deadline = new AttemptDeadline(plan.settings());
     do {
-      Map<Endpoint, AttemptStatus> statuses = pollStatuses();
+      AttemptPoll poll = pollStatuses();
+      reportFailures(poll);
       AttemptProgress progress = state.getProgress();
       if (progress != null) {
         listener.accept(progress);
+        deadline.recordProgress(progress.sent(), Duration.ofMillis(state.getElapsedMillis()));
         if (progress.abort() != null) {
           return progress.abort();
         }
       }
-      List<Endpoint> activeAgents =
-          statuses.entrySet().stream()
-              .filter(entry -> entry.getValue().active())
-              .map(Map.Entry::getKey)
-              .toList();
-      Endpoint controllerAgent = AttemptPlans.getControllerAgent(plan);
-      boolean committed =
-          statuses.values().stream().anyMatch(status -> status.committedDigest() != null);
-      if (state.getPhase() == Phase.DONE
-          || (committed && !activeAgents.contains(controllerAgent))) {
-        return new Invalidity(Reason.HARNESS_FAILED, "no agent delivered the committed recording");
+      Optional<Invalidity> completion = poll.findCompletion();
+      if (completion.isPresent()) {
+        return completion.get();
       }
-      if (activeAgents.isEmpty() && !statuses.isEmpty()) {
+      Optional<ProcessFailure> failure = poll.findFatalFailure();
+      if (failure.isPresent()) {
+        context.fleet().recordFailure(plan.getProcess(failure.get().name()).agent());
+        return new Invalidity(Reason.HARNESS_FAILED, failure.get().description());
+      }
+      List<Endpoint> activeAgents = poll.listActiveAgents();
+      if (activeAgents.isEmpty() && !poll.statuses().isEmpty()) {
         return stopped;
       }
+      Duration timeout = deadline.computeTimeout();
       if (state.getElapsedMillis() > timeout.toMillis()) {
-        return new Invalidity(
-            Reason.HARNESS_FAILED,
-            "the attempt missed its deadline of %s in phase %s"
-                .formatted(Durations.format(timeout), ProgressText.formatPhase(state.getPhase())));
+        return poll.explainMissedDeadline(timeout);
       }
       forwardConfirmation();
-      superviseController(activeAgents);
+      superviseController(activeAgents, poll.lostAgents());
       distributePlan(activeAgents);
     } while (awaitNextPoll());
     return Interruptions.createInvalidity(context.cancellation().getCause());
@@ -109,11 +110,42 @@ final class AttemptMonitor {
     }
   }
 
-  Map<Endpoint, AttemptStatus> pollStatuses() throws IOException {
-    Map<Endpoint, AttemptStatus> statuses = agents.pollStatuses().values();
+  AttemptPoll pollStatuses() throws IOException {
+    Replies<AttemptStatus> replies = agents.pollStatuses();
     context.fleet().requireControl();
-    state.recordStatuses(statuses, AttemptPlans.getControllerAgent(plan));
-    return statuses;
+    state.recordStatuses(replies.values(), AttemptPlans.getControllerAgent(plan));
+    Set<Endpoint> lostAgents = new LinkedHashSet<>();
+    replies
+        .values()
+        .forEach(
+            (agent, status) -> {
+              if (!status.active()) {
+                lostAgents.add(agent);
+              }
+            });
+    replies
+        .failures()
+        .forEach(
+            (agent, failure) -> {
+              // An agent that came back with an empty disk refuses the poll.
+              if (failure instanceof RpcException || context.fleet().isLost(agent)) {
+                lostAgents.add(agent);
+              }
+            });
+    return new AttemptPoll(plan, state.getPhase(), replies.values(), lostAgents);
+  }
+
+  boolean hasControllerMoved() {
+    return plan.controllerGeneration() > 0;
+  }
+
+  /** A fatal failure appears in the attempt's result instead. */
+  private void reportFailures(AttemptPoll poll) {
+    for (ProcessFailure failure : poll.listFailures()) {
+      if (poll.findFatalFailure().isEmpty() && reportedProcesses.add(failure.name())) {
+        context.log().accept("Warning: " + failure.description());
+      }
+    }
   }
 
   /**
@@ -147,14 +179,15 @@ final class AttemptMonitor {
   }
 
   /** If no agent answers, the coordinator itself is probably cut off, and the trial runs on. */
-  private void superviseController(List<Endpoint> activeAgents) {
+  private void superviseController(List<Endpoint> activeAgents, Set<Endpoint> lostAgents) {
     Endpoint oldAgent = AttemptPlans.getControllerAgent(plan);
     long nowMillis = state.getElapsedMillis();
     if (activeAgents.isEmpty() || activeAgents.contains(oldAgent)) {
       controllerMissingSinceMillis = null;
     } else if (controllerMissingSinceMillis == null) {
       controllerMissingSinceMillis = nowMillis;
-    } else if (nowMillis - controllerMissingSinceMillis > CONTROLLER_TIMEOUT.toMillis()) {
+    } else if (nowMillis - controllerMissingSinceMillis > CONTROLLER_TIMEOUT.toMillis()
+        && lostAgents.contains(oldAgent)) {
       Endpoint newAgent =
           Placer.chooseControllerAgent(AttemptPlans.recoverPlacement(plan), activeAgents)
               .orElseThrow();

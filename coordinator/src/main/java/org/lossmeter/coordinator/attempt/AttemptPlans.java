@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import org.lossmeter.coordinator.placement.Placement;
 import org.lossmeter.coordinator.placement.ProcessDemand;
 import org.lossmeter.coordinator.placement.ResourceModel;
+import org.lossmeter.coordinator.placement.TrialDemand;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.Endpoint;
 import org.lossmeter.settings.ProcessPlan;
@@ -47,12 +48,13 @@ public final class AttemptPlans {
   /** Returns the resources that a running attempt occupies. */
   public static Placement recoverPlacement(AttemptPlan plan) {
     Map<Endpoint, List<ProcessDemand>> processesByAgent = new LinkedHashMap<>();
-    for (ProcessDemand process : ResourceModel.listProcesses(plan.settings())) {
+    TrialDemand demand = ResourceModel.estimateDemand(plan.settings());
+    for (ProcessDemand process : demand.processes()) {
       processesByAgent
           .computeIfAbsent(plan.getProcess(process.getName()).agent(), agent -> new ArrayList<>())
           .add(process);
     }
-    return new Placement(processesByAgent, /* undersized= */ false);
+    return new Placement(processesByAgent, demand.traffic(), /* undersized= */ false);
   }
 
   /** Returns one port for each process on {@code agent}, plus one for each of their proxies. */

@@ -25,8 +25,11 @@ import org.lossmeter.core.TrialAnalyzer;
 import org.lossmeter.core.TrialResult;
 import org.lossmeter.report.TrialFiles;
 import org.lossmeter.report.TrialReport;
+import org.lossmeter.settings.AttachedCluster;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.Endpoint;
+import org.lossmeter.settings.Role;
+import org.lossmeter.settings.TrialSettings;
 
 /**
  * Takes one attempt from its placement to its result files. A failure on an agent makes the result
@@ -50,6 +53,7 @@ public final class AttemptRunner {
   private @Nullable TrialMetrics metrics;
   private Map<Endpoint, Map<String, Long>> diskUsage = Map.of();
   private boolean recordingUnfetched;
+  private boolean adopted;
 
   public AttemptRunner(
       AttemptContext context, Path directory, AttemptInfo info, Placement placement) {
@@ -68,31 +72,33 @@ public final class AttemptRunner {
     info.writeTo(directory);
     AttemptPlan plan;
     try {
-      plan =
-          AttemptPlans.createPlan(
-              info,
-              placement,
-              agents.prepareAttempt(info.settings(), placement).requireAll("set-up"));
-      plan =
-          context
-              .localConfiguration()
-              .findCluster(info.settings())
-              .map(plan::attachCluster)
-              .orElse(plan);
-      agents.sendPlan(plan.getAgents(), plan).requireAll("process start-up");
+      plan = preparePlan();
     } catch (IOException e) {
-      return collectResult(new Invalidity(Reason.HARNESS_FAILED, String.valueOf(e.getMessage())));
+      return collectResult(
+          new Invalidity(Reason.HARNESS_FAILED, String.valueOf(e.getMessage())).markBeforeFault());
+    }
+    Replies<Void> started = agents.sendPlan(plan.getAgents(), plan);
+    if (!started.failures().isEmpty()) {
+      Invalidity invalidity =
+          new Invalidity(Reason.HARNESS_FAILED, started.describeFailures("process start-up"));
+      // Neither an agent's own error nor a timeout is an IOException.
+      boolean disconnected =
+          started.failures().values().stream().anyMatch(IOException.class::isInstance);
+      return collectResult(
+          disconnected ? invalidity.withCause(Invalidity.Cause.AGENT_LOST) : invalidity);
     }
     return followAttempt(
         plan,
         new Invalidity(
-            Reason.HARNESS_FAILED, "the attempt's agents restarted, or its leases expired"),
+                Reason.HARNESS_FAILED, "the attempt's agents restarted, or its leases expired")
+            .withCause(Invalidity.Cause.AGENT_LOST),
         listener);
   }
 
   /** Like {@link #runAttempt}, for an attempt that is already running or has ended. */
   public TrialResult adoptAttempt(AttemptPlan plan) throws IOException, InterruptedException {
     info.writeTo(directory);
+    adopted = true;
     return followAttempt(plan, Interruptions.COORDINATOR_EXIT, progress -> {});
   }
 
@@ -141,6 +147,32 @@ public final class AttemptRunner {
     return state.getProgress();
   }
 
+  private AttemptPlan preparePlan() throws IOException {
+    TrialSettings settings = info.settings();
+    AttemptPlan plan =
+        AttemptPlans.createPlan(
+            info, placement, agents.prepareAttempt(settings, placement).requireAll("set-up"));
+    String clusterName = settings.database().cluster();
+    if (clusterName == null) {
+      return plan;
+    }
+    // Each agent refuses a plan whose nodes differ from its own configuration.
+    AttachedCluster cluster = context.localConfiguration().clusters().get(clusterName);
+    return cluster != null
+        ? plan.attachCluster(cluster)
+        : plan.attachNodes(
+            agents.listClusterNodes(settings).requireAll("set-up").values().iterator().next());
+  }
+
+  /** Requires a stopped attempt on every agent on which a controller may have run. */
+  private boolean isStoppedBeforeFault() {
+    boolean controllerMayHaveMoved = adopted || (monitor != null && monitor.hasControllerMoved());
+    Map<Endpoint, AttemptStatus> statuses = agents.pollStatuses().values();
+    return placement.listAgents(role -> controllerMayHaveMoved || role == Role.CONTROLLER).stream()
+        .map(statuses::get)
+        .allMatch(status -> status != null && !status.active() && !status.faultBegan());
+  }
+
   private TrialResult followAttempt(
       AttemptPlan plan, Invalidity stopped, Consumer<AttemptProgress> listener)
       throws IOException, InterruptedException {
@@ -159,9 +191,15 @@ public final class AttemptRunner {
     diskUsage = agents.measureDiskUsage();
     List<Event> events = List.of();
     if (state.getPhase() != Phase.DONE) {
+      if (invalidity.cause() == null) {
+        // An adopted attempt that is merely stopped counts as interrupted, and a rerun replaces it.
+        agents.publishAbort(invalidity);
+      }
       events = agents.readEvents();
       // A stopped attempt accepts no commit, so the search for a recording below is final.
       agents.stopAttempt(/* keepData= */ true);
+    } else {
+      placement.processesByAgent().keySet().forEach(context.fleet()::recordSuccess);
     }
     while (!COLLECTION_PERMITS.tryAcquire(LEASE_RENEWAL_SECONDS, TimeUnit.SECONDS)) {
       agents.pollStatuses();
@@ -169,7 +207,11 @@ public final class AttemptRunner {
     try {
       if (!fetchRecording()) {
         context.fleet().requireControl();
-        info.writeInvalidRecording(directory, invalidity, events);
+        // A recording that could not be fetched may hold a loss from before the fault.
+        boolean beforeFault =
+            state.getPhase() != Phase.DONE && !recordingUnfetched && isStoppedBeforeFault();
+        info.writeInvalidRecording(
+            directory, beforeFault ? invalidity.markBeforeFault() : invalidity, events);
       }
       logFailures(agents.fetchLogs(directory.resolve(TrialFiles.LOGS)), "Fetching logs");
       Path recordingDirectory = directory.resolve(TrialFiles.RECORDING);

@@ -1,7 +1,9 @@
 package org.lossmeter.coordinator.attempt;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -11,8 +13,17 @@ public final class Cancellation {
   private final AtomicReference<String> cause = new AtomicReference<>();
   private final CountDownLatch latch = new CountDownLatch(1);
 
+  private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+
+  /** {@code listener} runs on the cancelling thread, before any attempt sees the cancellation. */
+  public void addListener(Runnable listener) {
+    listeners.add(listener);
+  }
+
   public void cancel(String newCause) {
-    cause.compareAndSet(null, newCause);
+    if (cause.compareAndSet(null, newCause)) {
+      listeners.forEach(Runnable::run);
+    }
     latch.countDown();
   }
 

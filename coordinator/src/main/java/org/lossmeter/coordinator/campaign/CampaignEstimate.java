@@ -13,9 +13,9 @@ import org.lossmeter.coordinator.attempt.ProgressText;
 import org.lossmeter.coordinator.placement.MachineLoad;
 import org.lossmeter.coordinator.placement.Placement;
 import org.lossmeter.coordinator.placement.Placer;
-import org.lossmeter.coordinator.placement.ProcessDemand;
 import org.lossmeter.coordinator.placement.ResourceModel;
 import org.lossmeter.coordinator.placement.Resources;
+import org.lossmeter.coordinator.placement.TrialDemand;
 import org.lossmeter.core.Numbers;
 import org.lossmeter.core.UsageException;
 
@@ -24,7 +24,7 @@ public final class CampaignEstimate {
   private static final Duration DEFAULT_TARGET_DURATION = Duration.ofHours(8);
 
   /** Trials with equal shapes need the same resources for the same time. */
-  private record Shape(List<ProcessDemand> processes, Duration duration) {}
+  private record Shape(TrialDemand demand, Duration duration) {}
 
   private final CampaignPlan plan;
   private final List<MachineLoad> machines;
@@ -37,7 +37,9 @@ public final class CampaignEstimate {
     this.limits = limits;
     for (CampaignTrial trial : plan.trials()) {
       trialCounts.merge(
-          new Shape(trial.listProcesses(), trial.estimateDuration()), 1, Integer::sum);
+          new Shape(ResourceModel.estimateDemand(trial.settings()), trial.estimateDuration()),
+          1,
+          Integer::sum);
     }
   }
 
@@ -91,8 +93,8 @@ public final class CampaignEstimate {
     int limit = Math.min(limits.maxParallel(), plan.trials().size());
     for (Map.Entry<Shape, Integer> entry : trialCounts.entrySet()) {
       Shape shape = entry.getKey();
-      Placer.requirePlacement(shape.processes, machines);
-      int parallelCount = Placer.countConcurrentTrials(shape.processes, machines, limit);
+      Placer.requirePlacement(shape.demand, machines);
+      int parallelCount = Placer.countConcurrentTrials(shape.demand, machines, limit);
       shared = shared.plus(sumDuration(shape).dividedBy(parallelCount));
       int roundCount = (entry.getValue() + parallelCount - 1) / parallelCount;
       if (shape.duration.multipliedBy(roundCount).compareTo(longest) > 0) {
@@ -109,9 +111,9 @@ public final class CampaignEstimate {
   }
 
   private Resources computeDemand(Shape shape) {
-    return Placer.placeTrial(shape.processes, machines, 0)
+    return Placer.findPlacement(shape.demand, machines)
         .map(Placement::sumResources)
-        .orElseGet(() -> ResourceModel.sumResources(shape.processes));
+        .orElseGet(() -> ResourceModel.sumResources(shape.demand.processes()));
   }
 
   private Duration sumDuration(Shape shape) {

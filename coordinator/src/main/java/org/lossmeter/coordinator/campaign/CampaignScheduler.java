@@ -5,11 +5,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.lossmeter.coordinator.campaign.RunningAttempts.Completion;
-import org.lossmeter.coordinator.fleet.Fleet;
-import org.lossmeter.coordinator.placement.BalancedPlacer;
 import org.lossmeter.coordinator.placement.Placement;
 import org.lossmeter.coordinator.placement.Placer;
-import org.lossmeter.core.Reason;
+import org.lossmeter.coordinator.placement.ResourceModel;
 import org.lossmeter.report.CampaignResult;
 
 /**
@@ -75,9 +73,7 @@ public final class CampaignScheduler {
       publisher.publishProgress(getElapsed());
       Optional<Completion> completion = running.awaitCompletion(TICK_INTERVAL);
       while (completion.isPresent()) {
-        concurrency.recordCompletion(
-            running.countAttempts() + 1,
-            completion.get().summary().reasons().contains(Reason.UNDER_LOAD));
+        concurrency.recordCompletion(running.countAttempts() + 1, completion.get().isDegraded());
         publisher.logCompletion(completion.get());
         completion = running.awaitCompletion(Duration.ZERO);
       }
@@ -97,35 +93,13 @@ public final class CampaignScheduler {
   }
 
   private void startTrials(List<CampaignTrial> trials) {
-    Fleet fleet = context.getFleet();
-    double utilization =
-        Placer.computeUtilization(queue.sumDemand(trials), fleet.listAvailableMachines());
-    if (utilization <= 1 && startBalancedTrials(trials)) {
-      return;
-    }
-    for (CampaignTrial trial : trials) {
-      Optional<Placement> placement =
-          Placer.placeTrial(trial.listProcesses(), fleet.listAvailableMachines(), utilization);
-      if (placement.isEmpty()) {
-        return;
-      }
-      running.startAttempt(trial, placement.get());
-    }
-  }
-
-  /** Starts all {@code trials} on evenly loaded machines, or returns false and starts none. */
-  private boolean startBalancedTrials(List<CampaignTrial> trials) {
-    Optional<List<Placement>> placements =
-        BalancedPlacer.placeTrials(
-            trials.stream().map(CampaignTrial::listProcesses).toList(),
+    List<Placement> placements =
+        Placer.placeTrials(
+            trials.stream().map(trial -> ResourceModel.estimateDemand(trial.settings())).iterator(),
             context.getFleet().listAvailableMachines());
-    if (placements.isEmpty()) {
-      return false;
+    for (int index = 0; index < placements.size(); index++) {
+      running.startAttempt(trials.get(index), placements.get(index));
     }
-    for (int index = 0; index < trials.size(); index++) {
-      running.startAttempt(trials.get(index), placements.get().get(index));
-    }
-    return true;
   }
 
   private Duration getElapsed() {

@@ -20,6 +20,7 @@ import org.lossmeter.coordinator.attempt.AttemptRunner;
 import org.lossmeter.coordinator.attempt.DataRetention;
 import org.lossmeter.coordinator.attempt.ProgressText;
 import org.lossmeter.coordinator.placement.Placement;
+import org.lossmeter.core.Reason;
 import org.lossmeter.core.TrialResult;
 import org.lossmeter.report.AttemptReader;
 import org.lossmeter.report.rules.AttemptSummary;
@@ -31,7 +32,12 @@ import org.lossmeter.settings.AttemptPlan;
  * scheduler's thread.
  */
 final class RunningAttempts implements AutoCloseable {
-  record Completion(AttemptKey key, AttemptSummary summary) {}
+  record Completion(AttemptKey key, AttemptSummary summary) {
+    /** Returns whether the attempt shows the symptoms of overloaded machines. */
+    boolean isDegraded() {
+      return summary.isDegradedBeforeFault() || summary.reasons().contains(Reason.UNDER_LOAD);
+    }
+  }
 
   private final CampaignContext context;
   private final TrialQueue queue;
@@ -121,8 +127,10 @@ final class RunningAttempts implements AutoCloseable {
           if (context.getFleet().isLocal() && !DataRetention.isKept(directory)) {
             runner.deleteAgentFiles();
           }
+          Completion completion = new Completion(key, summary);
+          context.getFleet().getReservations().recordHealth(placement, completion.isDegraded());
           release.run();
-          return new Completion(key, summary);
+          return completion;
         });
   }
 }

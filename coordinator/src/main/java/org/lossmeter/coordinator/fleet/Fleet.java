@@ -25,7 +25,9 @@ import org.lossmeter.coordinator.placement.MachineLoad;
 import org.lossmeter.coordinator.placement.Resources;
 import org.lossmeter.core.UsageException;
 import org.lossmeter.settings.Endpoint;
+import org.lossmeter.settings.NetworkCapacity;
 import org.lossmeter.transport.EventLoops;
+import org.lossmeter.transport.Failures;
 
 /** The agents of one run, served by a fixed number of threads. Thread-safe. */
 public final class Fleet implements Closeable {
@@ -34,7 +36,7 @@ public final class Fleet implements Closeable {
   private static final int EVENT_LOOP_THREADS = 2;
 
   private final Map<Endpoint, Machine> machines = new LinkedHashMap<>();
-  private final Reservations reservations = new Reservations();
+  private final Reservations reservations;
   private final Closeable connections;
   private final @Nullable LocalAgent localAgent;
   private final Heartbeats heartbeats;
@@ -43,7 +45,9 @@ public final class Fleet implements Closeable {
       Map<Endpoint, AgentClient> clients,
       Closeable connections,
       @Nullable LocalAgent localAgent,
+      NetworkCapacity network,
       Consumer<String> log) {
+    this.reservations = new Reservations(network);
     clients.forEach((agent, client) -> machines.put(agent, new Machine(agent, client)));
     this.connections = connections;
     this.localAgent = localAgent;
@@ -79,7 +83,7 @@ public final class Fleet implements Closeable {
     }
     return new MachineLoad(
         new Endpoint("localhost", 0),
-        Reservations.computeCapacity(MachineInfo.measure(existing)),
+        Reservations.computeCapacity(MachineInfo.measure(existing), NetworkCapacity.DEFAULT),
         Resources.NONE);
   }
 
@@ -100,8 +104,7 @@ public final class Fleet implements Closeable {
       BiFunction<Endpoint, AgentClient, CompletableFuture<T>> request) {
     Map<Endpoint, CompletableFuture<T>> calls = new LinkedHashMap<>();
     for (Endpoint agent : agents) {
-      // After a resume, stored plans name the port that the previous local agent had.
-      Machine machine = machines.get(localAgent == null ? agent : localAgent.getEndpoint());
+      Machine machine = findMachine(agent);
       calls.put(
           agent,
           machine == null
@@ -122,10 +125,28 @@ public final class Fleet implements Closeable {
         .toList();
   }
 
-  /** Withholds new trials from the machines on which a set-up failed, for longer each time. */
-  public void recordSetup(Replies<?> replies) {
-    replies.values().keySet().forEach(agent -> getMachine(agent).recordSetup(true));
-    replies.failures().keySet().forEach(agent -> getMachine(agent).recordSetup(false));
+  /** Withholds new trials from a machine that failed an attempt, for longer each time. */
+  public void recordFailure(Endpoint agent) {
+    recordOutcome(agent, /* succeeded= */ false);
+  }
+
+  /** Ends the growth of the backoff of a machine that completed an attempt. */
+  public void recordSuccess(Endpoint agent) {
+    recordOutcome(agent, /* succeeded= */ true);
+  }
+
+  /** Returns whether {@code agent} has missed its heartbeats or is not in the inventory. */
+  public boolean isLost(Endpoint agent) {
+    Machine machine = findMachine(agent);
+    return machine == null || machine.isLost();
+  }
+
+  /** Continues a stopped local agent and waits for its reply, so that it can clean up. */
+  public void prepareShutdown() {
+    if (localAgent != null) {
+      localAgent.prepareShutdown();
+      heartbeats.probeMachines(machines.values().stream().filter(Machine::isLost).toList());
+    }
   }
 
   public boolean isLocal() {
@@ -163,11 +184,13 @@ public final class Fleet implements Closeable {
         Map.of(agent.getEndpoint(), agent.getClient()),
         () -> stopLocalAgent(agent, dataDirectory),
         agent,
+        options.network(),
         log);
   }
 
   /** Also deletes the agent's directory, unless it holds kept data or an uncollected attempt. */
   private static void stopLocalAgent(LocalAgent agent, Path dataDirectory) throws IOException {
+    agent.prepareShutdown();
     boolean empty =
         agent
             .getClient()
@@ -198,7 +221,20 @@ public final class Fleet implements Closeable {
           clients.values().forEach(AgentClient::close);
           EventLoops.shutDownGroup(group);
         };
-    return new Fleet(clients, connections, /* localAgent= */ null, log);
+    return new Fleet(clients, connections, /* localAgent= */ null, options.network(), log);
+  }
+
+  private void recordOutcome(Endpoint agent, boolean succeeded) {
+    Machine machine = findMachine(agent);
+    // With one machine, a backoff would send no trial elsewhere.
+    if (machine != null && machines.size() > 1) {
+      machine.recordOutcome(succeeded);
+    }
+  }
+
+  /** After a resume, stored plans name the port that the previous local agent had. */
+  private @Nullable Machine findMachine(Endpoint agent) {
+    return machines.get(localAgent == null ? agent : localAgent.getEndpoint());
   }
 
   private Machine getMachine(Endpoint agent) {
@@ -223,7 +259,7 @@ public final class Fleet implements Closeable {
               getMachine(agent).markLost();
               log.accept(
                   "Machine %s is unreachable; continuing without it: %s"
-                      .formatted(agent, Replies.describeFailure(failure)));
+                      .formatted(agent, Failures.describeFailure(failure)));
             });
   }
 }

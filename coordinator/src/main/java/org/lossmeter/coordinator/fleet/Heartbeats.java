@@ -11,12 +11,15 @@ import org.lossmeter.agent.AgentApi;
 import org.lossmeter.agent.MachineInfo;
 
 /**
- * Probes every agent from one timer thread. A heartbeat refreshes the machine's capacity and
- * repeats the claim, which fences an older coordinator on machines that join late.
+ * Probes every agent from one timer thread. A heartbeat refreshes the machine's capacity and makes
+ * a missing claim, which fences an older coordinator on machines that join late.
  */
 final class Heartbeats {
   private static final long INTERVAL_SECONDS = 3;
-  private static final long TIMEOUT_SECONDS = 10;
+  private static final long PROBE_TIMEOUT_SECONDS = 20;
+
+  /** Longer than the failure detector waits: on a congested network, a late reply still counts. */
+  private static final long REPLY_TIMEOUT_SECONDS = 60;
 
   private final Collection<Machine> machines;
   private final Reservations reservations;
@@ -41,14 +44,21 @@ final class Heartbeats {
 
   /** Returns once the first heartbeat has completed on every machine that is not lost. */
   void start() {
-    machines.stream()
-        .filter(machine -> !machine.isLost())
-        .map(machine -> sendHeartbeat(machine))
-        .toList()
-        .forEach(CompletableFuture::join);
+    probeMachines(machines.stream().filter(machine -> !machine.isLost()).toList());
 
     timer.scheduleWithFixedDelay(
         () -> sendHeartbeats(), INTERVAL_SECONDS, INTERVAL_SECONDS, TimeUnit.SECONDS);
+  }
+
+  /** Sends a heartbeat to each of {@code recipients}, and waits for the replies. */
+  void probeMachines(Collection<Machine> recipients) {
+    recipients.stream()
+        .map(
+            machine ->
+                sendHeartbeat(machine)
+                    .completeOnTimeout(false, PROBE_TIMEOUT_SECONDS, TimeUnit.SECONDS))
+        .toList()
+        .forEach(CompletableFuture::join);
   }
 
   long getGeneration() {
@@ -76,14 +86,16 @@ final class Heartbeats {
     }
     AgentApi api = machine.getClient().getApi();
     return api.getMachine()
-        .orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .orTimeout(REPLY_TIMEOUT_SECONDS, TimeUnit.SECONDS)
         .thenCompose(
             info -> {
               if (info.generation() > generation.get()) {
                 fenced = true;
               }
               reservations.updateCapacity(machine.getEndpoint(), info);
-              return api.claim(generation.get()).orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS);
+              return info.generation() == generation.get()
+                  ? CompletableFuture.allOf()
+                  : api.claim(generation.get()).orTimeout(REPLY_TIMEOUT_SECONDS, TimeUnit.SECONDS);
             })
         .handle(
             (claimed, failure) -> {

@@ -28,7 +28,7 @@ final class Machine {
   /** Heartbeats that must be answered before the next trial may start here. */
   private int remainingBackoff;
 
-  private int setupBackoff = 1;
+  private int lastBackoff = 1;
 
   Machine(Endpoint endpoint, AgentClient client) {
     this.endpoint = endpoint;
@@ -72,15 +72,15 @@ final class Machine {
   }
 
   /**
-   * A machine that fails every set-up is always idle, so without a backoff it would attract the
+   * A machine that fails every attempt is always idle, so without a backoff it would attract the
    * queued trials and use up their reruns.
    */
-  synchronized void recordSetup(boolean succeeded) {
+  synchronized void recordOutcome(boolean succeeded) {
     if (succeeded) {
-      setupBackoff = 1;
+      lastBackoff = 1;
     } else if (remainingBackoff <= 1) {
-      setupBackoff = Math.min(setupBackoff * BACKOFF_FACTOR, MAX_BACKOFF_HEARTBEATS);
-      remainingBackoff = setupBackoff;
+      lastBackoff = Math.min(lastBackoff * BACKOFF_FACTOR, MAX_BACKOFF_HEARTBEATS);
+      remainingBackoff = lastBackoff;
     }
   }
 

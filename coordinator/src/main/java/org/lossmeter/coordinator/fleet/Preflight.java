@@ -10,8 +10,8 @@ import org.lossmeter.agent.MachineRequirements;
 import org.lossmeter.coordinator.placement.MachineLoad;
 import org.lossmeter.coordinator.placement.Placement;
 import org.lossmeter.coordinator.placement.Placer;
-import org.lossmeter.coordinator.placement.ProcessDemand;
 import org.lossmeter.coordinator.placement.ResourceModel;
+import org.lossmeter.coordinator.placement.TrialDemand;
 import org.lossmeter.core.UsageException;
 import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.LocalConfiguration;
@@ -30,9 +30,8 @@ public final class Preflight {
     LocalConfiguration configuration = LocalConfiguration.load(options.localConfigurationFile());
     for (TrialSettings settings : trials) {
       Adapters.validateSettings(settings);
-      // The coordinator needs the addresses even if it runs no agent.
-      configuration.findCluster(settings);
       if (options.isLocal()) {
+        configuration.findCluster(settings);
         MachineRequirements.checkOpenFileLimit(settings.load());
         Adapters.checkMachine(settings, configuration);
         checkHooks(settings, configuration);
@@ -57,17 +56,22 @@ public final class Preflight {
     if (options.isLocal()) {
       List<MachineLoad> machines = List.of(Fleet.measureLocalMachine(outputDirectory));
       trials.forEach(
-          settings -> Placer.requirePlacement(ResourceModel.listProcesses(settings), machines));
+          settings -> Placer.requirePlacement(ResourceModel.estimateDemand(settings), machines));
     }
   }
 
   /** Checks that each trial fits, and warns of machines that are too small. */
   public static void checkMachines(
       Collection<TrialSettings> trials, List<MachineLoad> machines, Consumer<String> log) {
-    List<List<ProcessDemand>> demands =
-        trials.stream().map(ResourceModel::listProcesses).distinct().toList();
-    for (List<ProcessDemand> processes : demands) {
-      Placement placement = Placer.requirePlacement(processes, machines);
+    List<TrialDemand> demands =
+        trials.stream().map(ResourceModel::estimateDemand).distinct().toList();
+    for (TrialDemand demand : demands) {
+      Placement placement = Placer.requirePlacement(demand, machines);
+      if (!placement.addReservations(machines).stream().allMatch(MachineLoad::hasEnoughNetwork)
+          && machines.size() > 1) {
+        log.accept(
+            "Warning: a trial needs more packets or bytes per second than the inventory's network setting allows, so its machines run no other trial.");
+      }
       if (isOverloaded(placement, machines)) {
         log.accept(
             "Warning: a trial needs about %s. Its machines have fewer cores, so they run no other trial, and it may end inconclusive (under_load)."
@@ -76,9 +80,9 @@ public final class Preflight {
     }
     for (MachineLoad machine : machines) {
       if (demands.stream()
-          .flatMap(List::stream)
-          .allMatch(
-              process -> Placer.placeTrial(List.of(process), List.of(machine), 0).isEmpty())) {
+          .flatMap(demand -> demand.processes().stream())
+          .noneMatch(
+              process -> machine.withReserved(process.resources()).hasEnoughMemoryAndDisk())) {
         log.accept(
             "Machine %s is undersized; continuing without it: it offers %s"
                 .formatted(machine.agent(), machine.capacity()));

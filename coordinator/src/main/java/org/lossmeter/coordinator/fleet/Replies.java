@@ -5,8 +5,8 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.TimeoutException;
 import org.lossmeter.settings.Endpoint;
+import org.lossmeter.transport.Failures;
 
 /** The outcome of one request to several agents. Each agent is in exactly one of the maps. */
 public record Replies<T>(Map<Endpoint, T> values, Map<Endpoint, Throwable> failures) {
@@ -18,7 +18,7 @@ public record Replies<T>(Map<Endpoint, T> values, Map<Endpoint, Throwable> failu
           try {
             replies.values.put(agent, call.join());
           } catch (CompletionException e) {
-            replies.failures.put(agent, e.getCause() == null ? e : e.getCause());
+            replies.failures.put(agent, Failures.unwrapFailure(e));
           }
         });
     return replies;
@@ -44,13 +44,6 @@ public record Replies<T>(Map<Endpoint, T> values, Map<Endpoint, Throwable> failu
             operation,
             first.getKey(),
             failures.size() > 1 ? " and " + (failures.size() - 1) + " more" : "",
-            describeFailure(first.getValue()));
-  }
-
-  static String describeFailure(Throwable failure) {
-    if (failure instanceof TimeoutException) {
-      return "the request timed out";
-    }
-    return failure.getMessage() == null ? failure.toString() : failure.getMessage();
+            Failures.describeFailure(first.getValue()));
   }
 }

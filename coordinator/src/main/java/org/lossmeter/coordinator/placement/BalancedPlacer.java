@@ -2,20 +2,16 @@ package org.lossmeter.coordinator.placement;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import org.lossmeter.settings.Endpoint;
 import org.lossmeter.settings.Role;
 
 /**
- * Places several trials together, each process on the emptiest machine. The trials take turns, so
- * every trial's busiest processes have their machines before the small ones fill the rest. Performs
- * no I/O.
+ * Places several trials together, each group of processes on the emptiest machine. The trials take
+ * turns, so every trial's busiest processes have their machines before the small ones fill the
+ * rest. Performs no I/O.
  */
-public final class BalancedPlacer {
+final class BalancedPlacer {
   /** Node 1 is the first primary, and node 2 takes precedence among equal candidates. */
   private static final int LIKELY_PRIMARY_COUNT = 2;
 
@@ -31,66 +27,67 @@ public final class BalancedPlacer {
       Comparator.comparingLong(Candidate::penalty)
           .thenComparingDouble(Candidate::weightedUtilization);
 
-  /** The reservations of {@code machine} include {@code process}. */
+  /** The reservations of {@code machine} include {@code assignment}. */
   private record Candidate(
       int machineIndex,
       MachineLoad machine,
-      ProcessDemand process,
+      Assignment assignment,
       long penalty,
       double weightedUtilization) {}
 
   private record Trial(
-      List<ProcessDemand> processes, Map<Endpoint, List<ProcessDemand>> processesByAgent) {}
+      List<List<ProcessDemand>> groups, TrialTraffic traffic, PlacementBuilder placement) {}
 
   private BalancedPlacer() {}
 
   /**
-   * Returns one placement per trial, in order. Returns empty if a trial does not fit or gets fewer
-   * failure domains than it would alone; {@link Placer#placeTrial} packs more densely.
+   * Returns one placement per trial, in order, or empty if one of them does not fit or gets fewer
+   * failure domains than it would alone.
    */
-  public static Optional<List<Placement>> placeTrials(
-      List<List<ProcessDemand>> trials, List<MachineLoad> machines) {
-    List<Trial> ordered =
-        trials.stream()
-            .map(processes -> new Trial(orderProcesses(processes), new LinkedHashMap<>()))
+  static Optional<List<Placement>> placeTrials(
+      List<TrialDemand> demands, List<MachineLoad> machines) {
+    List<Trial> trials =
+        demands.stream()
+            .map(
+                demand ->
+                    new Trial(
+                        orderGroups(demand.groupProcesses(machines.size())),
+                        demand.traffic(),
+                        new PlacementBuilder(demand.traffic())))
             .toList();
     List<MachineLoad> loads = new ArrayList<>(machines);
     double[] weightedUtilizations =
         machines.stream().mapToDouble(MachineLoad::computeUtilization).toArray();
-    int maxProcessCount = trials.stream().mapToInt(List::size).max().orElse(0);
-    for (int index = 0; index < maxProcessCount; index++) {
-      for (Trial trial : ordered) {
-        if (index < trial.processes.size()
-            && !placeProcess(trial.processes.get(index), trial, loads, weightedUtilizations)) {
+    int maxGroupCount = trials.stream().mapToInt(trial -> trial.groups.size()).max().orElse(0);
+    for (int index = 0; index < maxGroupCount; index++) {
+      for (Trial trial : trials) {
+        if (index < trial.groups.size()
+            && !placeGroup(trial.groups.get(index), trial, loads, weightedUtilizations)) {
           return Optional.empty();
         }
       }
     }
-    Map<List<ProcessDemand>, Long> idealPenalties = new HashMap<>();
-    List<Placement> placements = new ArrayList<>();
-    for (int index = 0; index < trials.size(); index++) {
-      Placement placement =
-          new Placement(ordered.get(index).processesByAgent, /* undersized= */ false);
-      long idealPenalty =
-          idealPenalties.computeIfAbsent(
-              trials.get(index),
-              processes ->
-                  Placer.placeOnIdleMachines(processes, machines)
-                      .map(FailureDomains::computePenalty)
-                      .orElse(0L));
-      if (FailureDomains.computePenalty(placement) > idealPenalty) {
-        return Optional.empty();
-      }
-      placements.add(placement);
-    }
-    return Optional.of(placements);
+    return Optional.of(
+        trials.stream()
+            .map(trial -> trial.placement.buildPlacement(/* undersized= */ false))
+            .toList());
   }
 
   /** Puts the likely primaries first and the workers next, and otherwise keeps the order. */
-  private static List<ProcessDemand> orderProcesses(List<ProcessDemand> processes) {
-    return processes.stream()
-        .sorted(Comparator.comparing(process -> !hasClientTraffic(process)))
+  private static List<List<ProcessDemand>> orderGroups(List<List<ProcessDemand>> groups) {
+    return groups.stream()
+        .sorted(
+            Comparator.comparing(
+                group -> group.stream().noneMatch(BalancedPlacer::hasClientTraffic)))
         .toList();
+  }
+
+  private static double sumWeightedMillicores(Assignment assignment) {
+    double millicores = 0;
+    for (ProcessDemand process : assignment.processes()) {
+      millicores += getWeight(process) * process.resources().millicores();
+    }
+    return millicores;
   }
 
   private static double getWeight(ProcessDemand process) {
@@ -105,30 +102,28 @@ public final class BalancedPlacer {
         || (process.role() == Role.DATABASE && process.number() <= LIKELY_PRIMARY_COUNT);
   }
 
-  /**
-   * Adds {@code process} to {@code trial} and to {@code loads}. Returns false if it fits nowhere.
-   */
-  private static boolean placeProcess(
-      ProcessDemand process, Trial trial, List<MachineLoad> loads, double[] weightedUtilizations) {
+  /** Adds {@code group} to {@code trial} and to {@code loads}. Returns false if it fits nowhere. */
+  private static boolean placeGroup(
+      List<ProcessDemand> group,
+      Trial trial,
+      List<MachineLoad> loads,
+      double[] weightedUtilizations) {
     Candidate best = null;
     for (int index = 0; index < loads.size(); index++) {
       MachineLoad machine = loads.get(index);
-      List<ProcessDemand> colocated =
-          trial.processesByAgent.getOrDefault(machine.agent(), List.of());
-      ProcessDemand demand = process.discountReplica(colocated);
-      MachineLoad loaded = machine.withReserved(machine.reserved().plus(demand.resources()));
+      Assignment current = trial.placement.getAssignment(machine.agent());
+      Assignment extended = current.addGroup(group, trial.traffic);
+      Resources others = machine.reserved().minus(current.resources());
+      MachineLoad loaded = machine.withReserved(others.plus(extended.resources()));
+      double addedMillicores = sumWeightedMillicores(extended) - sumWeightedMillicores(current);
       Candidate candidate =
           new Candidate(
               index,
               loaded,
-              demand,
-              FailureDomains.computePenalty(process.role(), colocated),
-              weightedUtilizations[index]
-                  + getWeight(process)
-                      * demand.resources().millicores()
-                      / machine.capacity().millicores());
-      if (loaded.hasEnoughMemoryAndDisk()
-          && loaded.hasEnoughCores()
+              extended,
+              current.computePenalty(group),
+              weightedUtilizations[index] + addedMillicores / machine.capacity().millicores());
+      if (loaded.isWithinLimits(others.equals(Resources.NONE))
           && (best == null || PREFERENCE.compare(candidate, best) < 0)) {
         best = candidate;
       }
@@ -138,10 +133,7 @@ public final class BalancedPlacer {
     }
     loads.set(best.machineIndex, best.machine);
     weightedUtilizations[best.machineIndex] = best.weightedUtilization;
-    trial
-        .processesByAgent
-        .computeIfAbsent(best.machine.agent(), agent -> new ArrayList<>())
-        .add(best.process);
+    trial.placement.setAssignment(best.machine.agent(), best.assignment);
     return true;
   }
 }

@@ -3,18 +3,35 @@ package org.lossmeter.coordinator.placement;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.lossmeter.settings.Endpoint;
+import org.lossmeter.settings.Role;
 
 /**
  * The machines of one attempt's processes.
  *
- * @param undersized whether the machines have fewer cores than the trial is estimated to need
+ * @param undersized whether the machines have fewer cores or less network than the trial is
+ *     estimated to need
  */
-public record Placement(Map<Endpoint, List<ProcessDemand>> processesByAgent, boolean undersized) {
+public record Placement(
+    Map<Endpoint, List<ProcessDemand>> processesByAgent, TrialTraffic traffic, boolean undersized) {
+  /** Returns the agents that run a process whose role matches {@code roleFilter}. */
+  public List<Endpoint> listAgents(Predicate<Role> roleFilter) {
+    return processesByAgent.entrySet().stream()
+        .filter(entry -> entry.getValue().stream().map(ProcessDemand::role).anyMatch(roleFilter))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** Returns the agents whose processes handle every write. */
+  public List<Endpoint> listDataPathAgents() {
+    return listAgents(role -> role == Role.DATABASE || role == Role.WORKER);
+  }
+
   public Map<Endpoint, Resources> sumResourcesByAgent() {
     Map<Endpoint, Resources> totals = new LinkedHashMap<>();
     processesByAgent.forEach(
-        (agent, processes) -> totals.put(agent, ResourceModel.sumResources(processes)));
+        (agent, processes) -> totals.put(agent, traffic.sumMachineResources(processes)));
     return totals;
   }
 

@@ -1,10 +1,16 @@
 package org.lossmeter.coordinator.placement;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.lossmeter.core.UsageException;
 import org.lossmeter.settings.Endpoint;
+import org.lossmeter.settings.PlacementMode;
 import org.lossmeter.settings.Role;
 
 /** Decides whether a trial starts now, and on which machines. Performs no I/O. */
@@ -15,24 +21,32 @@ public final class Placer {
   private Placer() {}
 
   /**
-   * Returns a placement beside the existing reservations, or empty if the trial must wait. A trial
-   * waits rather than accept fewer failure domains than idle machines would give it.
-   *
-   * @param meanUtilization the share of all cores that running and queued trials need
+   * Returns the placements of the first of {@code trials} that can start now, in order. The others
+   * must wait. The machines are loaded evenly unless denser packing starts more trials.
    */
-  public static Optional<Placement> placeTrial(
-      List<ProcessDemand> processes, List<MachineLoad> machines, double meanUtilization) {
-    Optional<Placement> ideal = placeOnIdleMachines(processes, machines);
-    if (ideal.isEmpty()) {
-      return ideal;
+  public static List<Placement> placeTrials(
+      Iterator<TrialDemand> trials, List<MachineLoad> machines) {
+    Map<TrialDemand, Optional<IdealPlacement>> idealsByDemand = new HashMap<>();
+    List<IdealPlacement> ideals = new ArrayList<>();
+    Resources capacity = sumCapacity(machines);
+    Resources total =
+        machines.stream().map(MachineLoad::reserved).reduce(Resources.NONE, Resources::plus);
+    // Memory is never overcommitted, so it bounds the trials that are worth examining.
+    while (trials.hasNext() && total.memoryBytes() <= capacity.memoryBytes()) {
+      Optional<IdealPlacement> ideal =
+          idealsByDemand.computeIfAbsent(
+              trials.next(), trial -> IdealPlacement.findPlacement(trial, machines));
+      if (ideal.isEmpty()) {
+        break;
+      }
+      ideals.add(ideal.get());
+      total = total.plus(ideal.get().placement().sumResources());
     }
-    long idealPenalty = FailureDomains.computePenalty(ideal.get());
-    boolean idle = machines.stream().allMatch(machine -> machine.reserved().equals(Resources.NONE));
-    return new BinPacker(
-            machines, Math.min(1, meanUtilization * PACKING_FACTOR), ideal.get().undersized())
-        .packProcesses(processes)
-        .filter(placement -> FailureDomains.computePenalty(placement) <= idealPenalty)
-        .or(() -> idle ? ideal : Optional.empty());
+    double utilization = total.computeShare(capacity);
+    Optional<List<Placement>> all =
+        utilization <= 1 ? balanceTrials(ideals, machines) : Optional.empty();
+    return all.orElseGet(
+        () -> balanceLongestPrefix(ideals, packTrials(ideals, machines, utilization), machines));
   }
 
   /**
@@ -40,32 +54,20 @@ public final class Placer {
    *
    * @throws UsageException if the machines have too little memory or disk
    */
-  public static Placement requirePlacement(
-      List<ProcessDemand> processes, List<MachineLoad> machines) {
-    return placeOnIdleMachines(processes, machines)
-        .orElseThrow(() -> new UsageException(describeShortage(processes, machines)));
+  public static Placement requirePlacement(TrialDemand trial, List<MachineLoad> machines) {
+    return findPlacement(trial, machines)
+        .orElseThrow(() -> new UsageException(describeShortage(trial, machines)));
+  }
+
+  /** Like {@link #requirePlacement}, but empty if the machines have too little memory or disk. */
+  public static Optional<Placement> findPlacement(TrialDemand trial, List<MachineLoad> machines) {
+    return IdealPlacement.findPlacement(trial, machines).map(IdealPlacement::placement);
   }
 
   /** Returns how many copies of the trial, up to {@code limit}, can run at once. */
   public static int countConcurrentTrials(
-      List<ProcessDemand> processes, List<MachineLoad> machines, int limit) {
-    double utilization =
-        computeUtilization(ResourceModel.sumResources(processes).times(limit), machines);
-    List<MachineLoad> remaining = machines;
-    for (int trialCount = 0; trialCount < limit; trialCount++) {
-      Optional<Placement> placement = placeTrial(processes, remaining, utilization);
-      if (placement.isEmpty()) {
-        return trialCount;
-      }
-      remaining = placement.get().addReservations(remaining);
-    }
-    return limit;
-  }
-
-  /** Returns the share of all cores that the reservations and {@code queued} need together. */
-  public static double computeUtilization(Resources queued, List<MachineLoad> machines) {
-    Resources total = machines.stream().map(MachineLoad::reserved).reduce(queued, Resources::plus);
-    return (double) total.millicores() / sumCapacity(machines).millicores();
+      TrialDemand trial, List<MachineLoad> machines, int limit) {
+    return placeTrials(Collections.nCopies(limit, trial).iterator(), machines).size();
   }
 
   public static Resources sumCapacity(List<MachineLoad> machines) {
@@ -84,20 +86,54 @@ public final class Placer {
                         placement.processesByAgent().getOrDefault(agent, List.of()))));
   }
 
-  static Optional<Placement> placeOnIdleMachines(
-      List<ProcessDemand> processes, List<MachineLoad> machines) {
-    List<MachineLoad> idle =
-        machines.stream().map(machine -> machine.withReserved(Resources.NONE)).toList();
-    return new BinPacker(idle, 0, /* undersized= */ false)
-        .packProcesses(processes)
-        .or(() -> new BinPacker(idle, 0, /* undersized= */ true).packProcesses(processes));
+  /** {@code meanUtilization} is the share of all machines that running and queued trials need. */
+  private static List<Placement> packTrials(
+      List<IdealPlacement> ideals, List<MachineLoad> machines, double meanUtilization) {
+    double targetUtilization = Math.min(1, meanUtilization * PACKING_FACTOR);
+    List<Placement> placements = new ArrayList<>();
+    List<MachineLoad> remaining = machines;
+    for (IdealPlacement ideal : ideals) {
+      Optional<Placement> packed =
+          new BinPacker(remaining, targetUtilization, ideal.placement().undersized())
+              .packTrial(ideal.trial())
+              .filter(ideal::isMatchedBy);
+      if (packed.isEmpty() && !remaining.stream().allMatch(MachineLoad::isIdle)) {
+        break;
+      }
+      Placement placement = packed.orElse(ideal.placement());
+      placements.add(placement);
+      remaining = placement.addReservations(remaining);
+    }
+    return placements;
   }
 
-  private static String describeShortage(
-      List<ProcessDemand> processes, List<MachineLoad> machines) {
-    Resources required = ResourceModel.sumResources(processes);
+  /** Returns {@code packed} unless at least as many trials fit on evenly loaded machines. */
+  private static List<Placement> balanceLongestPrefix(
+      List<IdealPlacement> ideals, List<Placement> packed, List<MachineLoad> machines) {
+    List<Placement> best = packed;
+    for (int trialCount = Math.max(1, packed.size()); trialCount <= ideals.size(); trialCount++) {
+      Optional<List<Placement>> balanced = balanceTrials(ideals.subList(0, trialCount), machines);
+      if (balanced.isEmpty()) {
+        break;
+      }
+      best = balanced.get();
+    }
+    return best;
+  }
+
+  private static Optional<List<Placement>> balanceTrials(
+      List<IdealPlacement> ideals, List<MachineLoad> machines) {
+    return BalancedPlacer.placeTrials(
+        ideals.stream().map(IdealPlacement::trial).toList(), machines);
+  }
+
+  private static String describeShortage(TrialDemand trial, List<MachineLoad> machines) {
+    Resources required = ResourceModel.sumResources(trial.processes());
     Resources available = sumCapacity(machines);
-    String resource = "memory or disk on single machines";
+    String resource =
+        trial.mode() == PlacementMode.COMPACT
+            ? "memory or disk on one machine for placement: compact"
+            : "memory or disk on single machines";
     if (required.diskBytes() > available.diskBytes()) {
       resource = "disk space";
     } else if (required.memoryBytes() > available.memoryBytes()) {

@@ -3,9 +3,12 @@ package org.lossmeter.coordinator.placement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.lossmeter.adapter.Adapters;
 import org.lossmeter.adapter.ResourceEstimate;
+import org.lossmeter.settings.Action;
 import org.lossmeter.settings.LoadSettings;
+import org.lossmeter.settings.PlacementMode;
 import org.lossmeter.settings.Role;
 import org.lossmeter.settings.TrialSettings;
 
@@ -27,6 +30,11 @@ public final class ResourceModel {
   private static final double PRIMARY_SHARE = 0.8;
 
   private ResourceModel() {}
+
+  public static TrialDemand estimateDemand(TrialSettings settings) {
+    return new TrialDemand(
+        listProcesses(settings), TrafficModel.estimateTraffic(settings), selectMode(settings));
+  }
 
   /** Returns the trial's processes in placement order: the most constrained first. */
   public static List<ProcessDemand> listProcesses(TrialSettings settings) {
@@ -74,6 +82,18 @@ public final class ResourceModel {
       total = total.plus(process.resources());
     }
     return total;
+  }
+
+  /** An external step may hit a whole machine, and must then hit only its targets. */
+  private static PlacementMode selectMode(TrialSettings settings) {
+    boolean hasExternalStep =
+        Stream.concat(
+                settings.fault().steps().stream(),
+                settings.harnessFaults().stream().flatMap(fault -> fault.steps().stream()))
+            .anyMatch(step -> step.action() == Action.EXTERNAL);
+    return settings.placement() == PlacementMode.AUTO && hasExternalStep
+        ? PlacementMode.SPREAD
+        : settings.placement();
   }
 
   /**

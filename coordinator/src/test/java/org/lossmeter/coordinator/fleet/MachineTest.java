@@ -37,15 +37,15 @@ class MachineTest {
   }
 
   @Test
-  void backsOffExponentiallyUntilSetupSucceeds() {
+  void backsOffExponentiallyUntilAttemptSucceeds() {
     for (int expectedCount : List.of(4, 16, 64, 128, 128)) {
-      machine.recordSetup(false);
-      machine.recordSetup(false);
+      machine.recordOutcome(false);
+      machine.recordOutcome(false);
       assertThat(countHeartbeatsUntilAvailable()).isEqualTo(expectedCount);
     }
 
-    machine.recordSetup(true);
-    machine.recordSetup(false);
+    machine.recordOutcome(true);
+    machine.recordOutcome(false);
 
     assertThat(countHeartbeatsUntilAvailable()).isEqualTo(4);
   }

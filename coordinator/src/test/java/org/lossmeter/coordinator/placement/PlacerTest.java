@@ -8,13 +8,13 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.core.UsageException;
 import org.lossmeter.settings.Endpoint;
+import org.lossmeter.settings.PlacementMode;
 import org.lossmeter.settings.Role;
 
 class PlacerTest {
@@ -22,16 +22,15 @@ class PlacerTest {
   @CsvSource({"850, 500, 250", "1700, 1200, 500"})
   void places300TrialsOn1000MachinesWithSeparateFailureDomains(
       long machineMillicores, long databaseMillicores, long workerMillicores) {
-    List<ProcessDemand> trial = createTrial(databaseMillicores, 2, workerMillicores);
+    TrialDemand trial = createTrial(databaseMillicores, 2, workerMillicores);
     List<MachineLoad> machines = createMachines(1000, machineMillicores);
-    double utilization =
-        Placer.computeUtilization(ResourceModel.sumResources(trial).times(300), machines);
+    List<Placement> placements =
+        Placer.placeTrials(Collections.nCopies(300, trial).iterator(), machines);
 
-    for (int index = 0; index < 300; index++) {
-      Optional<Placement> placement = Placer.placeTrial(trial, machines, utilization);
-      assertThat(placement).as("trial %s", index).isPresent();
-      assertThat(FailureDomains.computePenalty(placement.get())).isZero();
-      machines = placement.get().addReservations(machines);
+    assertThat(placements).hasSize(300);
+    for (Placement placement : placements) {
+      assertThat(FailureDomains.computePenalty(placement)).isZero();
+      machines = placement.addReservations(machines);
     }
 
     assertThat(machines).allMatch(machine -> machine.reserved().millicores() <= machineMillicores);
@@ -75,7 +74,7 @@ class PlacerTest {
 
   @Test
   void balancesNoTrialWhenOneProcessDoesNotFit() {
-    List<ProcessDemand> trial = createTrial(1200, 2, 600);
+    TrialDemand trial = createTrial(1200, 2, 600);
     List<MachineLoad> machines = createMachines(38, 1700);
 
     assertThat(BalancedPlacer.placeTrials(Collections.nCopies(10, trial), machines)).isEmpty();
@@ -111,8 +110,7 @@ class PlacerTest {
     List<MachineLoad> machines = new ArrayList<>(createMachines(6, 8000));
     machines.set(0, machines.get(0).withReserved(new Resources(8000, 0, 0)));
 
-    assertThat(Placer.placeTrial(createTrial(500, 2, 250), machines, 1)).isEmpty();
-    assertThat(BalancedPlacer.placeTrials(List.of(createTrial(500, 2, 250)), machines)).isEmpty();
+    assertThat(Placer.countConcurrentTrials(createTrial(500, 2, 250), machines, 1)).isZero();
   }
 
   @ParameterizedTest
@@ -131,7 +129,7 @@ class PlacerTest {
 
   @Test
   void runsTrialAloneWhenCoresAreTooFew() {
-    List<ProcessDemand> trial = createTrial(1200, 2, 500);
+    TrialDemand trial = createTrial(1200, 2, 500);
     List<MachineLoad> machines = createMachines(1, 1700);
 
     assertThat(Placer.requirePlacement(trial, machines).undersized()).isTrue();
@@ -176,7 +174,7 @@ class PlacerTest {
   }
 
   /** Every process needs one byte of memory and one of disk. */
-  private static List<ProcessDemand> createTrial(
+  private static TrialDemand createTrial(
       long databaseMillicores, int workerCount, long workerMillicores) {
     List<ProcessDemand> processes = new ArrayList<>();
     Resources small = new Resources(100, 1, 1);
@@ -185,7 +183,10 @@ class PlacerTest {
     addProcesses(processes, Role.WORKER, workerCount, new Resources(workerMillicores, 1, 1));
     addProcesses(processes, Role.FAILOVER_MANAGER, 1, small);
     addProcesses(processes, Role.CONTROLLER, 1, small);
-    return processes;
+    return new TrialDemand(
+        processes,
+        new TrialTraffic(Traffic.NONE, Traffic.NONE, Traffic.NONE, workerCount, 3, 3),
+        PlacementMode.SPREAD);
   }
 
   private static void addProcesses(

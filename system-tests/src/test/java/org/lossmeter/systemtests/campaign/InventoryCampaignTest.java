@@ -59,6 +59,20 @@ class InventoryCampaignTest {
   }
 
   @Test
+  void sendsNoFurtherTrialToMachineThatFailedAStart() throws Exception {
+    fleet.failCalls(0, "startAttempt");
+    fixture.writeCampaign(1, 1, LOAD);
+    LossmeterProcess campaign = fixture.startCampaign("out");
+
+    SimulatedController rerun = fleet.awaitControllers(2).get(1);
+    assertThat(rerun.getPlan().getAgents()).doesNotContain(fleet.listAgents().get(0));
+    rerun.finishAttempt(0);
+
+    assertThat(campaign.awaitExit(0).readStderr()).contains("No space left on device");
+    assertThat(fixture.readVerdicts("out")).containsExactly(List.of(INVALID, ZERO_LOSS));
+  }
+
+  @Test
   void rebuildsCampaignOnEmptyDiskAndFencesOldCoordinator() throws Exception {
     fixture.writeCampaign(3, 0, LOAD);
     LossmeterProcess old = fixture.startCampaign("old", "--parallel=1");

@@ -14,6 +14,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.lossmeter.agent.AgentApi;
 import org.lossmeter.agent.AgentOptions;
@@ -44,6 +46,8 @@ final class SimulatedFleet implements AutoCloseable {
   private final Map<Endpoint, RpcServer> servers = new HashMap<>();
   private final List<AttemptRegistry> registries = new ArrayList<>();
   private final List<SimulatedController> controllers = new CopyOnWriteArrayList<>();
+
+  private final Map<Path, String> failingMethods = new ConcurrentHashMap<>();
 
   SimulatedFleet(Path directory, int agentCount, int coresPerAgent) throws IOException {
     this.directory = Files.createDirectories(directory);
@@ -80,6 +84,11 @@ final class SimulatedFleet implements AutoCloseable {
   /** Cuts {@code agent} off from the coordinator. Simulated controllers still reach it. */
   void disconnectAgent(Endpoint agent) {
     servers.remove(agent).close();
+  }
+
+  /** Makes every call of {@code methodName} on one agent fail, as on a full disk. */
+  void failCalls(int agentIndex, String methodName) {
+    failingMethods.put(directory.resolve("agent-" + agentIndex), methodName);
   }
 
   void reconnectAgent(Endpoint agent) throws IOException {
@@ -133,23 +142,27 @@ final class SimulatedFleet implements AutoCloseable {
             AgentApi.class.getClassLoader(),
             new Class<?>[] {AgentApi.class},
             (proxy, method, arguments) ->
-                switch (method.getName()) {
-                  case "prepareAttempt" ->
-                      service
-                          .prepareAttempt(
-                              (long) arguments[0],
-                              (String) arguments[1],
-                              (TrialSettings) arguments[2],
-                              0)
-                          .thenApply(
-                              none ->
-                                  Collections.nCopies((int) arguments[3], new Endpoint(HOST, 1)));
-                  case "startAttempt" ->
-                      service
-                          .startAttempt((long) arguments[0], (AttemptPlan) arguments[1])
-                          .thenRun(() -> startControllerOnce((AttemptPlan) arguments[1], service));
-                  default -> method.invoke(service, arguments);
-                });
+                method.getName().equals(failingMethods.get(dataDirectory))
+                    ? CompletableFuture.failedFuture(new IOException("No space left on device"))
+                    : switch (method.getName()) {
+                      case "prepareAttempt" ->
+                          service
+                              .prepareAttempt(
+                                  (long) arguments[0],
+                                  (String) arguments[1],
+                                  (TrialSettings) arguments[2],
+                                  0)
+                              .thenApply(
+                                  none ->
+                                      Collections.nCopies(
+                                          (int) arguments[3], new Endpoint(HOST, 1)));
+                      case "startAttempt" ->
+                          service
+                              .startAttempt((long) arguments[0], (AttemptPlan) arguments[1])
+                              .thenRun(
+                                  () -> startControllerOnce((AttemptPlan) arguments[1], service));
+                      default -> method.invoke(service, arguments);
+                    });
   }
 
   private void startControllerOnce(AttemptPlan plan, AgentApi service) {

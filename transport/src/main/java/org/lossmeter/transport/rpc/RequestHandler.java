@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.core.Json;
+import org.lossmeter.transport.Failures;
 import org.lossmeter.transport.RpcException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,7 +63,7 @@ public final class RequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
   private static ByteBuf encodeFailure(RpcProtocol.Request request, Throwable failure) {
     LOGGER.debug("Call of {} failed", request.method(), failure);
     return RpcProtocol.encodeMessage(
-        new RpcProtocol.Response(request.id(), null, RpcProtocol.describeFailure(failure)));
+        new RpcProtocol.Response(request.id(), null, Failures.describeFailure(failure)));
   }
 
   /** Stops reading requests from a client that does not read its responses. */

@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.transport.Failures;
 import org.lossmeter.transport.HandshakeException;
 import org.lossmeter.transport.RpcException;
 
@@ -69,7 +70,7 @@ public final class RpcConnection extends SimpleChannelInboundHandler<ByteBuf> {
         cause instanceof HandshakeException refusal
             ? refusal
             : new IOException(
-                "RPC to " + peer + " failed: " + RpcProtocol.describeFailure(cause), cause);
+                "RPC to " + peer + " failed: " + Failures.describeFailure(cause), cause);
     pendingCalls.values().forEach(call -> call.result().completeExceptionally(failure));
   }
 

@@ -5,16 +5,12 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
-import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.Type;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.core.Json;
 
@@ -63,17 +59,5 @@ public final class RpcProtocol {
     return value == null || value.isNull()
         ? null
         : Json.getMapper().treeToValue(value, Json.getMapper().constructType(type));
-  }
-
-  /** Returns the message of {@code failure}, without the wrappers of futures and reflection. */
-  static String describeFailure(Throwable failure) {
-    Throwable cause = failure.getCause();
-    if (cause != null
-        && (failure instanceof CompletionException
-            || failure instanceof ExecutionException
-            || failure instanceof InvocationTargetException)) {
-      return describeFailure(cause);
-    }
-    return Objects.requireNonNullElse(failure.getMessage(), failure.toString());
   }
 }

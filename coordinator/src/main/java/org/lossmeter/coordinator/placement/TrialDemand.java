@@ -1,0 +1,39 @@
+package org.lossmeter.coordinator.placement;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.lossmeter.settings.PlacementMode;
+import org.lossmeter.settings.Role;
+
+/**
+ * What one trial needs from its machines.
+ *
+ * @param processes in placement order: the most constrained first
+ * @param mode {@link PlacementMode#AUTO} if the machines' sizes decide
+ */
+public record TrialDemand(List<ProcessDemand> processes, TrialTraffic traffic, PlacementMode mode) {
+  TrialDemand withMode(PlacementMode newMode) {
+    return new TrialDemand(processes, traffic, newMode);
+  }
+
+  /** Returns the groups of processes that must share a machine, in placement order. */
+  List<List<ProcessDemand>> groupProcesses(int machineCount) {
+    if (machineCount == 1) {
+      // Placed one by one, the first processes would reserve network for peers that stay local.
+      return List.of(processes);
+    }
+    if (mode != PlacementMode.COMPACT) {
+      return processes.stream().map(List::of).toList();
+    }
+    Map<Integer, List<ProcessDemand>> groups = new TreeMap<>();
+    for (ProcessDemand process : processes) {
+      // The controller joins the first ledger node, so that it outlives the database's machine.
+      int groupIndex =
+          process.role() == Role.LEDGER || process.role() == Role.CONTROLLER ? process.number() : 0;
+      groups.computeIfAbsent(groupIndex, index -> new ArrayList<>()).add(process);
+    }
+    return List.copyOf(groups.values());
+  }
+}

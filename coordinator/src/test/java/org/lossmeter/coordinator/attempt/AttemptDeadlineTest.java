@@ -1,0 +1,31 @@
+package org.lossmeter.coordinator.attempt;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.lossmeter.settings.SettingsLoader;
+
+class AttemptDeadlineTest {
+  @Test
+  void coversAHeldEffectAndTheSettleTime() {
+    assertThat(createDeadline("failover.deadline=50m", "failover.settle_time=40m").computeTimeout())
+        .isGreaterThan(Duration.ofMinutes(50 + 50 + 40));
+  }
+
+  @Test
+  void followsAMeasuredRateUntilAllWritesAreSent() {
+    AttemptDeadline deadline = createDeadline("load.rate=auto", "load.writes=1000000");
+
+    deadline.recordProgress(1_000_000, Duration.ofHours(2));
+    Duration timeout = deadline.computeTimeout();
+    deadline.recordProgress(2_000_000, Duration.ofHours(9));
+
+    assertThat(timeout).isGreaterThan(Duration.ofHours(3)).isEqualTo(deadline.computeTimeout());
+  }
+
+  private static AttemptDeadline createDeadline(String... overrides) {
+    return new AttemptDeadline(SettingsLoader.load(null, List.of(overrides), 2));
+  }
+}
