@@ -1,15 +1,25 @@
 package org.lossmeter.adapter;
 
 import io.netty.channel.EventLoop;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /** Opens load connections. All calls and callbacks are on the given event loop. */
 public interface WriteClient extends AutoCloseable {
   /**
    * Succeeds only if {@code node} says that it is a primary. Cancelling the future closes the
-   * connection.
+   * connection. A {@link PermanentSetupException} means that an ack would not mean a commit, or
+   * that no retry can succeed for another reason.
    */
   CompletableFuture<WriteConnection> connect(String node, EventLoop loop, WriteListener listener);
+
+  /**
+   * Returns how long the primary collects writes before it commits them, or zero if it starts at
+   * once. A worker may batch a shared connection's writes for a fraction of that time.
+   */
+  default Duration getGroupCommitInterval() {
+    return Duration.ZERO;
+  }
 
   @Override
   void close();

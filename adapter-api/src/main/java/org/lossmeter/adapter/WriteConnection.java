@@ -1,5 +1,7 @@
 package org.lossmeter.adapter;
 
+import java.util.Optional;
+
 /** A pipelined connection to one node. Confined to its event loop. */
 public interface WriteConnection {
   /** Returns false while the connection's send queue is full. */
@@ -29,8 +31,26 @@ public interface WriteConnection {
   }
 
   /**
-   * Starts to close the connection, without waiting for the node. Idempotent. Replies may still
-   * arrive until {@link WriteListener#onClosed}.
+   * Returns the node that answers on this connection, if it is not necessarily the dialed one, as
+   * behind a proxy. The outcomes are credited to it.
+   */
+  default Optional<String> findAnsweringNode() {
+    return Optional.empty();
+  }
+
+  /**
+   * Asks the node to cancel the running write, as a driver's query timeout does. Does not block.
+   * The connection sends nothing more, reports the reply if one comes, and then closes.
+   *
+   * @return false if no cancel was started, for example because the protocol has none
+   */
+  default boolean cancel() {
+    return false;
+  }
+
+  /**
+   * Starts to close the connection, without waiting for the node. Idempotent. Every reply that has
+   * reached the socket is reported before {@link WriteListener#onClosed}.
    */
   void close();
 }

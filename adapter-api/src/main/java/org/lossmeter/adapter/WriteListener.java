@@ -4,7 +4,10 @@ import org.lossmeter.core.Outcome;
 
 /** Receives the replies of one connection, on its event loop. */
 public interface WriteListener {
-  /** Called once per write, in send order. An ambiguous error is {@link Outcome#UNANSWERED}. */
+  /**
+   * Called once per write, in send order. An ambiguous error is {@link Outcome#UNANSWERED}. A write
+   * whose ack may have reached the socket without being read is {@link Outcome#UNCOVERED}.
+   */
   void onReply(Outcome outcome);
 
   /** Called once. No reply follows, so the remaining writes are unanswered. */

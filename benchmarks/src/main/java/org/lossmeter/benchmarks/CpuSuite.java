@@ -52,7 +52,11 @@ final class CpuSuite {
         figures.addValue(
             "echo pair, 8 connections, lossmeter's tick (µs/request)",
             measureEcho(
-                options, SHARED_CONNECTIONS, 0, TickInterval.computeInterval(sharedSettings)));
+                options,
+                SHARED_CONNECTIONS,
+                0,
+                TickInterval.computeInterval(
+                    sharedSettings, sharedSettings.database().groupCommitInterval())));
     double shared = measureTrial(options, figures, "lossmeter, 8 connections", sharedOverrides);
     figures.addValue("lossmeter, 8 connections / a connection per client", shared / own);
     figures.addValue("lossmeter / echo pair, 8 connections each", shared / sharedEcho);

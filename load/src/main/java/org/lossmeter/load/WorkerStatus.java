@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *     uncommitted
  * @param ackToCommit per ledger entry, the time from its oldest outcome to its commit
  * @param inFlight the writes that await a reply, except those that {@code conditions} stall
+ * @param setupFailure why a load connection failed, if no retry can cure it
  */
 public record WorkerStatus(
     int incarnation,
@@ -33,7 +34,8 @@ public record WorkerStatus(
     @Nullable LatencySummary writeLatency,
     SlotCounters slots,
     long inFlight,
-    RateSchedule rateSchedule) {
+    RateSchedule rateSchedule,
+    @Nullable String setupFailure) {
   public WorkerStatus(
       int incarnation,
       State state,
@@ -68,7 +70,8 @@ public record WorkerStatus(
         writeLatency,
         SlotCounters.ZERO,
         0,
-        RateSchedule.UNCHANGED);
+        RateSchedule.UNCHANGED,
+        null);
   }
 
   public enum State {

@@ -6,6 +6,7 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.proxy.HttpProxyHandler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,6 +24,7 @@ import org.lossmeter.settings.TrialSettings;
 import org.lossmeter.transport.channel.Channels;
 import org.lossmeter.transport.link.Relay;
 import org.lossmeter.transport.link.ReplyStalls;
+import org.lossmeter.transport.link.SocketDrain;
 import org.lossmeter.transport.process.ProcessRandom;
 
 /**
@@ -33,6 +35,7 @@ import org.lossmeter.transport.process.ProcessRandom;
 public final class Dialer implements AutoCloseable {
   private static final String LOOPBACK_HOST = "127.0.0.1";
   private static final String TAP_NODE_HEADER = "X-Lossmeter-Node";
+  private static final String TAP_WORKER_HEADER = "X-Lossmeter-Worker";
 
   private final AttemptPlan plan;
   private final String selfName;
@@ -76,6 +79,33 @@ public final class Dialer implements AutoCloseable {
   }
 
   /**
+   * Connects as {@link #connect} does, for a connection whose replies are counted. However the
+   * channel closes, {@code handler} first gets every byte that has reached its socket and that no
+   * link rule holds back. {@code delivery} says whether that succeeded.
+   */
+  public ChannelFuture connectClient(
+      String peer, EventLoop loop, ChannelHandler handler, ReplyDelivery delivery) {
+    Consumer<Channel> initializer =
+        channel -> {
+          SocketDrain.attachChannel(channel, delivery);
+          channel.pipeline().addLast(handler);
+        };
+    Endpoint tap = findTap(peer);
+    if (tap == null) {
+      return openLink(peer, loop, delivery, initializer);
+    }
+    if (replyStalls == null) {
+      return openTunnel(peer, tap, openTapTarget(peer), loop, initializer);
+    }
+    // Only a listener of its own tells which link behind the tap belongs to this connection.
+    Channel listener =
+        startForwarder(linkLoop -> openLink(peer, linkLoop, delivery, channel -> {}));
+    ChannelFuture connected = openTunnel(peer, tap, getEndpoint(listener), loop, initializer);
+    connected.channel().closeFuture().addListener(closed -> listener.close());
+    return connected;
+  }
+
+  /**
    * Returns a loopback address whose connections are relayed to {@code peer} as by {@link
    * #connect}, for drivers that open their own sockets. It is valid until {@link #close}.
    *
@@ -89,32 +119,38 @@ public final class Dialer implements AutoCloseable {
             // Binding blocks, so it cannot be left to the forwarders' own event loop.
             openTapTarget(peer);
           }
-          return startForwarder(loop -> openChannel(peer, loop, channel -> {}));
+          return getEndpoint(startForwarder(loop -> openChannel(peer, loop, channel -> {})));
         });
   }
 
   private ChannelFuture openChannel(String peer, EventLoop loop, Consumer<Channel> initializer) {
     Endpoint tap = findTap(peer);
-    if (tap == null) {
-      return openLink(peer, loop, initializer);
-    }
-    // The link is emulated behind the tap, so the tap never sees a reply that a rule withholds.
+    return tap == null
+        ? openLink(peer, loop, new ReplyDelivery(), initializer)
+        : openTunnel(peer, tap, openTapTarget(peer), loop, initializer);
+  }
+
+  /** The link is emulated behind the tap, so the tap never sees a reply that a rule withholds. */
+  private ChannelFuture openTunnel(
+      String peer, Endpoint tap, Endpoint target, EventLoop loop, Consumer<Channel> initializer) {
+    HttpHeaders headers =
+        new DefaultHttpHeaders()
+            .add(TAP_NODE_HEADER, peer)
+            .add(TAP_WORKER_HEADER, selfName + "." + ProcessHandle.current().pid());
     return Channels.connect(
-        openTapTarget(peer),
+        target,
         loop,
         channel -> {
-          channel.attr(Relay.RESET_AFTER_DROP).set(true);
           channel
               .pipeline()
               .addLast(
-                  new HttpProxyHandler(
-                      new InetSocketAddress(tap.host(), tap.port()),
-                      new DefaultHttpHeaders().add(TAP_NODE_HEADER, peer)));
+                  new HttpProxyHandler(new InetSocketAddress(tap.host(), tap.port()), headers));
           initializer.accept(channel);
         });
   }
 
-  private ChannelFuture openLink(String peer, EventLoop loop, Consumer<Channel> initializer) {
+  private ChannelFuture openLink(
+      String peer, EventLoop loop, ReplyDelivery delivery, Consumer<Channel> initializer) {
     Endpoint route = plan.resolveRoute(selfName, peer);
     boolean direct = route.equals(plan.getProcess(peer).address());
     return Channels.connect(
@@ -125,7 +161,7 @@ public final class Dialer implements AutoCloseable {
             links.attachChannel(channel, selfName, peer, Duration.ZERO);
           }
           if (replyStalls != null && isClientLink(peer)) {
-            replyStalls.scheduleStall(channel);
+            replyStalls.scheduleStall(channel, delivery);
           }
           initializer.accept(channel);
         });
@@ -144,22 +180,28 @@ public final class Dialer implements AutoCloseable {
     return target != null
         ? target
         : tapForwarders.computeIfAbsent(
-            peer, key -> startForwarder(loop -> openLink(peer, loop, channel -> {})));
+            peer,
+            key ->
+                getEndpoint(
+                    startForwarder(
+                        loop -> openLink(peer, loop, new ReplyDelivery(), channel -> {}))));
   }
 
-  private synchronized Endpoint startForwarder(Function<EventLoop, ChannelFuture> connector) {
+  private static Endpoint getEndpoint(Channel listener) {
+    return new Endpoint(LOOPBACK_HOST, Listeners.getPort(listener));
+  }
+
+  private synchronized Channel startForwarder(Function<EventLoop, ChannelFuture> connector) {
     if (forwarderGroup == null) {
       forwarderGroup = EventLoops.createGroup(1, "forwarder");
     }
     try {
-      Channel listener =
-          Listeners.bind(
-              forwarderGroup,
-              LOOPBACK_HOST,
-              0,
-              Channels.createInitializer(
-                  accepted -> Relay.joinChannels(accepted, connector.apply(accepted.eventLoop()))));
-      return new Endpoint(LOOPBACK_HOST, Listeners.getPort(listener));
+      return Listeners.bind(
+          forwarderGroup,
+          LOOPBACK_HOST,
+          0,
+          Channels.createInitializer(
+              accepted -> Relay.joinChannels(accepted, connector.apply(accepted.eventLoop()))));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -18,6 +18,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.io.BufferedReader;
@@ -139,16 +140,7 @@ class DialerTest {
     ServerSocket tapListener = registerResource(openListener());
     connectToDatabase(createDialer(WORKER, "load.tap=" + HOST + ":" + tapListener.getLocalPort()));
     Socket clientSide = registerResource(acceptConnection(tapListener));
-    List<String> header =
-        new BufferedReader(new InputStreamReader(clientSide.getInputStream(), UTF_8))
-            .lines()
-            .takeWhile(line -> !line.isEmpty())
-            .toList();
-    assertThat(header).contains("X-Lossmeter-Node: database-1");
-    Matcher request =
-        Pattern.compile("CONNECT 127\\.0\\.0\\.1:(\\d+) HTTP/1\\.1").matcher(header.get(0));
-    assertThat(request.matches()).as(header.get(0)).isTrue();
-    Socket databaseSide = registerResource(connectTo(Integer.parseInt(request.group(1))));
+    Socket databaseSide = connectToTapTarget(clientSide);
     Socket database = registerResource(acceptConnection(listener));
     sendText(clientSide, "HTTP/1.1 200 OK\r\n\r\n");
 
@@ -160,6 +152,40 @@ class DialerTest {
     sendText(clientSide, "ack");
 
     await().untilAsserted(() -> assertThat(replies).containsExactly("ack"));
+  }
+
+  @Test
+  void clientLearnsOfAReplyStallBehindTheTap() throws Exception {
+    ServerSocket tapListener = registerResource(openListener());
+    ReplyDelivery delivery = new ReplyDelivery();
+    createDialer(
+            WORKER,
+            "load.tap=" + HOST + ":" + tapListener.getLocalPort(),
+            "conditions.timeout_share=0.4",
+            "load.timeout=100ms")
+        .connectClient(DATABASE, group.next(), new ChannelInboundHandlerAdapter(), delivery);
+    Socket clientSide = registerResource(acceptConnection(tapListener));
+    connectToTapTarget(clientSide);
+    sendText(clientSide, "HTTP/1.1 200 OK\r\n\r\n");
+    assertThat(delivery.isStalled()).isFalse();
+
+    sendText(registerResource(acceptConnection(listener)), "ack");
+
+    await().until(delivery::isStalled);
+  }
+
+  /** Reads a CONNECT request as a tap does, and connects to its target. */
+  private Socket connectToTapTarget(Socket clientSide) throws IOException {
+    List<String> header =
+        new BufferedReader(new InputStreamReader(clientSide.getInputStream(), UTF_8))
+            .lines()
+            .takeWhile(line -> !line.isEmpty())
+            .toList();
+    assertThat(header).contains("X-Lossmeter-Node: database-1");
+    Matcher request =
+        Pattern.compile("CONNECT 127\\.0\\.0\\.1:(\\d+) HTTP/1\\.1").matcher(header.get(0));
+    assertThat(request.matches()).as(header.get(0)).isTrue();
+    return registerResource(connectTo(Integer.parseInt(request.group(1))));
   }
 
   private Dialer createDialer(String selfName, String... overrides) {

@@ -93,7 +93,8 @@ public final class BuiltinAdapter implements DatabaseAdapter {
         RespDialect.withoutConfirmation(
             List.of(
                 List.of("AUTH", context.plan().token()),
-                List.of("CLIENT", "SETNAME", LOAD_CLIENT_NAME))));
+                List.of("CLIENT", "SETNAME", LOAD_CLIENT_NAME))),
+        context.plan().settings().database().groupCommitInterval());
   }
 
   @Override

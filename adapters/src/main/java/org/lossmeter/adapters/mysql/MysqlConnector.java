@@ -33,6 +33,10 @@ final class MysqlConnector implements SqlConnector {
     options.setProperty("user", login.user());
     options.setProperty("password", login.password());
     options.setProperty("allowPublicKeyRetrieval", "true");
+    // Without this option, the driver keeps the server's default or init_connect's value.
+    options.setProperty("autocommit", "true");
+    // Ends a transaction that init_connect left open, whatever completion_type is.
+    options.setProperty("initSql", "COMMIT AND NO CHAIN NO RELEASE");
     options.setProperty("allowLocalInfile", "false");
     options.setProperty("socketFactory", ProvidedSocketFactory.class.getName());
     options.setProperty("connectTimeout", Long.toString(timeout.toMillis()));

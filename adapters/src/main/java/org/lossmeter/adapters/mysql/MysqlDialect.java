@@ -1,10 +1,16 @@
 package org.lossmeter.adapters.mysql;
 
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Set;
+import java.util.UUID;
+import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.sql.SqlDialect;
 import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.TrialSettings;
+import org.mariadb.jdbc.util.constants.ServerStatus;
 
 /**
  * The write path of MySQL and MariaDB. An OK packet is an ack, whether or not it was replicated.
@@ -27,8 +33,69 @@ record MysqlDialect(Flavor flavor, AttemptPlan plan) implements SqlDialect {
   }
 
   @Override
-  public void prepareLoadSession(SqlSession session) throws SQLException {
+  public void prepareLoadSession(SqlSession session, TrialSettings settings)
+      throws SQLException, PermanentSetupException {
+    enableVariable(session, "autocommit");
+    enableVariable(session, "sql_log_bin");
+    if (isInTransaction(session.connection())) {
+      throw new PermanentSetupException("a new session is in a transaction; check init_connect");
+    }
     LoadSessions.registerSession(session, ProbeTable.forAttempt(plan.attemptId()));
+  }
+
+  /** Reads the variable first, because setting it may need a privilege. */
+  private void enableVariable(SqlSession session, String name)
+      throws SQLException, PermanentSetupException {
+    if (isEnabled(session, name)) {
+      return;
+    }
+    try {
+      session.executeStatement("SET SESSION " + name + " = 1");
+    } catch (SQLException e) {
+      if (isServerError(e)) {
+        throw new PermanentSetupException(
+            name + " is OFF in a new session and cannot be set: " + e.getMessage(), e);
+      }
+      throw e;
+    }
+    if (!isEnabled(session, name)) {
+      throw new PermanentSetupException(name + " is still OFF after it was set to 1");
+    }
+  }
+
+  private static boolean isEnabled(SqlSession session, String name) throws SQLException {
+    return Set.of("1", "ON").contains(session.queryText("SELECT @@SESSION." + name));
+  }
+
+  /** A restarted server reuses connection IDs, so a unique named lock identifies the session. */
+  @Override
+  public Canceller createCanceller(SqlSession session, ConnectionSource sameNode)
+      throws SQLException {
+    String lockName = "lossmeter." + UUID.randomUUID();
+    if (!session.queryText("SELECT GET_LOCK(?, 0)", lockName).equals("1")) {
+      throw new SQLException("cannot take the lock " + lockName);
+    }
+    return () -> {
+      try (Connection connection = sameNode.openConnection()) {
+        SqlSession cancelSession = new SqlSession(connection);
+        String sessionId = cancelSession.queryText("SELECT IS_USED_LOCK(?)", lockName);
+        if (!sessionId.isEmpty()) {
+          cancelSession.executeStatement("KILL QUERY ?", Long.parseLong(sessionId));
+        }
+      }
+    };
+  }
+
+  @Override
+  public boolean isServerError(SQLException error) {
+    return error.getErrorCode() > 0;
+  }
+
+  @Override
+  public boolean isInTransaction(Connection connection) throws SQLException {
+    int status =
+        connection.unwrap(org.mariadb.jdbc.Connection.class).getContext().getServerStatus();
+    return (status & ServerStatus.IN_TRANSACTION) != 0;
   }
 
   @Override

@@ -109,6 +109,7 @@ abstract class MysqlFamilyAdapter implements DatabaseAdapter {
             ? NodeSchema.LOAD_USER
             : NodeSchema.ADMIN_USER;
     return new SqlWriteClient(
+        context.dialer(),
         new MysqlConnector(context, context::resolveEndpoint, user),
         new MysqlDialect(flavor, context.plan()),
         ProbeTable.forAttempt(context.plan().attemptId()));

@@ -99,6 +99,7 @@ public final class PostgresqlAdapter implements DatabaseAdapter {
   @Override
   public WriteClient createWriteClient(AdapterContext context) {
     return new SqlWriteClient(
+        context.dialer(),
         PostgresqlConnector.forLoad(context),
         new PostgresqlDialect(),
         ProbeTable.forAttempt(context.plan().attemptId()));

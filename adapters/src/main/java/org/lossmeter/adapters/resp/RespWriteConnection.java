@@ -16,12 +16,13 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.WriteConnection;
 import org.lossmeter.adapter.WriteListener;
 import org.lossmeter.core.Outcome;
 import org.lossmeter.database.protocol.Resp;
+import org.lossmeter.transport.ReplyDelivery;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,6 +54,7 @@ public final class RespWriteConnection extends ChannelInboundHandlerAdapter
   private final byte[] confirmationRequest;
   private final byte[] keyPrefix;
   private final CompletableFuture<WriteConnection> ready = new CompletableFuture<>();
+  private final ReplyDelivery delivery = new ReplyDelivery();
   private final StringBuilder line = new StringBuilder();
 
   /** The number of writes before the outstanding confirmation, or 0 if there is none. */
@@ -83,11 +85,11 @@ public final class RespWriteConnection extends ChannelInboundHandlerAdapter
 
   /** Connects through {@code connector}, which must put the given handler last in the pipeline. */
   public static CompletableFuture<WriteConnection> connect(
-      Function<ChannelHandler, ChannelFuture> connector,
+      BiFunction<ChannelHandler, ReplyDelivery, ChannelFuture> connector,
       RespDialect dialect,
       WriteListener listener) {
     RespWriteConnection connection = new RespWriteConnection(dialect, listener);
-    ChannelFuture connected = connector.apply(connection);
+    ChannelFuture connected = connector.apply(connection, connection.delivery);
     connected.addListener(
         result -> {
           if (!result.isSuccess()) {
@@ -151,9 +153,11 @@ public final class RespWriteConnection extends ChannelInboundHandlerAdapter
     return sendQueue != null && sendQueue.isEmpty() ? unflushedWriteCount : pendingWriteCount;
   }
 
-  /**
-   * Closes the socket. Replies that were already read still reach the listener before its close.
-   */
+  @Override
+  public boolean isStalled() {
+    return delivery.isStalled();
+  }
+
   @Override
   public void close() {
     closed = true;
@@ -187,7 +191,7 @@ public final class RespWriteConnection extends ChannelInboundHandlerAdapter
           line.append(next);
         }
       }
-    } catch (IOException e) {
+    } catch (IOException | RuntimeException e) {
       desynchronized = true;
       throw e;
     } finally {
@@ -208,9 +212,19 @@ public final class RespWriteConnection extends ChannelInboundHandlerAdapter
   public void channelInactive(ChannelHandlerContext inactiveContext) {
     close();
     if (handshake == null) {
+      reportDiscardedReplies();
       listener.onClosed();
     } else {
       ready.completeExceptionally(new EOFException("connection closed during the handshake"));
+    }
+  }
+
+  /** Reports each transmitted write as uncovered if its reply may have arrived and gone unread. */
+  private void reportDiscardedReplies() {
+    if (desynchronized || !delivery.isDrained()) {
+      while (pendingWriteCount > unflushedWriteCount) {
+        reportOutcome(Outcome.UNCOVERED);
+      }
     }
   }
 

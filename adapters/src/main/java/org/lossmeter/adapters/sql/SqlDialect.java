@@ -1,25 +1,44 @@
 package org.lossmeter.adapters.sql;
 
+import java.sql.Connection;
 import java.sql.SQLException;
-import java.sql.Statement;
-import org.lossmeter.core.Outcome;
+import org.lossmeter.adapter.PermanentSetupException;
+import org.lossmeter.settings.TrialSettings;
 
 /** What differs between SQL databases on the write path. Implementations are thread-safe. */
 public interface SqlDialect {
+  /** Opens a connection to one node, as the load's user. */
+  interface ConnectionSource {
+    Connection openConnection() throws SQLException;
+  }
+
+  /** Cancels one session's running statement from another thread. */
+  interface Canceller {
+    void cancelStatement() throws SQLException;
+  }
+
   /** Returns the text that precedes a binary literal's hex digits. A single quote ends it. */
   String getBinaryLiteralPrefix();
 
   /** Returns whether the node says that it is a primary. Called once per load connection. */
   boolean isPrimary(SqlSession session) throws SQLException;
 
-  /** Called once per load connection to a primary, before its first insert. */
-  default void prepareLoadSession(SqlSession session) throws SQLException {}
+  /**
+   * Sets and confirms the session state that an ack depends on. Called once per load connection to
+   * a primary, before its first insert.
+   */
+  void prepareLoadSession(SqlSession session, TrialSettings settings)
+      throws SQLException, PermanentSetupException;
+
+  /** Returns a canceller that can affect no other session, even after a server restart. */
+  Canceller createCanceller(SqlSession session, ConnectionSource sameNode) throws SQLException;
 
   /** Returns true only if {@code error} proves that the statement was refused before logging. */
   boolean isRejection(SQLException error);
 
-  /** Classifies an insert that returned success. {@code statement} holds its warnings. */
-  default Outcome classifySuccess(Statement statement) throws SQLException {
-    return Outcome.ACKNOWLEDGED;
-  }
+  /** Returns whether {@code error} is the server's reply, rather than a failure in the driver. */
+  boolean isServerError(SQLException error);
+
+  /** Returns whether the server's last reply said that a transaction is open. Sends nothing. */
+  boolean isInTransaction(Connection connection) throws SQLException;
 }

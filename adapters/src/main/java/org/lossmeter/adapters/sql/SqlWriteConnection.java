@@ -1,20 +1,19 @@
 package org.lossmeter.adapters.sql;
 
 import io.netty.channel.EventLoop;
-import java.io.IOException;
-import java.net.Socket;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.TimeUnit;
-import org.agrona.CloseHelper;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapter.WriteConnection;
 import org.lossmeter.adapter.WriteListener;
 import org.lossmeter.core.Outcome;
+import org.lossmeter.settings.TrialSettings;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,33 +24,47 @@ import org.slf4j.LoggerFactory;
  */
 final class SqlWriteConnection implements WriteConnection {
   private static final Logger LOGGER = LoggerFactory.getLogger(SqlWriteConnection.class);
-  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
-  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(1);
   private static final int MAX_QUEUED_CHARACTERS = 128 << 10;
 
   private record Insert(String sql, int rowCount) {}
 
-  private final Socket socket = new Socket();
   private final SqlDialect dialect;
+  private final SqlDialect.ConnectionSource connectionSource;
+  private final DriverConnection loadConnection;
+  private final DriverConnection cancelConnection;
+  private final Executor cancelExecutor;
   private final EventLoop loop;
   private final WriteListener listener;
 
   /** Guarded by {@code this}. */
   private final InsertBatch queuedRows;
 
-  /** Guarded by {@code this}. */
-  private boolean closed;
+  /** Whether no further statement may start. Guarded by {@code this}. */
+  private boolean ending;
 
-  SqlWriteConnection(SqlDialect dialect, ProbeTable table, EventLoop loop, WriteListener listener) {
+  private volatile SqlDialect.@Nullable Canceller canceller;
+
+  SqlWriteConnection(
+      SqlDialect dialect,
+      ProbeTable table,
+      SqlDialect.ConnectionSource connectionSource,
+      Supplier<DriverSocket> socketFactory,
+      Executor cancelExecutor,
+      EventLoop loop,
+      WriteListener listener) {
     this.dialect = dialect;
+    this.connectionSource = connectionSource;
+    this.loadConnection = new DriverConnection(socketFactory);
+    this.cancelConnection = new DriverConnection(socketFactory);
+    this.cancelExecutor = cancelExecutor;
     this.loop = loop;
     this.listener = listener;
-    queuedRows = new InsertBatch(table, dialect);
+    this.queuedRows = new InsertBatch(table, dialect);
   }
 
   @Override
   public synchronized boolean isWritable() {
-    return !closed && queuedRows.getTextLength() < MAX_QUEUED_CHARACTERS;
+    return !ending && queuedRows.getTextLength() < MAX_QUEUED_CHARACTERS;
   }
 
   @Override
@@ -64,49 +77,80 @@ final class SqlWriteConnection implements WriteConnection {
     notifyAll();
   }
 
-  /**
-   * Closes the output first. The forwarder in this process may already have read a reply, and the
-   * driver must get it before the end of the stream.
-   */
   @Override
-  public synchronized void close() {
-    if (closed) {
-      return;
+  public boolean isStalled() {
+    DriverSocket socket = loadConnection.findSocket();
+    return socket != null && socket.isStalled();
+  }
+
+  /** No statement follows the running one, so a late cancel has nothing else to hit. */
+  @Override
+  public boolean cancel() {
+    SqlDialect.Canceller sessionCanceller = canceller;
+    if (sessionCanceller == null || !stopSending()) {
+      return false;
     }
-    closed = true;
+    cancelExecutor.execute(() -> sendCancel(sessionCanceller));
+    return true;
+  }
+
+  @Override
+  public void close() {
+    stopSending();
+    loadConnection.close();
+    cancelConnection.close();
+  }
+
+  /** Returns false if sending had already stopped. */
+  private synchronized boolean stopSending() {
+    boolean wasSending = !ending;
+    ending = true;
     notifyAll();
+    return wasSending;
+  }
+
+  private void sendCancel(SqlDialect.Canceller sessionCanceller) {
+    ProvidedSocketFactory.setThreadProvider(cancelConnection);
     try {
-      socket.shutdownOutput();
-      loop.schedule(
-          () -> CloseHelper.quietClose(socket), CLOSE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
-    } catch (IOException | RejectedExecutionException e) {
-      CloseHelper.quietClose(socket);
+      sessionCanceller.cancelStatement();
+    } catch (SQLException | RuntimeException e) {
+      LOGGER.debug("The cancel request failed", e);
+    } finally {
+      cancelConnection.close();
     }
   }
 
-  /** Connects, completes {@code connected} on the event loop, and sends rows until closed. */
+  /**
+   * Connects, completes {@code connected} on the event loop, and sends rows until closed. It needs
+   * a thread of its own.
+   */
   void runSession(
-      SqlConnector connector, String node, CompletableFuture<WriteConnection> connected) {
-    try (Connection connection =
-            ProvidedSocketFactory.openConnection(connector, node, CONNECT_TIMEOUT, socket);
+      String node, TrialSettings settings, CompletableFuture<WriteConnection> connected) {
+    ProvidedSocketFactory.setThreadProvider(loadConnection);
+    try (Connection connection = connectionSource.openConnection();
         Statement statement = connection.createStatement()) {
+      DriverSocket socket = loadConnection.findSocket();
+      if (socket == null || !socket.isDialed()) {
+        throw new PermanentSetupException(
+            "the driver for " + node + " did not use ProvidedSocketFactory");
+      }
       SqlSession session = new SqlSession(connection);
       if (!dialect.isPrimary(session)) {
         throw new SQLException(node + " is not a primary");
       }
-      dialect.prepareLoadSession(session);
-      // The worker enforces load.timeout by closing the connection.
+      dialect.prepareLoadSession(session, settings);
+      canceller = dialect.createCanceller(session, connectionSource);
+      // The worker enforces load.timeout.
       connection.setNetworkTimeout(Runnable::run, 0);
       statement.setEscapeProcessing(false);
       loop.execute(() -> connected.complete(this));
       for (Insert insert = awaitInsert(); insert != null; insert = awaitInsert()) {
-        executeInsert(statement, insert);
+        executeInsert(statement, insert, socket);
       }
-    } catch (SQLException | InterruptedException | RuntimeException e) {
+    } catch (SQLException | PermanentSetupException | InterruptedException | RuntimeException e) {
       LOGGER.debug("The load connection to {} ended", node, e);
       executeUnlessShutDown(() -> connected.completeExceptionally(e));
     } finally {
-      CloseHelper.quietClose(socket);
       close();
       executeUnlessShutDown(
           () -> {
@@ -117,30 +161,42 @@ final class SqlWriteConnection implements WriteConnection {
     }
   }
 
-  /** Returns null once the connection is closed. */
+  /** Returns null once sending has stopped. */
   private synchronized @Nullable Insert awaitInsert() throws InterruptedException {
-    while (!closed && queuedRows.getRowCount() == 0) {
+    while (!ending && queuedRows.getRowCount() == 0) {
       wait();
     }
     int rowCount = queuedRows.getRowCount();
-    return closed ? null : new Insert(queuedRows.takeStatement(), rowCount);
+    return ending ? null : new Insert(queuedRows.takeStatement(), rowCount);
   }
 
-  private void executeInsert(Statement statement, Insert insert) throws SQLException {
-    int insertedRowCount;
+  private void executeInsert(Statement statement, Insert insert, DriverSocket socket) {
+    // Stays if the reply may have been a success that the driver or this class could not confirm.
+    Outcome outcome = Outcome.UNCOVERED;
+    boolean succeeded = false;
     try {
-      insertedRowCount = statement.executeUpdate(insert.sql());
-    } catch (SQLException e) {
-      close();
-      if (dialect.isRejection(e)) {
-        reportOutcome(Outcome.REJECTED, insert.rowCount());
+      int insertedRowCount = statement.executeUpdate(insert.sql());
+      succeeded = true;
+      if (insertedRowCount == insert.rowCount()
+          && !dialect.isInTransaction(statement.getConnection())) {
+        outcome = Outcome.ACKNOWLEDGED;
       }
-      throw e;
+    } catch (SQLException e) {
+      LOGGER.debug("An insert failed", e);
+      if (dialect.isRejection(e)) {
+        outcome = Outcome.REJECTED;
+      } else if (!succeeded && (dialect.isServerError(e) || socket.closeAndCheckInput())) {
+        outcome = Outcome.UNANSWERED;
+      }
+    } finally {
+      if (outcome != Outcome.ACKNOWLEDGED) {
+        close();
+      }
+      // The close reports the remaining writes as unanswered.
+      if (outcome != Outcome.UNANSWERED) {
+        reportOutcome(outcome, insert.rowCount());
+      }
     }
-    if (insertedRowCount != insert.rowCount()) {
-      throw new SQLException("inserted " + insertedRowCount + " of " + insert.rowCount() + " rows");
-    }
-    reportOutcome(dialect.classifySuccess(statement), insert.rowCount());
   }
 
   private void reportOutcome(Outcome outcome, int rowCount) {

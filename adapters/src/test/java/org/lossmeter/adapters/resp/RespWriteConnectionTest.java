@@ -19,6 +19,7 @@ class RespWriteConnectionTest {
 
   private final RecordingListener listener = new RecordingListener();
   private EmbeddedChannel channel;
+  private boolean drained = true;
 
   @Property(seed = "1")
   void shouldClassifyRepliesSplitAtAnyByte(@ForAll @IntRange(min = 1, max = 60) int chunkBytes) {
@@ -67,12 +68,27 @@ class RespWriteConnectionTest {
   }
 
   @Test
-  void shouldReportNothingAfterAnUnexpectedReply() {
+  void shouldReportTheWritesAfterAnUnexpectedReplyAsUncovered() {
     sendWrites(openConnection(RespDialect.withoutConfirmation(SETUP)), 3);
 
     receiveText(":1\r\n+OK\r\n:2\r\n");
 
-    assertThat(listener.getCalls()).containsExactly("ACKNOWLEDGED", "closed");
+    assertThat(listener.getCalls())
+        .containsExactly("ACKNOWLEDGED", "UNCOVERED", "UNCOVERED", "closed");
+  }
+
+  @Test
+  void shouldReportTransmittedWritesAsUncoveredIfTheSocketWasNotDrained() {
+    drained = false;
+    WriteConnection connection = openConnection(RespDialect.withoutConfirmation(SETUP));
+    sendWrites(connection, 2);
+    connection.send(new byte[1], 1, new byte[1], 1);
+    receiveText(":1\r\n");
+
+    connection.close();
+    channel.runPendingTasks();
+
+    assertThat(listener.getCalls()).containsExactly("ACKNOWLEDGED", "UNCOVERED", "closed");
   }
 
   @Test
@@ -85,7 +101,10 @@ class RespWriteConnectionTest {
 
   private CompletableFuture<WriteConnection> startConnection(RespDialect dialect) {
     return RespWriteConnection.connect(
-        handler -> {
+        (handler, delivery) -> {
+          if (drained) {
+            delivery.markDrained();
+          }
           channel = new EmbeddedChannel(handler);
           return channel.newSucceededFuture();
         },

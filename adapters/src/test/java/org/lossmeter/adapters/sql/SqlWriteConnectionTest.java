@@ -1,10 +1,11 @@
 package org.lossmeter.adapters.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
-import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -14,93 +15,222 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.agrona.CloseHelper;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.lossmeter.adapter.WriteConnection;
-import org.lossmeter.adapter.WriteListener;
-import org.lossmeter.core.Outcome;
+import org.lossmeter.adapters.resp.RecordingListener;
+import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.Endpoint;
+import org.lossmeter.settings.ProcessPlan;
+import org.lossmeter.settings.Role;
+import org.lossmeter.settings.SettingsLoader;
+import org.lossmeter.settings.TrialSettings;
+import org.lossmeter.transport.Dialer;
 import org.lossmeter.transport.EventLoops;
+import org.lossmeter.transport.LinkTable;
 
-class SqlWriteConnectionTest implements WriteListener {
-  private final List<Outcome> outcomes = new CopyOnWriteArrayList<>();
-  private final CompletableFuture<List<Outcome>> outcomesAtClose = new CompletableFuture<>();
+/** Uses a driver whose requests are one byte, and whose reply is the row count as one byte. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class SqlWriteConnectionTest {
+  private static final String NODE = "database-1";
+  private static final String ATTEMPT_ID = "0123456789abcdef";
+  private static final TrialSettings SETTINGS = SettingsLoader.load(null, List.of(), 2);
+  private static final int INSERT_REQUEST = 1;
+  private static final int CANCEL_REQUEST = 2;
+
+  private final EventLoopGroup group = EventLoops.createGroup(1, "test");
+  private final RecordingListener listener = new RecordingListener();
+  private ServerSocket serverSocket;
+  private Socket server;
+  private SqlWriteConnection connection;
+  private volatile boolean inTransaction;
+
+  @AfterEach
+  void closeResources() {
+    connection.close();
+    CloseHelper.quietCloseAll(server, serverSocket);
+    EventLoops.shutDownGroup(group);
+  }
 
   @Test
-  void reportsAReplyThatWasInTransitWhenTheCloseBegan() throws Exception {
-    EventLoopGroup group = EventLoops.createGroup(1, "test");
-    try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      SqlWriteConnection connection =
-          new SqlWriteConnection(
-              createDialect(), ProbeTable.forAttempt("0123456789abcdef"), group.next(), this);
-      CompletableFuture<WriteConnection> connected = new CompletableFuture<>();
-      new Thread(
-              () ->
-                  connection.runSession(
-                      (node, timeout) -> connectDriver(listener), "database-1", connected))
-          .start();
-      connected.get(1, TimeUnit.MINUTES);
+  void reportsAReplyThatWasUnreadWhenTheCloseBegan() throws Exception {
+    startInsert(this::createDialedSocket);
 
-      try (Socket server = listener.accept()) {
-        connection.send(new byte[1], 1, new byte[1], 1);
-        connection.flush();
-        assertThat(server.getInputStream().read()).isEqualTo(1);
-        connection.close();
-        assertThat(server.getInputStream().read()).isEqualTo(-1);
-        server.getOutputStream().write(1);
-      }
+    group
+        .submit(
+            () -> {
+              server.getOutputStream().write(1);
+              Thread.sleep(100);
+              connection.close();
+              return null;
+            })
+        .sync();
 
-      assertThat(outcomesAtClose.get(1, TimeUnit.MINUTES)).containsExactly(Outcome.ACKNOWLEDGED);
-    } finally {
-      EventLoops.shutDownGroup(group);
+    assertCalls("ACKNOWLEDGED", "closed");
+  }
+
+  @Test
+  void leavesAWriteWithoutAReplyUnanswered() throws Exception {
+    startInsert(this::createDialedSocket);
+
+    connection.close();
+
+    assertCalls("closed");
+  }
+
+  @Test
+  void reportsOnlyTheRunningInsertAsUncoveredIfTheSocketWasNotDrained() throws Exception {
+    startInsert(
+        () ->
+            new DriverSocket(
+                (handler, delivery) ->
+                    new Bootstrap()
+                        .group(group)
+                        .channel(EventLoops.getSocketChannelClass())
+                        .handler(handler)
+                        .connect(serverSocket.getLocalSocketAddress())));
+    sendRow();
+
+    connection.close();
+
+    assertCalls("UNCOVERED", "closed");
+  }
+
+  @Test
+  void successAfterACancelIsAnAckAndNoStatementFollows() throws Exception {
+    startInsert(this::createDialedSocket);
+    sendRow();
+
+    assertThat(connection.cancel()).isTrue();
+    try (Socket cancel = serverSocket.accept()) {
+      assertThat(cancel.getInputStream().read()).isEqualTo(CANCEL_REQUEST);
     }
+    server.getOutputStream().write(1);
+
+    assertCalls("ACKNOWLEDGED", "closed");
+    assertThat(server.getInputStream().read()).isEqualTo(-1);
   }
 
-  @Override
-  public void onReply(Outcome outcome) {
-    outcomes.add(outcome);
+  @Test
+  void successInAnOpenTransactionIsNoAck() throws Exception {
+    startInsert(this::createDialedSocket);
+    inTransaction = true;
+
+    server.getOutputStream().write(1);
+
+    assertCalls("UNCOVERED", "closed");
   }
 
-  @Override
-  public void onClosed() {
-    outcomesAtClose.complete(List.copyOf(outcomes));
+  @Test
+  void successWithAnotherRowCountIsUncovered() throws Exception {
+    startInsert(this::createDialedSocket);
+
+    server.getOutputStream().write(2);
+
+    assertCalls("UNCOVERED", "closed");
   }
 
-  /** Returns a driver whose statements send one byte and read the row count as one byte. */
-  private static Connection connectDriver(ServerSocket listener) throws SQLException {
-    Socket socket = new ProvidedSocketFactory().createSocket();
+  private void assertCalls(String... expectedCalls) {
+    await().until(() -> listener.getCalls().contains("closed"));
+    assertThat(listener.getCalls()).containsExactly(expectedCalls);
+  }
+
+  private void startInsert(Supplier<DriverSocket> socketFactory) throws Exception {
+    serverSocket = new ServerSocket(0, 2, InetAddress.getLoopbackAddress());
+    connection =
+        new SqlWriteConnection(
+            createDialect(),
+            ProbeTable.forAttempt(ATTEMPT_ID),
+            this::connectDriver,
+            socketFactory,
+            task -> new Thread(task).start(),
+            group.next(),
+            listener);
+    CompletableFuture<WriteConnection> connected = new CompletableFuture<>();
+    new Thread(() -> connection.runSession(NODE, SETTINGS, connected)).start();
+    connected.get();
+    server = serverSocket.accept();
+    sendRow();
+    assertThat(server.getInputStream().read()).isEqualTo(INSERT_REQUEST);
+  }
+
+  private void sendRow() {
+    connection.send(new byte[1], 1, new byte[1], 1);
+    connection.flush();
+  }
+
+  private DriverSocket createDialedSocket() {
+    Endpoint address = new Endpoint("127.0.0.1", serverSocket.getLocalPort());
+    AttemptPlan plan =
+        new AttemptPlan(
+            ATTEMPT_ID,
+            "token",
+            Map.of(),
+            SETTINGS,
+            List.of(new ProcessPlan(NODE, Role.DATABASE, 1, address, address)),
+            List.of(),
+            0);
+    Dialer dialer = new Dialer(plan, "client", new LinkTable());
+    return new DriverSocket(
+        (handler, delivery) -> dialer.connectClient(NODE, group.next(), handler, delivery));
+  }
+
+  private Socket connectSocket() throws SQLException {
     try {
-      socket.connect(listener.getLocalSocketAddress());
+      Socket socket = new ProvidedSocketFactory().createSocket();
+      socket.connect(serverSocket.getLocalSocketAddress());
+      return socket;
     } catch (IOException e) {
       throw new SQLException(e);
     }
+  }
+
+  private static int sendRequest(Socket socket, int request) throws SQLException {
+    try {
+      socket.getOutputStream().write(request);
+      int reply = socket.getInputStream().read();
+      if (reply < 0) {
+        throw new SQLException("the connection ended");
+      }
+      return reply;
+    } catch (IOException e) {
+      throw new SQLException(e);
+    }
+  }
+
+  private Connection connectDriver() throws SQLException {
+    Socket socket = connectSocket();
     Statement statement =
         createProxy(
-            Statement.class,
-            (proxy, method, arguments) -> {
-              if (!method.getName().equals("executeUpdate")) {
-                return null;
-              }
-              socket.getOutputStream().write(1);
-              return socket.getInputStream().read();
-            });
-    return createProxy(
-        Connection.class,
-        (proxy, method, arguments) ->
-            method.getName().equals("createStatement") ? statement : null);
+            Statement.class, Map.of("executeUpdate", () -> sendRequest(socket, INSERT_REQUEST)));
+    return createProxy(Connection.class, Map.of("createStatement", () -> statement));
   }
 
-  private static SqlDialect createDialect() {
-    Map<Class<?>, Object> resultsByType =
-        Map.of(boolean.class, true, String.class, "x'", Outcome.class, Outcome.ACKNOWLEDGED);
+  private SqlDialect createDialect() {
+    SqlDialect.Canceller canceller = () -> sendRequest(connectSocket(), CANCEL_REQUEST);
     return createProxy(
-        SqlDialect.class, (proxy, method, arguments) -> resultsByType.get(method.getReturnType()));
+        SqlDialect.class,
+        Map.of(
+            "getBinaryLiteralPrefix", () -> "x'",
+            "isPrimary", () -> true,
+            "createCanceller", () -> canceller,
+            "isRejection", () -> false,
+            "isServerError", () -> false,
+            "isInTransaction", () -> inTransaction));
   }
 
-  private static <T> T createProxy(Class<T> type, InvocationHandler handler) {
+  /** Every method that {@code methodsByName} omits returns null. */
+  private static <T> T createProxy(Class<T> type, Map<String, Callable<Object>> methodsByName) {
     return type.cast(
         Proxy.newProxyInstance(
-            SqlWriteConnectionTest.class.getClassLoader(), new Class<?>[] {type}, handler));
+            SqlWriteConnectionTest.class.getClassLoader(),
+            new Class<?>[] {type},
+            (proxy, method, arguments) ->
+                methodsByName.getOrDefault(method.getName(), () -> null).call()));
   }
 }

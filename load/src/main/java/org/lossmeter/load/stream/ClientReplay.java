@@ -35,7 +35,7 @@ final class ClientReplay {
   }
 
   void addOutcomes(Outcome outcome, long count) {
-    if (count == 0 || node.isEmpty()) {
+    if (count == 0 || node.isEmpty() != (outcome == Outcome.UNCOVERED)) {
       throw createFailure("has " + count + " outcomes from node \"" + node + "\"");
     }
     if (openRunOutcome != outcome) {

@@ -21,7 +21,9 @@ enum RecordType {
   /** Followed by the name of the node that the client's next outcomes come from. */
   NODE(5),
   /** Followed by the step's name, {@code before} and {@code after}. */
-  MARKER(6);
+  MARKER(6),
+  /** Followed by a count of writes whose replies the client may have discarded. */
+  UNCOVERED(7);
 
   static final int CODE_BITS = 3;
   private static final RecordType[] TYPES_BY_CODE = values();
@@ -33,9 +35,6 @@ enum RecordType {
   }
 
   static RecordType fromCode(int code) {
-    if (code >= TYPES_BY_CODE.length) {
-      throw new IllegalArgumentException("unknown record type " + code);
-    }
     return TYPES_BY_CODE[code];
   }
 
@@ -44,8 +43,7 @@ enum RecordType {
       case ACKNOWLEDGED -> ACKNOWLEDGED;
       case UNANSWERED -> UNANSWERED;
       case REJECTED -> REJECTED;
-      case UNCOVERED ->
-          throw new IllegalArgumentException("a client cannot record the outcome uncovered");
+      case UNCOVERED -> UNCOVERED;
     };
   }
 }

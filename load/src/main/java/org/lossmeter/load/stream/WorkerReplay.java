@@ -31,6 +31,7 @@ public final class WorkerReplay {
         case ACKNOWLEDGED -> client.addOutcomes(Outcome.ACKNOWLEDGED, reader.readNumber());
         case UNANSWERED -> client.addOutcomes(Outcome.UNANSWERED, reader.readNumber());
         case REJECTED -> client.addOutcomes(Outcome.REJECTED, reader.readNumber());
+        case UNCOVERED -> client.addOutcomes(Outcome.UNCOVERED, reader.readNumber());
         case RESERVE -> client.addReservation(reader.readNumber());
         case RELEASE -> client.releaseAfterDrain(reader.readNumber());
         case NODE -> client.setNode(reader.readText());

@@ -18,7 +18,9 @@ final class ClientConnection implements WriteListener {
   /** Writability reflects only flushed bytes, so a burst of large writes is flushed early. */
   private static final int MAX_UNFLUSHED_BYTES = 64 * 1024;
 
-  private final String node;
+  /** How long a cancelled write may take to return before its connection is closed. */
+  private static final long CANCEL_TIMEOUT_MICROS = 2_000_000;
+
   private final OutcomeRecorder recorder;
   private final LongSupplier clockMicros;
 
@@ -26,6 +28,9 @@ final class ClientConnection implements WriteListener {
   private final LongArrayQueue inFlight = new LongArrayQueue();
 
   private @Nullable WriteConnection connection;
+  private String node;
+  private boolean cancelling;
+  private long cancelDeadlineMicros;
   private boolean draining;
   private boolean closed;
   private boolean unflushed;
@@ -40,7 +45,11 @@ final class ClientConnection implements WriteListener {
   /** Takes the result of connecting: null if that failed. */
   void handleConnect(@Nullable WriteConnection newConnection) {
     connection = newConnection;
-    closed |= newConnection == null;
+    if (newConnection == null) {
+      closed = true;
+    } else {
+      node = newConnection.findAnsweringNode().orElse(node);
+    }
   }
 
   /** Returns whether the connection is established and is not being closed. */
@@ -100,18 +109,29 @@ final class ClientConnection implements WriteListener {
   }
 
   /**
-   * Closes the connection if its oldest write was sent before {@code oldestAllowedMicros}, or if it
-   * has drained.
+   * Closes the connection if its oldest write has timed out, or if it has drained. With {@code
+   * cancelFirst}, a write that timed out is cancelled and gets time to return.
    */
-  void closeIfDue(long oldestAllowedMicros) {
-    boolean due =
-        inFlight.isEmpty()
-            ? draining
-            : inFlight.peekLong() >> CLIENT_INDEX_BITS < oldestAllowedMicros;
-    if (due && connection != null && !closed) {
-      draining = true;
-      connection.close();
+  void closeIfDue(TimeoutClock clock, boolean cancelFirst) {
+    if (connection == null || closed) {
+      return;
     }
+    boolean drained = draining && inFlight.isEmpty();
+    if (drained || (cancelling && clock.getRunningMicros() > cancelDeadlineMicros)) {
+      connection.close();
+    } else if (!cancelling && hasTimedOut(clock)) {
+      draining = true;
+      cancelling = cancelFirst && connection.cancel();
+      cancelDeadlineMicros = clock.getRunningMicros() + CANCEL_TIMEOUT_MICROS;
+      if (!cancelling) {
+        connection.close();
+      }
+    }
+  }
+
+  private boolean hasTimedOut(TimeoutClock clock) {
+    return !inFlight.isEmpty()
+        && inFlight.peekLong() >> CLIENT_INDEX_BITS < clock.getOldestAllowedMicros();
   }
 
   void startDraining() {

@@ -12,7 +12,9 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapter.WriteClient;
 import org.lossmeter.adapter.WriteConnection;
 import org.lossmeter.adapter.WriteListener;
@@ -33,6 +35,7 @@ final class ConnectionPool {
   private final EventLoop loop;
   private final List<String> nodes;
   private final Function<String, ClientConnection> connectionFactory;
+  private final IntPredicate cancelsOnTimeout;
   private final @Nullable ClientConnection[] connections;
 
   /** By connection index, when a deliberate stall stops being the cause of a missing connection. */
@@ -40,16 +43,20 @@ final class ConnectionPool {
 
   private final Set<String> probedNodes = new HashSet<>();
   private boolean draining;
+  private @Nullable String setupFailure;
 
+  /** {@code cancelsOnTimeout} selects, by index, the connections that cancel before they close. */
   ConnectionPool(
       WriteClient writeClient,
       EventLoop loop,
       List<String> nodes,
       int connectionCount,
+      IntPredicate cancelsOnTimeout,
       Function<String, ClientConnection> connectionFactory) {
     this.writeClient = writeClient;
     this.loop = loop;
     this.nodes = nodes;
+    this.cancelsOnTimeout = cancelsOnTimeout;
     this.connectionFactory = connectionFactory;
     this.connections = new ClientConnection[connectionCount];
     this.stallEndMicros = new long[connectionCount];
@@ -80,7 +87,7 @@ final class ConnectionPool {
   /**
    * Closes the connections that timed out or drained, and looks for a primary if any is missing.
    */
-  void maintainConnections(long nowMicros, long oldestAllowedMicros) {
+  void maintainConnections(long nowMicros, TimeoutClock timeoutClock) {
     boolean missing = false;
     for (int index = 0; index < connections.length; index++) {
       ClientConnection connection = connections[index];
@@ -91,7 +98,7 @@ final class ConnectionPool {
         connections[index] = null;
         missing = true;
       } else {
-        connection.closeIfDue(oldestAllowedMicros);
+        connection.closeIfDue(timeoutClock, cancelsOnTimeout.test(index));
       }
     }
     if (missing && !draining) {
@@ -102,6 +109,10 @@ final class ConnectionPool {
   void startDraining() {
     draining = true;
     Arrays.stream(connections).filter(Objects::nonNull).forEach(ClientConnection::startDraining);
+  }
+
+  @Nullable String findSetupFailure() {
+    return setupFailure;
   }
 
   boolean isConnected() {
@@ -155,6 +166,9 @@ final class ConnectionPool {
     connected.whenComplete(
         (connection, failure) -> {
           timer.cancel(false);
+          if (failure instanceof PermanentSetupException) {
+            setupFailure = "the load connection to " + node + " failed: " + failure.getMessage();
+          }
           callback.accept(connection);
         });
   }

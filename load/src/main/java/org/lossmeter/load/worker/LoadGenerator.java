@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.apache.commons.rng.UniformRandomProvider;
 import org.apache.commons.rng.sampling.distribution.AliasMethodDiscreteSampler;
 import org.apache.commons.rng.sampling.distribution.DiscreteSampler;
@@ -31,7 +32,7 @@ final class LoadGenerator {
   private final int[] clientIds;
   private final double workerShare;
   private final DiscreteSampler clientSampler;
-  private final ProbeGenerator probes;
+  private final Workload workload;
   private final ClientJournal journal;
   private final MarkFile markFile;
   private final ConnectionPool pool;
@@ -55,7 +56,8 @@ final class LoadGenerator {
       ProcessConfiguration worker,
       ClientAssignment assignment,
       ClientJournal journal,
-      ConnectionPool pool)
+      ConnectionPool pool,
+      Function<UniformRandomProvider, Workload> workloadFactory)
       throws IOException {
     TrialSettings settings = worker.plan().settings();
     UniformRandomProvider random =
@@ -66,7 +68,7 @@ final class LoadGenerator {
     this.clientIds = assignment.computeClientIds(worker.incarnation());
     this.workerShare = Arrays.stream(assignment.getShares()).sum();
     this.clientSampler = AliasMethodDiscreteSampler.of(random, assignment.getShares());
-    this.probes = new ProbeGenerator(worker.plan().attemptId(), load, random);
+    this.workload = workloadFactory.apply(random);
     this.journal = journal;
     this.markFile = new MarkFile(worker, clientIds);
     this.pool = pool;
@@ -174,7 +176,8 @@ final class LoadGenerator {
     if (connection.addWrite(clientIndex, nowMicros)) {
       unflushed.add(connection);
     }
-    connection.addUnflushedBytes(probes.sendProbe(writable, clientIds[clientIndex], sequence));
+    connection.addUnflushedBytes(
+        workload.sendOperation(writable, clientIds[clientIndex], sequence));
     sentCount++;
   }
 

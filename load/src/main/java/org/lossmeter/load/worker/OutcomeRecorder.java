@@ -35,7 +35,7 @@ final class OutcomeRecorder {
 
   void recordOutcome(
       int clientIndex, Outcome outcome, String node, long sentMicros, long nowMicros) {
-    journal.recordOutcome(clientIndex, outcome, node);
+    journal.recordOutcome(clientIndex, outcome, outcome == Outcome.UNCOVERED ? "" : node);
     resolvedCount++;
     countByOutcome.incrementAndGet(outcome);
     if (outcome == Outcome.ACKNOWLEDGED) {

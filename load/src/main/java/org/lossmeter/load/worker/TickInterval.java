@@ -1,7 +1,6 @@
 package org.lossmeter.load.worker;
 
 import java.time.Duration;
-import org.lossmeter.settings.DatabaseSettings;
 import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.TrialSettings;
 
@@ -17,27 +16,26 @@ public final class TickInterval {
 
   private TickInterval() {}
 
-  public static Duration computeInterval(TrialSettings settings) {
+  /** {@code groupCommitInterval} is the write client's. */
+  public static Duration computeInterval(TrialSettings settings, Duration groupCommitInterval) {
     LoadSettings load = settings.load();
     long tickMillis =
         Math.max(
             1000 * WRITES_PER_TICK * load.workers() / load.getPeakRate(),
-            computePipelineMillis(settings));
+            computePipelineMillis(settings, groupCommitInterval));
     return Duration.ofMillis(Math.max(1, Math.min(MAX_TICK_MILLIS, tickMillis)));
   }
 
   /**
-   * Returns how long a shared connection may collect writes. The built-in primary holds them until
-   * its group commit anyway, whereas a real server's replication could drain between two bursts.
+   * Returns how long a shared connection may collect writes. A primary with a periodic group commit
+   * holds them anyway, whereas another's replication could drain between two bursts.
    */
-  private static long computePipelineMillis(TrialSettings settings) {
-    DatabaseSettings database = settings.database();
-    if (settings.load().clientsPerConnection() == 1
-        || !database.type().equals(DatabaseSettings.BUILTIN_TYPE)) {
+  private static long computePipelineMillis(TrialSettings settings, Duration groupCommitInterval) {
+    if (settings.load().clientsPerConnection() == 1) {
       return 0;
     }
     return Math.min(
-        database.groupCommitInterval().toMillis() / MIN_TICKS_PER_GROUP_COMMIT,
+        groupCommitInterval.toMillis() / MIN_TICKS_PER_GROUP_COMMIT,
         settings.ledger().batchInterval().toMillis() / MIN_TICKS_PER_LEDGER_BATCH);
   }
 }

@@ -2,6 +2,7 @@ package org.lossmeter.load.worker;
 
 import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -20,6 +21,7 @@ import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.ProcessConfiguration;
 import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.Role;
+import org.lossmeter.settings.TimeoutAction;
 import org.lossmeter.transport.ProcessContext;
 
 /** A load worker's life cycle. Everything runs on one event loop, RPC calls included. */
@@ -31,7 +33,7 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
   private final long originNanos;
   private final int clientCount;
   private final int incarnation;
-  private final long timeoutMicros;
+  private final TimeoutClock timeoutClock;
   private final long batchIntervalMicros;
   private final LedgerStream ledger;
   private final ClientJournal journal;
@@ -60,10 +62,10 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
       throws IOException {
     AttemptPlan plan = configuration.plan();
     LoadSettings load = plan.settings().load();
-    ClientAssignment assignment =
-        new ClientAssignment(load, plan.getProcess(configuration.name()).number());
+    int workerNumber = plan.getProcess(configuration.name()).number();
+    ClientAssignment assignment = new ClientAssignment(load, workerNumber);
     this.incarnation = configuration.incarnation();
-    this.timeoutMicros = TimeUnit.MICROSECONDS.convert(load.timeout());
+    this.timeoutClock = new TimeoutClock(TimeUnit.MICROSECONDS.convert(load.timeout()));
     this.batchIntervalMicros =
         TimeUnit.MICROSECONDS.convert(plan.settings().ledger().batchInterval());
     this.clockNanos = clockNanos;
@@ -86,8 +88,25 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
             loop,
             plan.getProcesses(Role.DATABASE).stream().map(ProcessPlan::name).toList(),
             (clientIds.length + load.clientsPerConnection() - 1) / load.clientsPerConnection(),
+            connectionIndex -> cancelsOnTimeout(load, workerNumber, connectionIndex),
             node -> new ClientConnection(node, recorder, this::readClockMicros));
-    this.generator = new LoadGenerator(configuration, assignment, journal, pool);
+    this.generator =
+        new LoadGenerator(
+            configuration,
+            assignment,
+            journal,
+            pool,
+            random -> new AppendWorkload(plan.attemptId(), load, random));
+  }
+
+  /** The default is {@code both}, in which a connection that cannot cancel closes. */
+  private static boolean cancelsOnTimeout(
+      LoadSettings load, int workerNumber, int connectionIndex) {
+    return switch (Objects.requireNonNullElse(load.onTimeout(), TimeoutAction.BOTH)) {
+      case CLOSE -> false;
+      case CANCEL -> true;
+      case BOTH -> (workerNumber + connectionIndex) % 2 == 1;
+    };
   }
 
   /**
@@ -103,7 +122,10 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
             loop,
             listener -> LedgerStream.open(context, loop, listener),
             System::nanoTime);
-    long intervalNanos = TickInterval.computeInterval(context.getPlan().settings()).toNanos();
+    long intervalNanos =
+        TickInterval.computeInterval(
+                context.getPlan().settings(), writeClient.getGroupCommitInterval())
+            .toNanos();
     Runnable tick = worker::handleTick;
     long delayNanos = Math.floorMod(worker.originNanos - System.nanoTime(), intervalNanos);
     loop.scheduleAtFixedRate(tick, delayNanos, intervalNanos, TimeUnit.NANOSECONDS)
@@ -187,12 +209,9 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
       throw sendFailure;
     }
     sendDueWrites(nowMicros);
-    long maintenanceAgeMicros = nowMicros - lastMaintenanceMicros;
-    if (maintenanceAgeMicros >= MAINTENANCE_INTERVAL_MICROS) {
-      // After a pause of this process, the replies in its sockets are read before any timeout.
-      boolean paused = maintenanceAgeMicros > 2 * MAINTENANCE_INTERVAL_MICROS;
-      pool.maintainConnections(
-          nowMicros, (paused ? lastMaintenanceMicros : nowMicros) - timeoutMicros);
+    timeoutClock.recordTick(nowMicros);
+    if (nowMicros - lastMaintenanceMicros >= MAINTENANCE_INTERVAL_MICROS) {
+      pool.maintainConnections(nowMicros, timeoutClock);
       lastMaintenanceMicros = nowMicros;
     }
     if (nowMicros >= nextBatchMicros) {
@@ -262,7 +281,8 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
         recorder.summarizeWriteLatency(),
         slots,
         slots.sent() - recorder.getResolvedCount() - stalledInFlightCount,
-        generator.getSchedule());
+        generator.getSchedule(),
+        pool.findSetupFailure());
   }
 
   private long readClockMicros() {

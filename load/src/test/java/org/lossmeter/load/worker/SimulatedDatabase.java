@@ -10,6 +10,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -27,6 +28,10 @@ final class SimulatedDatabase implements WriteClient {
   final List<Connection> connections = new CopyOnWriteArrayList<>();
   final Set<String> silentNodes = new HashSet<>();
   String primary = "database-1";
+  boolean supportsCancel;
+
+  /** The node to which {@link #primary} forwards connections, if it is a proxy. */
+  Optional<String> proxiedNode = Optional.empty();
 
   static final class Write {
     final int clientId;
@@ -57,6 +62,8 @@ final class SimulatedDatabase implements WriteClient {
     boolean writable = true;
     boolean socketFull;
     boolean closing;
+    boolean cancelled;
+    boolean stalled;
     int flushCount;
 
     Connection(String node, WriteListener listener) {
@@ -89,6 +96,22 @@ final class SimulatedDatabase implements WriteClient {
     }
 
     @Override
+    public Optional<String> findAnsweringNode() {
+      return proxiedNode;
+    }
+
+    @Override
+    public boolean isStalled() {
+      return stalled;
+    }
+
+    @Override
+    public boolean cancel() {
+      cancelled = supportsCancel;
+      return cancelled;
+    }
+
+    @Override
     public void close() {
       closing = true;
     }
@@ -96,7 +119,7 @@ final class SimulatedDatabase implements WriteClient {
     /** Returns false if no transmitted write awaits a reply. */
     boolean sendReply(Outcome outcome) {
       transmitWrites();
-      if (transmitted.isEmpty()) {
+      if (stalled || transmitted.isEmpty()) {
         return false;
       }
       transmitted.remove().outcome = outcome;
@@ -129,7 +152,7 @@ final class SimulatedDatabase implements WriteClient {
     if (!node.equals(primary)) {
       return CompletableFuture.failedFuture(new IOException(node + " is not the primary"));
     }
-    Connection connection = new Connection(node, listener);
+    Connection connection = new Connection(proxiedNode.orElse(node), listener);
     connections.add(connection);
     return CompletableFuture.completedFuture(connection);
   }

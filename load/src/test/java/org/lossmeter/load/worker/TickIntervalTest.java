@@ -2,6 +2,7 @@ package org.lossmeter.load.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -11,16 +12,19 @@ import org.lossmeter.settings.TrialSettings;
 class TickIntervalTest {
   @ParameterizedTest
   @CsvSource({
-    "60000, 1, database.type=builtin, 1",
-    "10000, 1, database.type=builtin, 3",
-    "100, 1, database.type=builtin, 5",
-    "60000, 50, database.type=builtin, 5",
-    "60000, 50, database.type=redis, 1",
-    "60000, 50, database.group_commit_interval=0s, 1",
-    "60000, 50, ledger.batch_interval=6ms, 2"
+    "60000, 1, 20, 15, 1",
+    "10000, 1, 20, 15, 3",
+    "100, 1, 20, 15, 5",
+    "60000, 50, 20, 15, 5",
+    "60000, 50, 0, 15, 1",
+    "60000, 50, 20, 6, 2"
   })
   void followsRateAndConnectionSharing(
-      long rate, int clientsPerConnection, String override, long expectedMillis) {
+      long rate,
+      int clientsPerConnection,
+      long groupCommitMillis,
+      long batchMillis,
+      long expectedMillis) {
     TrialSettings settings =
         SettingsLoader.load(
             null,
@@ -28,9 +32,10 @@ class TickIntervalTest {
                 "load.clients=400",
                 "load.rate=" + rate,
                 "load.clients_per_connection=" + clientsPerConnection,
-                override),
+                "ledger.batch_interval=" + batchMillis + "ms"),
             8);
 
-    assertThat(TickInterval.computeInterval(settings)).hasMillis(expectedMillis);
+    assertThat(TickInterval.computeInterval(settings, Duration.ofMillis(groupCommitMillis)))
+        .hasMillis(expectedMillis);
   }
 }

@@ -22,6 +22,7 @@ import org.lossmeter.core.IdentitySet;
 import org.lossmeter.core.Marker;
 import org.lossmeter.core.Outcome;
 import org.lossmeter.core.Outcomes;
+import org.lossmeter.load.SlotCounters;
 import org.lossmeter.load.StreamReplay;
 import org.lossmeter.load.WorkerStatus;
 import org.lossmeter.load.worker.SimulatedDatabase.Connection;
@@ -85,6 +86,7 @@ class WorkerSimulationTest {
                   "load.timeout=200ms",
                   "ledger.reservation=200ms"));
       database = simulated.database;
+      database.supportsCancel = seed % 2 == 1;
       ledger = simulated.ledger;
     }
 
@@ -96,6 +98,7 @@ class WorkerSimulationTest {
         simulated.runTicks(1);
         defect.accept(simulated);
         if (remaining % 250 == 0) {
+          checkCounters(simulated.getStatus().slots());
           checkOutcomes(simulated.replayStreams(ledger.committedCount, false).buildOutcomes());
         }
       }
@@ -154,6 +157,18 @@ class WorkerSimulationTest {
                 sent.getOrDefault(clientId, 0L)));
       }
       transmittedAtMarker = null;
+    }
+
+    private void checkCounters(SlotCounters slots) {
+      assertThat(slots.sent()).isEqualTo(database.writes.size());
+      assertThat(slots.acknowledged()).isEqualTo(database.countWrites(Outcome.ACKNOWLEDGED));
+      assertThat(slots.scheduled())
+          .isEqualTo(
+              slots.sent()
+                  + slots.skippedDisconnected()
+                  + slots.skippedBackpressure()
+                  + slots.droppedLate()
+                  + slots.droppedUnreserved());
     }
 
     private void checkKill() throws IOException {

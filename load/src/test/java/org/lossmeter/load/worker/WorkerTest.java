@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -11,6 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.core.Marker;
 import org.lossmeter.core.Outcome;
+import org.lossmeter.core.Outcomes;
 import org.lossmeter.load.WorkerStatus;
 
 class WorkerTest {
@@ -120,6 +122,71 @@ class WorkerTest {
     assertThat(simulated.database.connections)
         .hasSize(10)
         .noneMatch(connection -> connection.closing);
+  }
+
+  @Test
+  void pauseDoesNotCountTowardsTheTimeout() throws IOException {
+    SimulatedWorker simulated = startWorker("load.clients=1", "load.timeout=1s");
+    SimulatedDatabase.Connection connection = simulated.database.connections.get(0);
+    simulated.databaseReplies = false;
+    simulated.runTicks(400);
+    simulated.advanceClock(10_000);
+    simulated.runTicks(500);
+    assertThat(connection.closing).isFalse();
+    simulated.runTicks(150);
+    assertThat(connection.closing).isTrue();
+  }
+
+  @Test
+  void recordsPossiblyDiscardedReplyAsUncoveredBetweenAcks() throws IOException {
+    SimulatedWorker simulated = startWorker("load.clients=1");
+    simulated.runTicks(10);
+    simulated.databaseReplies = false;
+    simulated.runTicks(5);
+    simulated.database.connections.get(0).sendReply(Outcome.UNCOVERED);
+    simulated.databaseReplies = true;
+    simulated.runTicks(200);
+    simulated.worker.stopLoad();
+    simulated.runTicks(100);
+
+    Outcomes outcomes =
+        simulated.replayStreams(simulated.ledger.committedCount, false).buildOutcomes();
+    assertThat(outcomes.getIdentitiesByNode(Outcome.UNCOVERED).get("").contains(1, 11)).isTrue();
+    assertThat(outcomes.getIdentities(Outcome.ACKNOWLEDGED).getCardinality())
+        .isEqualTo(simulated.database.writes.size() - 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "load.on_timeout=close, 0",
+    "load.on_timeout=cancel, 10",
+    "load.on_timeout=both, 5",
+    "seed=1, 5"
+  })
+  void cancelsOnTimeoutAndClosesIfNoReplyFollows(String override, int expectedCancelCount)
+      throws IOException {
+    SimulatedWorker simulated = startWorker("load.timeout=200ms", override);
+    simulated.database.supportsCancel = true;
+    simulated.databaseReplies = false;
+    simulated.runTicks(1_000);
+    int sentCount = simulated.database.writes.size();
+    assertThat(simulated.database.connections)
+        .allMatch(connection -> connection.cancelled != connection.closing)
+        .filteredOn(connection -> connection.cancelled)
+        .hasSize(expectedCancelCount);
+
+    simulated.runTicks(2_000);
+    assertThat(simulated.database.connections).allMatch(connection -> connection.closing);
+    assertThat(simulated.database.writes).hasSize(sentCount);
+  }
+
+  @Test
+  void creditsAcksToTheNodeBehindAProxy() throws IOException {
+    SimulatedWorker simulated = createWorker(1);
+    simulated.database.proxiedNode = Optional.of("database-3");
+    simulated.startLoad();
+    simulated.runTicks(100);
+    assertThat(simulated.getStatus().acknowledgedByNode()).containsOnlyKeys("database-3");
   }
 
   @ParameterizedTest

@@ -64,6 +64,7 @@ public final class LinkHandler extends ChannelDuplexHandler {
 
   /** Applies the current rules. */
   public void refreshRules() {
+    SocketDrain.readQueuedBytes(ownContext.channel());
     outbound.setImpairment(impairments.apply(self, peer));
     inbound.setImpairment(impairments.apply(peer, self));
     Runnable connect = deferredConnect;
@@ -86,6 +87,11 @@ public final class LinkHandler extends ChannelDuplexHandler {
     } else if (deadProcess.equals(peer)) {
       inbound.handleSenderDeath();
     }
+  }
+
+  /** Delivers the inbound bytes whose delay has passed, without waiting for their timer. */
+  void deliverDueInput() {
+    inbound.deliverDueSegments();
   }
 
   /** Closes the channel once the close has crossed the link, behind the bytes written so far. */

@@ -117,7 +117,7 @@ abstract class LinkQueue {
     deliverDueSegments();
   }
 
-  private void deliverDueSegments() {
+  final void deliverDueSegments() {
     boolean delivered = false;
     boolean endReached = false;
     while (!impairment.stalled() && !segments.isEmpty()) {

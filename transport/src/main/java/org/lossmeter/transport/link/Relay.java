@@ -7,8 +7,6 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelOption;
-import io.netty.util.AttributeKey;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import org.slf4j.Logger;
@@ -25,13 +23,6 @@ public final class Relay extends ChannelInboundHandlerAdapter {
   private static final int MIN_READ_BYTES = 16 << 10;
 
   private static final int MAX_READ_BYTES = 256 << 10;
-
-  /**
-   * Marks a channel that closes with a reset if the relay dropped its input, as a socket with
-   * unread data does.
-   */
-  public static final AttributeKey<Boolean> RESET_AFTER_DROP =
-      AttributeKey.valueOf(Relay.class, "resetAfterDrop");
 
   private final Channel destination;
 
@@ -71,9 +62,6 @@ public final class Relay extends ChannelInboundHandlerAdapter {
       destination.write(message, destination.voidPromise());
     } else {
       ReferenceCountUtil.release(message);
-      if (context.channel().hasAttr(RESET_AFTER_DROP)) {
-        context.channel().config().setOption(ChannelOption.SO_LINGER, 0);
-      }
       // A connect that is still pending must not carry the rest of the stream.
       destination.close();
     }

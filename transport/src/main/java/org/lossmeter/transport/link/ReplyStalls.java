@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import org.lossmeter.transport.ReplyDelivery;
 
 /**
  * Makes a chosen share of a worker's writes time out, by dropping all replies on a connection from
@@ -31,39 +32,44 @@ public final class ReplyStalls {
    * Schedules the stall of {@code channel}, counting from its first reply. A stall before the reply
    * to the handshake would time out no write, and delay the set-up by the connect timeout.
    */
-  public void scheduleStall(Channel channel) {
-    channel
-        .pipeline()
-        .addFirst(
-            new ChannelInboundHandlerAdapter() {
-              @Override
-              public void channelRead(ChannelHandlerContext context, Object message) {
-                startTimer(channel);
-                context.pipeline().remove(this);
-                context.fireChannelRead(message);
-              }
-            });
-  }
-
-  private void startTimer(Channel channel) {
-    Future<?> timer =
-        channel
-            .eventLoop()
-            .schedule(
-                () -> channel.pipeline().addFirst(new ReplyDiscarder()),
-                drawHealthyNanos(),
-                TimeUnit.NANOSECONDS);
-    channel.closeFuture().addListener(closed -> timer.cancel(false));
+  public void scheduleStall(Channel channel, ReplyDelivery delivery) {
+    channel.pipeline().addFirst(new ReplyDiscarder(delivery));
   }
 
   synchronized long drawHealthyNanos() {
     return (long) (meanHealthyNanos * random.nextExponential());
   }
 
-  private static final class ReplyDiscarder extends ChannelInboundHandlerAdapter {
+  private final class ReplyDiscarder extends ChannelInboundHandlerAdapter {
+    private final ReplyDelivery delivery;
+    private boolean scheduled;
+
+    ReplyDiscarder(ReplyDelivery delivery) {
+      this.delivery = delivery;
+    }
+
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-      ReferenceCountUtil.release(message);
+      if (!scheduled) {
+        scheduled = true;
+        startTimer(context.channel());
+      }
+      if (delivery.isStalled()) {
+        ReferenceCountUtil.release(message);
+      } else {
+        context.fireChannelRead(message);
+      }
+    }
+
+    private void startTimer(Channel channel) {
+      Runnable startStall =
+          () -> {
+            SocketDrain.readQueuedBytes(channel);
+            delivery.markStalled();
+          };
+      Future<?> timer =
+          channel.eventLoop().schedule(startStall, drawHealthyNanos(), TimeUnit.NANOSECONDS);
+      channel.closeFuture().addListener(closed -> timer.cancel(false));
     }
   }
 }

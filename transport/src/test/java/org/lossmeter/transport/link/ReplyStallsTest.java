@@ -7,12 +7,14 @@ import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.lossmeter.transport.ReplyDelivery;
 
 class ReplyStallsTest {
   @Test
   void deliversTheFirstReplyAndDropsLaterOnes() {
     EmbeddedChannel channel = new EmbeddedChannel();
-    new ReplyStalls(1, Duration.ofSeconds(5), new SplittableRandom(1)).scheduleStall(channel);
+    new ReplyStalls(1, Duration.ofSeconds(5), new SplittableRandom(1))
+        .scheduleStall(channel, new ReplyDelivery());
     channel.runPendingTasks();
 
     channel.writeInbound("handshake");

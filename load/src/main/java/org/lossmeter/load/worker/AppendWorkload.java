@@ -13,10 +13,10 @@ import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.PayloadSize;
 
 /**
- * Builds each write's key and value in reused buffers. Payloads are random, so they do not
- * compress.
+ * Appends one value per operation to a random key, building both in reused buffers. Payloads are
+ * random, so they do not compress.
  */
-final class ProbeGenerator {
+final class AppendWorkload implements Workload {
   private static final String KEY_PREFIX = "a:";
 
   private final ProbeCodec codec;
@@ -27,7 +27,7 @@ final class ProbeGenerator {
   private final byte[] key = (KEY_PREFIX + Integer.MAX_VALUE).getBytes(StandardCharsets.US_ASCII);
   private final byte[] value;
 
-  ProbeGenerator(String attemptId, LoadSettings load, UniformRandomProvider random) {
+  AppendWorkload(String attemptId, LoadSettings load, UniformRandomProvider random) {
     this.codec = new ProbeCodec(attemptId);
     this.random = random;
     keySampler = RejectionInversionZipfSampler.of(random, load.keys(), load.keySkew());
@@ -38,8 +38,8 @@ final class ProbeGenerator {
     value = new byte[ProbeCodec.HEADER_BYTES + Arrays.stream(payloadSizes).max().orElseThrow()];
   }
 
-  /** Returns the size of the key and the value, in bytes. */
-  int sendProbe(WriteConnection connection, int clientId, long sequence) {
+  @Override
+  public int sendOperation(WriteConnection connection, int clientId, long sequence) {
     int keyLength = encodeKey(keySampler.sample());
     int payloadSize = payloadSizes[sizeSampler.sample()];
     if (payloadSize > 0) {
