@@ -9,11 +9,12 @@ import static org.lossmeter.adapters.server.ServerCluster.awaitReply;
 
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapters.resp.RecordingListener;
 import org.lossmeter.adapters.server.ServerCluster;
@@ -28,15 +29,14 @@ class MysqlDialectTest {
           "SET GLOBAL init_connect = 'START TRANSACTION'",
           "SET GLOBAL completion_type = 'CHAIN'",
           "SET GLOBAL completion_type = 'RELEASE'",
-          "SET GLOBAL init_connect = 'SET sql_log_bin = 0'",
           "SET GLOBAL init_connect = '', GLOBAL autocommit = 0");
 
   @RegisterExtension final ServerCluster cluster = new ServerCluster();
 
   @ParameterizedTest
-  @CsvSource({"mysql, SESSION_VARIABLES_ADMIN", "mariadb, BINLOG ADMIN"})
-  void ackIsALoggedCommitAndCancelEndsABlockedInsert(
-      String type, String binaryLogPrivilege, @TempDir Path directory) throws Exception {
+  @ValueSource(strings = {"mysql", "mariadb"})
+  void ackIsALoggedCommitAndCancelEndsABlockedInsert(String type, @TempDir Path directory)
+      throws Exception {
     cluster.startCluster(directory, type);
     AdapterContext context = cluster.getContext();
     String table = ProbeTable.forAttempt(context.plan().attemptId()).name();
@@ -47,11 +47,15 @@ class MysqlDialectTest {
         LoadSession load = new LoadSession(context)) {
       SqlSession primary = new SqlSession(primaryConnection);
       SqlSession replica = new SqlSession(replicaConnection);
-      primary.executeStatement(
-          "GRANT " + binaryLogPrivilege + " ON *.* TO " + NodeSchema.LOAD_USER);
+      List<String> unsafeDefaults = new ArrayList<>(UNSAFE_DEFAULTS);
+      // On MariaDB, the admin account cannot grant the privilege that this default needs.
+      if (type.equals("mysql")) {
+        primary.executeStatement("GRANT SESSION_VARIABLES_ADMIN ON *.* TO " + NodeSchema.LOAD_USER);
+        unsafeDefaults.add("SET GLOBAL init_connect = 'SET sql_log_bin = 0'");
+      }
 
       int rowCount = 0;
-      for (String unsafeDefault : UNSAFE_DEFAULTS) {
+      for (String unsafeDefault : unsafeDefaults) {
         primary.executeStatement(unsafeDefault);
         assertThat(awaitReply(load.sendWrite(NODE_1, "row")))
             .as(unsafeDefault)
