@@ -16,6 +16,11 @@ public final class TickInterval {
 
   private TickInterval() {}
 
+  /** Returns the shortest interval that any database gets with {@code settings}. */
+  public static Duration computeInterval(TrialSettings settings) {
+    return computeInterval(settings, Duration.ZERO);
+  }
+
   /** {@code groupCommitInterval} is the write client's. */
   public static Duration computeInterval(TrialSettings settings, Duration groupCommitInterval) {
     LoadSettings load = settings.load();
