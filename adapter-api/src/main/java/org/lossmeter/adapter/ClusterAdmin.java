@@ -3,12 +3,16 @@ package org.lossmeter.adapter;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import org.lossmeter.core.observation.ServerObservation;
 
 /**
  * Reads and changes the nodes' roles. Thread-safe. Every call blocks, with a timeout, and is
  * idempotent. Any call may throw a {@link PermanentSetupException}.
  */
 public interface ClusterAdmin extends AutoCloseable {
+  /** The value in {@link #describeServer} of a setting that the account may not read. */
+  String UNKNOWN_VALUE = "unknown";
+
   /** Makes the first node the primary of term 1, with the others as its replicas. */
   void initializeCluster() throws IOException;
 
@@ -18,6 +22,15 @@ public interface ClusterAdmin extends AutoCloseable {
    * @throws PermanentSetupException if any node's settings contradict the trial's
    */
   void confirmReplication(String primary) throws IOException;
+
+  /**
+   * Returns the version and the durability and replication settings that {@code node} reports.
+   * Equal configurations give equal settings in every trial: they hold no port, path, node name or
+   * secret.
+   */
+  default ServerObservation describeServer(String node) throws IOException {
+    throw new PermanentSetupException("the adapter cannot read the settings of " + node);
+  }
 
   NodeStatus getStatus(String node) throws IOException;
 

@@ -55,31 +55,6 @@ public record NodeStatus(
         false);
   }
 
-  public NodeStatus(
-      String node,
-      String processIdentity,
-      boolean primary,
-      long term,
-      @Nullable String upstream,
-      List<String> replicaSet,
-      Position received,
-      Position synced,
-      Position applied,
-      boolean diskUnverified) {
-    this(
-        node,
-        processIdentity,
-        primary,
-        term,
-        upstream,
-        replicaSet,
-        received,
-        synced,
-        applied,
-        diskUnverified,
-        false);
-  }
-
   /** Returns a status without a term or positions, for an {@link ObservingClusterAdmin}. */
   public static NodeStatus ofRole(String node, String processIdentity, boolean primary) {
     Position unknown = new Position(0, 0);

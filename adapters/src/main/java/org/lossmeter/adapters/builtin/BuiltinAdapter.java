@@ -19,9 +19,10 @@ import org.lossmeter.settings.DatabaseSettings;
 import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.PayloadSize;
+import org.lossmeter.settings.TimeoutAction;
 import org.lossmeter.settings.TrialSettings;
 
-/** The adapter for {@code database.type: builtin}, which supports every fault and setting. */
+/** The adapter for {@code database.type: builtin}, which supports every fault. */
 public final class BuiltinAdapter implements DatabaseAdapter {
   /** The client name of load connections, by which the final read ends them. */
   static final String LOAD_CLIENT_NAME = "lossmeter-load";
@@ -51,6 +52,10 @@ public final class BuiltinAdapter implements DatabaseAdapter {
               + " is not supported: the builtin database has no server settings");
     }
 
+    if (settings.load().onTimeout() != null && settings.load().onTimeout() != TimeoutAction.CLOSE) {
+      throw new UsageException(
+          "load.on_timeout must be close: the builtin database has no cancel request");
+    }
     if (settings.load().keys() >= StateStore.MAX_KEY_COUNT) {
       throw new UsageException(
           "load.keys is "

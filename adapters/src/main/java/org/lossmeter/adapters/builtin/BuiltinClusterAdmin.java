@@ -4,18 +4,22 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.ClusterAdmin;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapters.ClusterBootstrap;
 import org.lossmeter.core.Json;
-import org.lossmeter.core.ProbeCodec;
+import org.lossmeter.core.observation.ServerObservation;
 import org.lossmeter.database.protocol.Command;
 import org.lossmeter.database.replication.NodeReport;
+import org.lossmeter.settings.DatabaseSettings;
 import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.ReplicationMode;
 import org.lossmeter.settings.Role;
+import org.lossmeter.transport.Polling;
 
 /** Administers built-in database nodes through their own commands. Thread-safe. */
 final class BuiltinClusterAdmin implements ClusterAdmin {
@@ -99,17 +103,23 @@ final class BuiltinClusterAdmin implements ClusterAdmin {
     requestReport(node, Command.STALLAPPLY, List.of(stalled));
   }
 
-  /**
-   * The primary acknowledges a write only after applying it, so the barrier's ack ends the wait.
-   */
+  /** A node runs this build and takes its other settings from the attempt's plan. */
+  @Override
+  public ServerObservation describeServer(String node) throws IOException {
+    String mode = requestReport(node, Command.STATUS, List.of()).effectiveMode().getLabel();
+    return new ServerObservation(
+        node, DatabaseSettings.BUILTIN_TYPE, new TreeMap<>(Map.of("mode", mode)));
+  }
+
   @Override
   public void prepareFinalRead(String node, Duration timeout) throws IOException {
     pool.executeCommand(
         node, List.of(Command.DISCONNECT.name(), BuiltinAdapter.LOAD_CLIENT_NAME), timeout);
-    pool.executeCommand(
-        node,
-        List.of(Command.RPUSH.name(), ProbeCodec.RESERVED_KEY_PREFIX + "barrier", "final-read"),
-        timeout);
+    Polling.awaitCondition(
+        node + " to apply its log",
+        timeout,
+        IOException::new,
+        () -> requestReport(node, Command.STATUS, List.of()).logApplied());
   }
 
   @Override

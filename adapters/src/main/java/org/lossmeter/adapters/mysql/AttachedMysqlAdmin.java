@@ -9,22 +9,18 @@ import java.util.List;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapter.ObservingClusterAdmin;
+import org.lossmeter.adapter.PermanentSetupException;
+import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.sql.SqlConnector;
 import org.lossmeter.adapters.sql.SqlSessionPool;
-import org.lossmeter.core.Durations;
-import org.lossmeter.settings.AckPoint;
+import org.lossmeter.core.observation.ServerObservation;
 import org.lossmeter.settings.AttemptPlan;
-import org.lossmeter.settings.ReplicationMode;
-import org.lossmeter.settings.ReplicationSettings;
 
 /**
  * Observes an existing cluster, whose primary is the node without {@code read_only}. Thread-safe.
  */
 final class AttachedMysqlAdmin implements ObservingClusterAdmin {
   private static final Duration CREATE_TIMEOUT = Duration.ofSeconds(30);
-
-  /** A server's timeout of at least this length counts as {@code fallback_timeout: never}. */
-  private static final Duration MIN_INFINITE_TIMEOUT = Duration.ofDays(1);
 
   private final AttemptPlan plan;
   private final Flavor flavor;
@@ -36,7 +32,7 @@ final class AttachedMysqlAdmin implements ObservingClusterAdmin {
     plan = context.plan();
     SqlConnector connector =
         new MysqlConnector(context, context::resolveEndpoint, NodeSchema.ADMIN_USER);
-    pool = new SqlSessionPool(connector);
+    pool = new SqlSessionPool(connector, MysqlErrors::isPermanent);
     checks = new ClusterChecks(context, flavor, connector);
   }
 
@@ -50,38 +46,28 @@ final class AttachedMysqlAdmin implements ObservingClusterAdmin {
       }
     }
     if (primaries.size() != 1) {
+      for (String node : primaries) {
+        if (pool.runQuery(
+                node, STATUS_TIMEOUT, session -> ReplicationState.queryState(session, flavor))
+            .applying()) {
+          throw new PermanentSetupException(node + " is a replica with read_only=OFF; expected ON");
+        }
+      }
       throw new IOException("expected one node without read_only, found " + primaries);
     }
     pool.runUpdate(
         primaries.get(0),
         CREATE_TIMEOUT,
-        session -> session.executeStatement(NodeSchema.formatProbeTable(plan)));
+        session -> {
+          session.executeStatement(NodeSchema.formatProbeTable(plan));
+          session.executeStatement(
+              "EXPLAIN " + ProbeTable.forAttempt(plan.attemptId()).formatPrivilegeCheck());
+        });
   }
 
-  /** Also compares the servers' variables with the settings, because the result names those. */
   @Override
   public void confirmReplication(String primary) throws IOException {
     checks.confirmReplication(primary);
-    ReplicationSettings settings = plan.settings().replication();
-    if (settings.mode() == ReplicationMode.ASYNC) {
-      return;
-    }
-    Duration timeout = Duration.ofMillis(queryVariable(primary, "rpl_semi_sync_source_timeout"));
-    if (settings.fallbackTimeout() == null
-        ? timeout.compareTo(MIN_INFINITE_TIMEOUT) < 0
-        : !timeout.equals(settings.fallbackTimeout())) {
-      throw new IOException(
-          "replication.fallback_timeout must be "
-              + Durations.format(timeout)
-              + ", the semi-sync timeout of "
-              + primary);
-    }
-    for (String node : checks.listNodes()) {
-      if (settings.ackPoint() == AckPoint.FSYNC && queryVariable(node, "sync_relay_log") != 1) {
-        throw new IOException(
-            "replication.ack_point must be receive, because sync_relay_log is not 1 on " + node);
-      }
-    }
   }
 
   @Override
@@ -100,6 +86,11 @@ final class AttachedMysqlAdmin implements ObservingClusterAdmin {
   }
 
   @Override
+  public ServerObservation describeServer(String node) throws IOException {
+    return checks.describeServer(node);
+  }
+
+  @Override
   public void prepareFinalRead(String node, Duration timeout) throws IOException {
     checks.prepareFinalRead(node, timeout);
   }
@@ -108,12 +99,5 @@ final class AttachedMysqlAdmin implements ObservingClusterAdmin {
   public void close() {
     checks.close();
     pool.close();
-  }
-
-  /** Returns a numeric variable, given by its MySQL name, capped at 2^31 - 1. */
-  private long queryVariable(String node, String name) throws IOException {
-    String sql = "SELECT LEAST(@@" + flavor.translateName(name) + ", ?) AS value";
-    return pool.runQuery(
-        node, STATUS_TIMEOUT, session -> session.queryRow(sql, Integer.MAX_VALUE).getLong("value"));
   }
 }

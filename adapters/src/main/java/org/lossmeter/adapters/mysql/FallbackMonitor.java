@@ -29,12 +29,10 @@ final class FallbackMonitor implements AutoCloseable {
           new DefaultThreadFactory("fallback-monitor", true));
   private final Map<String, Boolean> activeByNode = new ConcurrentHashMap<>();
   private final AdapterContext context;
-  private final Flavor flavor;
   private final SqlSessionPool pool;
 
-  FallbackMonitor(AdapterContext context, Flavor flavor, SqlConnector connector) {
+  FallbackMonitor(AdapterContext context, SqlConnector connector) {
     this.context = context;
-    this.flavor = flavor;
     pool = new SqlSessionPool(connector);
   }
 
@@ -58,7 +56,7 @@ final class FallbackMonitor implements AutoCloseable {
           node,
           POLL_TIMEOUT,
           session -> {
-            boolean active = SemiSyncStatus.queryStatus(session, flavor).active();
+            boolean active = SemiSyncStatus.queryStatus(session).active();
             if (NodeControl.isWritable(session) && activeByNode.replace(node, !active, active)) {
               context.recordEvent(
                   active ? EventKinds.SEMI_SYNC_RESUMED : EventKinds.FALLBACK_TO_ASYNC,

@@ -37,6 +37,11 @@ interface Flavor {
   /** Returns the complete transactions in the relay log, given {@code SHOW REPLICA STATUS}. */
   GtidPosition parseReceived(SqlRow replicaStatus) throws SQLException;
 
+  /**
+   * Returns whether the node has applied its whole relay log, given {@code SHOW REPLICA STATUS}.
+   */
+  boolean isRelayLogApplied(SqlSession session, SqlRow replicaStatus) throws SQLException;
+
   /** Starts the applier without discarding the relay log. */
   void startApplier(SqlSession session) throws SQLException;
 

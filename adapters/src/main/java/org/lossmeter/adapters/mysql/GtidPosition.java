@@ -13,29 +13,33 @@ import java.util.stream.Collectors;
 /** The last GTID of each source: a server UUID in MySQL, a replication domain in MariaDB. */
 record GtidPosition(Map<String, Gtid> lastBySource) {
   private static final Pattern MYSQL_ENTRY =
-      Pattern.compile("([0-9a-f-]{36})((?::\\d{1,18}(?:-\\d{1,18})?)++)");
-  private static final Pattern MYSQL_INTERVAL_END = Pattern.compile("\\d+(?=:|$)");
+      Pattern.compile("([0-9a-f-]{36})((?:(?::[a-z_]\\w*+)?:\\d{1,18}(?:-\\d{1,18})?)++)");
+  private static final Pattern MYSQL_INTERVAL = Pattern.compile("(:[a-z_]\\w*+)?:(?:\\d+-)?(\\d+)");
   private static final Pattern MARIADB_ENTRY = Pattern.compile("(\\d+)-\\d+-(\\d{1,18})");
 
   /** A sequence number and the server's notation for its GTID. */
   record Gtid(long sequence, String text) {}
 
   /**
-   * Parses {@code uuid:1-5:7,...}.
+   * Parses {@code uuid:1-5:7:tag:1,...}. Each tag numbers its transactions apart, so it is a source
+   * of its own.
    *
    * @param selectEnd chooses among a source's interval ends; the minimum stops at the first gap
    */
   static GtidPosition parseMysqlSet(String text, LongBinaryOperator selectEnd) throws SQLException {
     Map<String, Gtid> gtids = new TreeMap<>();
     for (Matcher entry : matchEntries(text, MYSQL_ENTRY)) {
-      long sequence =
-          MYSQL_INTERVAL_END
-              .matcher(entry.group(2))
-              .results()
-              .mapToLong(end -> Long.parseLong(end.group()))
-              .reduce(selectEnd)
-              .orElseThrow();
-      gtids.put(entry.group(1), new Gtid(sequence, entry.group(1) + ":" + sequence));
+      String source = entry.group(1);
+      Matcher interval = MYSQL_INTERVAL.matcher(entry.group(2));
+      while (interval.find()) {
+        if (interval.group(1) != null) {
+          source = entry.group(1) + interval.group(1);
+        }
+        long end = Long.parseLong(interval.group(2));
+        Gtid previous = gtids.get(source);
+        long sequence = previous == null ? end : selectEnd.applyAsLong(previous.sequence(), end);
+        gtids.put(source, new Gtid(sequence, source + ":" + sequence));
+      }
     }
     return new GtidPosition(gtids);
   }

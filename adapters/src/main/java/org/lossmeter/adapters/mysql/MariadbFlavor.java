@@ -63,6 +63,15 @@ final class MariadbFlavor implements Flavor {
     return GtidPosition.parseMariadbList(replicaStatus.getText("Gtid_IO_Pos"));
   }
 
+  /** Without {@code log_slave_updates}, only {@code gtid_slave_pos} follows the applier. */
+  @Override
+  public boolean isRelayLogApplied(SqlSession session, SqlRow replicaStatus) throws SQLException {
+    GtidPosition replicated =
+        GtidPosition.parseMariadbList(session.queryText("SELECT @@gtid_slave_pos"));
+    return parseReceived(replicaStatus).countMissingFrom(queryApplied(session).extendTo(replicated))
+        == 0;
+  }
+
   /**
    * In GTID mode, starting a thread while both are stopped deletes the relay log. Switching to the
    * applier's file position keeps it.

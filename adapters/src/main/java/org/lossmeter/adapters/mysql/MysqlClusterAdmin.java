@@ -15,6 +15,7 @@ import org.lossmeter.adapters.sql.SqlConnector;
 import org.lossmeter.adapters.sql.SqlSessionPool;
 import org.lossmeter.adapters.sql.TermRecord;
 import org.lossmeter.core.EventKinds;
+import org.lossmeter.core.observation.ServerObservation;
 import org.lossmeter.settings.ReplicationMode;
 
 /**
@@ -23,8 +24,6 @@ import org.lossmeter.settings.ReplicationMode;
  */
 final class MysqlClusterAdmin implements ClusterAdmin {
   private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(10);
-  private static final String SOURCE_ENABLED = "rpl_semi_sync_source_enabled";
-  private static final String REPLICA_ENABLED = "rpl_semi_sync_replica_enabled";
 
   private final AdapterContext context;
   private final Flavor flavor;
@@ -67,8 +66,10 @@ final class MysqlClusterAdmin implements ClusterAdmin {
         session -> {
           NodeSession server = new NodeSession(node, session, flavor);
           NodeControl control = NodeControl.queryControl(session);
-          control.storeRole(session, control.role().adoptTerm(term), control.history());
+          TermRecord role = control.role().adoptTerm(term);
+          // In this order, a node that still accepts writes never reports the new term.
           server.stopAcknowledging();
+          control.storeRole(session, role, control.history());
           fencedProcessIdentities.put(node, control.processIdentity());
           return server.queryStatus();
         });
@@ -107,10 +108,11 @@ final class MysqlClusterAdmin implements ClusterAdmin {
           String source =
               flavor.preparePrimary(
                   session, term, mode == ReplicationMode.SYNC ? replicas.size() : 1);
-          server.setFlag(SOURCE_ENABLED, mode != ReplicationMode.ASYNC);
+          server.setFlag(ServerVariables.SOURCE_ENABLED, mode != ReplicationMode.ASYNC);
           long baseSequence = flavor.queryApplied(session).getSequence(source);
           control.storeRole(
               session, role, control.history().appendTerm(term, source, baseSequence));
+          NodeControl.storeDraining(session, false);
           session.executeStatement("SET GLOBAL read_only = OFF");
         });
   }
@@ -130,22 +132,24 @@ final class MysqlClusterAdmin implements ClusterAdmin {
           if (sameSource && server.queryReplication().receiving()) {
             return;
           }
-          server.stopReceiver();
-          control.storeRole(session, role, source.history());
           server.stopAcknowledging();
-          // The relay log may hold the only replicated copy of a write, and is about to be deleted.
-          server.applyBacklog(context.plan().settings().failover().deadline());
+          control.storeRole(session, role, source.history());
+          if (context.plan().settings().failover().applyBacklog()) {
+            // The relay log may hold the only replicated copy of a write.
+            server.applyBacklog(context.plan().settings().failover().deadline());
+          }
           server.resetReplication(COMMAND_TIMEOUT);
-          server.setFlag(SOURCE_ENABLED, false);
+          server.setFlag(ServerVariables.SOURCE_ENABLED, false);
           server.setFlag(
-              REPLICA_ENABLED,
+              ServerVariables.REPLICA_ENABLED,
               mode != ReplicationMode.ASYNC && source.role().replicaSet().contains(node));
           flavor.changeSource(
               session,
               context.plan().resolveRoute(node, primary),
               NodeSchema.derivePassword(context.plan()),
               sourcePosition);
-          session.executeStatement("START REPLICA");
+          session.executeStatement("START REPLICA IO_THREAD");
+          server.startApplierUnlessStalled();
         });
   }
 
@@ -156,12 +160,19 @@ final class MysqlClusterAdmin implements ClusterAdmin {
         node,
         COMMAND_TIMEOUT,
         session -> {
+          NodeSession server = new NodeSession(node, session, flavor);
+          NodeControl.storeApplyStalled(session, stalled);
           if (stalled) {
-            session.executeStatement("STOP REPLICA SQL_THREAD");
-          } else if (new NodeSession(node, session, flavor).queryStatus().upstream() != null) {
+            server.stopApplier();
+          } else if (server.queryReplication().receiving()) {
             flavor.startApplier(session);
           }
         });
+  }
+
+  @Override
+  public ServerObservation describeServer(String node) throws IOException {
+    return checks.describeServer(node);
   }
 
   @Override

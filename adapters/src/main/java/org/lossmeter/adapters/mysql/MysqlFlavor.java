@@ -64,6 +64,16 @@ final class MysqlFlavor implements Flavor {
     return GtidPosition.parseMysqlSet(replicaStatus.getText("Retrieved_Gtid_Set"), Math::max);
   }
 
+  /** Compares whole sets, because an attached server's executed set may have permanent gaps. */
+  @Override
+  public boolean isRelayLogApplied(SqlSession session, SqlRow replicaStatus) throws SQLException {
+    return session
+        .queryText(
+            "SELECT GTID_SUBSET(?, @@GLOBAL.gtid_executed)",
+            replicaStatus.getText("Retrieved_Gtid_Set"))
+        .equals("1");
+  }
+
   @Override
   public void startApplier(SqlSession session) throws SQLException {
     session.executeStatement("START REPLICA SQL_THREAD");

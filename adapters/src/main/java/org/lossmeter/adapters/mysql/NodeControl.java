@@ -8,10 +8,21 @@ import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.adapters.sql.TermRecord;
 import org.lossmeter.core.Json;
 
-/** A node's {@code read_only} flag and the single row of its unreplicated control table. */
-record NodeControl(String processIdentity, TermRecord role, TermHistory history, boolean readOnly) {
+/**
+ * A node's {@code read_only} flag and the single row of its unreplicated control table.
+ *
+ * @param applyStalled whether a fault holds the applier, which no role change may then start
+ * @param draining whether a demotion has withdrawn the node from new clients
+ */
+record NodeControl(
+    String processIdentity,
+    TermRecord role,
+    TermHistory history,
+    boolean applyStalled,
+    boolean draining,
+    boolean readOnly) {
   static NodeControl queryControl(SqlSession session) throws SQLException {
-    SqlRow row = session.queryRow("SELECT * FROM node_control");
+    SqlRow row = session.queryRow("SELECT *, @@read_only AS read_only_flag FROM node_control");
     String history = row.getText("term_history");
     try {
       return new NodeControl(
@@ -20,19 +31,29 @@ record NodeControl(String processIdentity, TermRecord role, TermHistory history,
           history.isEmpty()
               ? TermHistory.EMPTY
               : Json.getMapper().readValue(history, TermHistory.class),
-          !isWritable(session));
+          row.getLong("apply_stalled") == 1,
+          row.getLong("draining") == 1,
+          !isOff(row.getText("read_only_flag")));
     } catch (IOException e) {
       throw new SQLException("node_control holds invalid JSON", e);
     }
   }
 
   static boolean isWritable(SqlSession session) throws SQLException {
-    return Set.of("0", "OFF").contains(session.queryText("SELECT @@read_only"));
+    return isOff(session.queryText("SELECT @@read_only"));
   }
 
-  /** A restart sets {@code read_only}, so a restarted primary does not resume its role. */
+  static void storeApplyStalled(SqlSession session, boolean stalled) throws SQLException {
+    storeFlag(session, "apply_stalled", stalled);
+  }
+
+  static void storeDraining(SqlSession session, boolean draining) throws SQLException {
+    storeFlag(session, "draining", draining);
+  }
+
+  /** Returns whether a new client may write to the node. */
   boolean isPrimary() {
-    return !readOnly && !role.replicaSet().isEmpty();
+    return !readOnly && !draining;
   }
 
   /** Replaces this row durably. Throws if another session changed the role since it was read. */
@@ -50,5 +71,15 @@ record NodeControl(String processIdentity, TermRecord role, TermHistory history,
     }
     // The commit alone is not durable if database.settings lowers innodb_flush_log_at_trx_commit.
     session.executeStatement("FLUSH LOCAL ENGINE LOGS");
+  }
+
+  private static boolean isOff(String value) {
+    return Set.of("0", "OFF").contains(value);
+  }
+
+  private static void storeFlag(SqlSession session, String column, boolean value)
+      throws SQLException {
+    session.executeStatement("SET SESSION sql_log_bin = 0");
+    session.executeStatement("UPDATE node_control SET " + column + " = ?", value ? 1 : 0);
   }
 }

@@ -54,7 +54,8 @@ final class NodeSchema {
         USE %1$s;
         %2$s;
         CREATE TABLE node_control (
-          id INT PRIMARY KEY, process_identity TEXT, term_record TEXT, term_history MEDIUMTEXT
+          id INT PRIMARY KEY, process_identity TEXT, term_record TEXT, term_history MEDIUMTEXT,
+          apply_stalled INT NOT NULL DEFAULT 0, draining INT NOT NULL DEFAULT 0
         ) ENGINE = InnoDB;
         """
         .formatted(DATABASE, formatProbeTable(plan));
@@ -70,7 +71,7 @@ final class NodeSchema {
         GRANT ALL ON *.* TO %2$s;
         GRANT SELECT, INSERT ON %1$s.* TO %3$s;
         INSERT INTO %1$s.node_control (id, process_identity) VALUES (1, UUID())
-          ON DUPLICATE KEY UPDATE process_identity = UUID();
+          ON DUPLICATE KEY UPDATE process_identity = UUID(), apply_stalled = 0;
         """
         .formatted(DATABASE, ADMIN_USER, LOAD_USER, derivePassword(plan));
   }

@@ -16,11 +16,13 @@ record NodeSession(String node, SqlSession session, Flavor flavor) {
     NodeControl control = NodeControl.queryControl(session);
     ReplicationState replication = queryReplication();
     Position synced = control.history().computePosition(replication.received());
-    long pendingCount = control.isPrimary() ? countPendingCommits() : 0;
+    boolean primary =
+        control.isPrimary() || (!control.readOnly() && LoadSessions.hasAccountConnections(session));
+    long pendingCount = primary ? countPendingCommits() : 0;
     return new NodeStatus(
         node,
         control.processIdentity(),
-        control.isPrimary(),
+        primary,
         control.role().term(),
         replication.receiving() ? control.role().primary() : null,
         control.role().replicaSet(),
@@ -34,15 +36,20 @@ record NodeSession(String node, SqlSession session, Flavor flavor) {
   }
 
   /**
-   * Stops the node from acknowledging to a primary or to clients. This fails on a primary whose
-   * commits wait for a replica. Killing those commits or disabling semi-sync would let them return
-   * success unreplicated, so they are left waiting.
+   * Stops the node from acknowledging to a primary or to clients. A commit that waits for a replica
+   * blocks {@code read_only}, and reports success once semi-sync is disabled. So its connection is
+   * closed first.
    */
   void stopAcknowledging() throws SQLException {
     stopReceiver();
-    session.executeStatement("SET SESSION lock_wait_timeout = 1");
-    session.executeStatement("SET GLOBAL read_only = ON");
-    session.executeStatement("SET SESSION lock_wait_timeout = DEFAULT");
+    if (NodeControl.isWritable(session)) {
+      NodeControl.storeDraining(session, true);
+      LoadSessions.closeAccountConnections(session);
+      setFlag(ServerVariables.SOURCE_ENABLED, false);
+      session.executeStatement("SET SESSION lock_wait_timeout = 1");
+      session.executeStatement("SET GLOBAL read_only = ON");
+      session.executeStatement("SET SESSION lock_wait_timeout = DEFAULT");
+    }
   }
 
   void stopReceiver() throws SQLException {
@@ -51,16 +58,34 @@ record NodeSession(String node, SqlSession session, Flavor flavor) {
     }
   }
 
-  /** Waits until the applied GTIDs include all that were received before the call. */
-  void applyBacklog(Duration timeout) throws SQLException {
-    ReplicationState initial = queryReplication();
-    if (initial.countBacklog() == 0) {
-      return;
+  /** Starts the applier unless a fault holds it, and returns whether it did. */
+  boolean startApplierUnlessStalled() throws SQLException {
+    if (isApplyStalled()) {
+      return false;
     }
     flavor.startApplier(session);
+    // A stall that began since the first check may have found the applier still stopped.
+    if (isApplyStalled()) {
+      stopApplier();
+      return false;
+    }
+    return true;
+  }
+
+  void stopApplier() throws SQLException {
+    session.executeStatement("STOP REPLICA SQL_THREAD");
+  }
+
+  /** Applies the relay log of a stopped receiver, after waiting for the end of any stall. */
+  void applyBacklog(Duration timeout) throws SQLException {
+    Polling.awaitCondition(
+        "the end of the apply-stall of " + node,
+        timeout,
+        SQLTimeoutException::new,
+        () -> queryReplication().countBacklog() == 0 || startApplierUnlessStalled());
     awaitIdleApplier(timeout);
     ReplicationState current = queryReplication();
-    if (initial.received().countMissingFrom(current.applied()) > 0) {
+    if (current.countBacklog() > 0) {
       throw new SQLException("the applier stopped with a backlog: " + current.lastError());
     }
   }
@@ -72,8 +97,13 @@ record NodeSession(String node, SqlSession session, Flavor flavor) {
         timeout,
         SQLTimeoutException::new,
         () -> {
-          ReplicationState state = queryReplication();
-          return !state.applying() || state.countBacklog() == 0;
+          for (SqlRow channel : session.queryRows("SHOW REPLICA STATUS")) {
+            if (ReplicationState.isApplying(channel, flavor)
+                && !flavor.isRelayLogApplied(session, channel)) {
+              return false;
+            }
+          }
+          return true;
         });
   }
 
@@ -96,9 +126,13 @@ record NodeSession(String node, SqlSession session, Flavor flavor) {
         "SET GLOBAL " + flavor.translateName(variable) + " = ?", enabled ? 1 : 0);
   }
 
+  private boolean isApplyStalled() throws SQLException {
+    return NodeControl.queryControl(session).applyStalled();
+  }
+
   /** The server has no fsync position, so inserts that wait for no replica count as unsynced. */
   private long countPendingCommits() throws SQLException {
-    if (SemiSyncStatus.queryStatus(session, flavor).waitingSessionCount() > 0) {
+    if (SemiSyncStatus.queryStatus(session).waitingSessionCount() > 0) {
       return 0;
     }
     long insertCount = 0;

@@ -28,8 +28,12 @@ record ReplicationState(
         applied.extendTo(flavor.parseReceived(status)),
         applied,
         !status.getText(flavor.translateName("Replica_IO_Running")).equals("No"),
-        status.getText(flavor.translateName("Replica_SQL_Running")).equals("Yes"),
+        isApplying(status, flavor),
         formatErrors(status));
+  }
+
+  static boolean isApplying(SqlRow status, Flavor flavor) throws SQLException {
+    return status.getText(flavor.translateName("Replica_SQL_Running")).equals("Yes");
   }
 
   static String formatErrors(SqlRow status) throws SQLException {

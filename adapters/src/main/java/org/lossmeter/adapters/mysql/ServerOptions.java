@@ -6,17 +6,22 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.lossmeter.adapters.SettingConflict;
 import org.lossmeter.core.UsageException;
 import org.lossmeter.settings.AckPoint;
+import org.lossmeter.settings.ReplicationSettings;
 import org.lossmeter.settings.TrialSettings;
 
 /** The server options that follow from a trial's settings. */
 final class ServerOptions {
   /** The largest timeout that MySQL accepts, about 49 days. */
-  private static final long MAX_FALLBACK_MILLIS = 0xFFFF_FFFFL;
+  static final long MAX_FALLBACK_MILLIS = 0xFFFF_FFFFL;
 
-  /** Leaves room for the sessions that an old primary keeps while their commits wait. */
-  private static final int SESSIONS_PER_CLIENT = 4;
+  /**
+   * Leaves room for the sessions that an old primary keeps while their commits wait, and for
+   * cancels.
+   */
+  private static final int SESSIONS_PER_CLIENT = 5;
 
   private static final int ADMINISTRATIVE_SESSIONS = 200;
 
@@ -61,11 +66,7 @@ final class ServerOptions {
 
   /** Returns the options by name, or throws a {@link UsageException} for a refused setting. */
   static Map<String, String> deriveOptions(TrialSettings settings, Flavor flavor) {
-    Duration fallbackTimeout = settings.replication().fallbackTimeout();
-    long fallbackMillis =
-        fallbackTimeout == null
-            ? MAX_FALLBACK_MILLIS
-            : Math.min(fallbackTimeout.toMillis(), MAX_FALLBACK_MILLIS);
+
     Map<String, String> options = new TreeMap<>(flavor.getServerOptions());
     options.put("log_bin", "binlog");
     options.put("relay_log", "relay");
@@ -82,7 +83,8 @@ final class ServerOptions {
     options.put(flavor.translateName("skip_replica_start"), "ON");
     options.put(flavor.translateName("log_replica_updates"), "ON");
     options.put(
-        flavor.translateName("rpl_semi_sync_source_timeout"), Long.toString(fallbackMillis));
+        flavor.translateName("rpl_semi_sync_source_timeout"),
+        Long.toString(computeFallbackMillis(settings.replication())));
     if (settings.replication().ackPoint() == AckPoint.FSYNC) {
       options.put("sync_relay_log", "1");
     }
@@ -90,7 +92,19 @@ final class ServerOptions {
         .database()
         .settings()
         .forEach((name, value) -> options.put(checkOption(name, value), value));
+    SettingConflict conflict =
+        ServerVariables.normalizeNames(options).findConflict(settings.replication());
+    if (conflict != null) {
+      throw conflict.toUsageException();
+    }
     return options;
+  }
+
+  static long computeFallbackMillis(ReplicationSettings settings) {
+    Duration timeout = settings.fallbackTimeout();
+    return timeout == null
+        ? MAX_FALLBACK_MILLIS
+        : Math.min(timeout.toMillis(), MAX_FALLBACK_MILLIS);
   }
 
   /** Returns the option's canonical name. */

@@ -52,7 +52,8 @@ public final class PostgresqlAdapter implements DatabaseAdapter {
   public void validate(TrialSettings settings) {
     ServerFaults.validateFaults(settings);
     ServerParameters.validateParameters(settings);
-    if (settings.replication().fallbackTimeout() != null) {
+    // The failover tool of an attached cluster may fall back, which set-up checks.
+    if (settings.replication().fallbackTimeout() != null && settings.database().cluster() == null) {
       throw new UsageException(
           "replication.fallback_timeout is not supported: PostgreSQL never stops waiting for a synchronous standby");
     }
@@ -109,7 +110,7 @@ public final class PostgresqlAdapter implements DatabaseAdapter {
   public ClusterAdmin createClusterAdmin(AdapterContext context) {
     return context.plan().settings().database().cluster() == null
         ? new PostgresqlClusterAdmin(context)
-        : new AttachedPostgresqlAdmin(context);
+        : new PostgresqlObserver(context);
   }
 
   @Override

@@ -5,63 +5,40 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import org.lossmeter.adapter.AdapterContext;
-import org.lossmeter.adapter.ClusterAdmin;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapters.ClusterBootstrap;
-import org.lossmeter.adapters.sql.SqlConnector;
 import org.lossmeter.adapters.sql.SqlSessionPool;
 import org.lossmeter.adapters.sql.TermRecord;
-import org.lossmeter.settings.AttemptPlan;
-import org.lossmeter.settings.ManagerKind;
-import org.lossmeter.settings.ProcessPlan;
-import org.lossmeter.settings.Role;
 
 /**
  * Administers the servers that lossmeter started, through SQL alone. Becoming a standby takes a
  * restart and often pg_rewind, so a replaced primary only stays read-only. Thread-safe.
  */
-final class PostgresqlClusterAdmin implements ClusterAdmin {
-  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
+final class PostgresqlClusterAdmin extends PostgresqlObserver {
   private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(10);
   private static final String PRIMARY_CONNINFO = "primary_conninfo";
-
-  private final AttemptPlan plan;
-  private final SqlConnector connector;
-  private final SqlSessionPool pool;
 
   private interface RoleChange {
     void applyTo(ServerSession server) throws SQLException, IOException;
   }
 
   PostgresqlClusterAdmin(AdapterContext context) {
-    plan = context.plan();
-    connector = PostgresqlConnector.forAdministration(context);
-    pool = new SqlSessionPool(connector);
+    super(context);
   }
 
   @Override
   public void initializeCluster() throws IOException {
-    ClusterBootstrap.startFirstTerm(
-        this, plan.getProcesses(Role.DATABASE).stream().map(ProcessPlan::name).toList());
-  }
-
-  @Override
-  public void confirmReplication(String primary) throws IOException {
-    pool.runUpdate(
-        primary,
-        STATUS_TIMEOUT,
-        session -> new ServerSession(session, STATUS_TIMEOUT).confirmReplication(plan.settings()));
+    ClusterBootstrap.startFirstTerm(this, nodes);
   }
 
   @Override
   public NodeStatus getStatus(String node) throws IOException {
     WalState state = pool.runQuery(node, STATUS_TIMEOUT, WalState::queryState);
     TermRecord role = TermRecord.parseJson(state.termRecord());
-    boolean managedExternally = plan.settings().failover().manager() != ManagerKind.BUILTIN;
     return new NodeStatus(
         node,
         state.startTime(),
-        state.writable() && (managedExternally || node.equals(role.primary())),
+        state.writable(),
         role.term(),
         node.equals(role.primary()) ? null : role.primary(),
         role.replicaSet(),
@@ -75,7 +52,10 @@ final class PostgresqlClusterAdmin implements ClusterAdmin {
     changeRole(
         node,
         server -> {
-          server.storeRole(server.queryRole().adoptTerm(term));
+          TermRecord role = server.queryRole().adoptTerm(term);
+          // In this order, a node that still accepts writes never reports the new term.
+          server.storeParameter(ServerParameters.READ_ONLY, "on");
+          server.storeRole(role);
           stopAcknowledging(node, server);
         });
     return getStatus(node);
@@ -113,6 +93,7 @@ final class PostgresqlClusterAdmin implements ClusterAdmin {
                     + " application_name="
                     + node);
           } else {
+            server.storeParameter(ServerParameters.READ_ONLY, "on");
             stopAcknowledging(node, server);
           }
           // Stored last, so that the failover manager repeats a repoint that was interrupted.
@@ -130,24 +111,14 @@ final class PostgresqlClusterAdmin implements ClusterAdmin {
   }
 
   @Override
-  public void prepareFinalRead(String node, Duration timeout) throws IOException {
-    pool.runUpdate(
-        node, timeout, session -> new ServerSession(session, timeout).prepareFinalRead(plan));
-  }
-
-  @Override
   public String getPositionUnit() {
     return "bytes";
   }
 
-  @Override
-  public void close() {
-    pool.close();
-  }
-
-  /** Returns once the node can neither acknowledge a client's write nor confirm a primary's. */
+  /**
+   * Returns once a read-only node can neither acknowledge a client's write nor confirm a primary's.
+   */
   private void stopAcknowledging(String node, ServerSession server) throws SQLException {
-    server.storeParameter(ServerParameters.READ_ONLY, "on");
     server.storeParameter(PRIMARY_CONNINFO, "");
     // The postmaster accepts a connection only after it has signalled the reload to every process.
     connector.openConnection(node, COMMAND_TIMEOUT).close();

@@ -11,6 +11,8 @@ import org.lossmeter.adapters.server.ServerSetup;
 import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.Endpoint;
+import org.lossmeter.settings.FailoverSettings;
+import org.lossmeter.settings.ManagerKind;
 import org.lossmeter.settings.ProcessConfiguration;
 import org.lossmeter.settings.Role;
 import org.lossmeter.transport.Polling;
@@ -67,8 +69,12 @@ final class PostgresqlSetup implements ServerSetup {
     } else {
       copyFirstNode(node.plan().getProcess(FIRST_NODE).address(), directory, serverProgram);
     }
-    if (restarted || !node.name().equals(FIRST_NODE)) {
-      // A restarted primary stays in recovery unless the failover manager promotes it again.
+    // Only the built-in manager's restart policy demotes a restarted primary. A standby keeps its
+    // file.
+    FailoverSettings failover = node.plan().settings().failover();
+    boolean restartsAsStandby =
+        failover.manager() == ManagerKind.BUILTIN && !failover.restartAsPrimary();
+    if (restarted ? restartsAsStandby : !node.name().equals(FIRST_NODE)) {
       directory.writeFile(DATA_DIRECTORY + "/standby.signal", "");
     }
     return List.of(

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.lossmeter.adapters.SettingConflict;
 import org.lossmeter.adapters.server.ServerPrograms;
 import org.lossmeter.core.UsageException;
 import org.lossmeter.settings.AckPoint;
@@ -23,6 +24,7 @@ import org.lossmeter.settings.TrialSettings;
 final class ServerParameters {
   static final String SYNCHRONOUS_COMMIT = "synchronous_commit";
   static final String STANDBY_NAMES = "synchronous_standby_names";
+  static final String FSYNC = "fsync";
   static final String READ_ONLY = "default_transaction_read_only";
   static final String TERM_RECORD = "lossmeter.term_record";
 
@@ -92,6 +94,13 @@ final class ServerParameters {
               + "\"; expected one of "
               + String.join(", ", COMMIT_LEVELS));
     }
+    String fsync = settings.database().settings().getOrDefault(FSYNC, "on");
+    if (fsync.matches("(?i)off|false|no|0")
+        && countAwaitedStandbys(settings) > 0
+        && settings.replication().ackPoint() == AckPoint.FSYNC) {
+      throw new SettingConflict(FSYNC, fsync, "replication.ack_point must be receive")
+          .toUsageException();
+    }
   }
 
   /**
@@ -144,6 +153,15 @@ final class ServerParameters {
             SYNCHRONOUS_COMMIT,
             settings.replication().mode() == ReplicationMode.ASYNC ? "local" : synchronousLevel)
         .toLowerCase(Locale.ROOT);
+  }
+
+  /** Returns the number of standbys for which {@code replication.mode} waits. */
+  static int countAwaitedStandbys(TrialSettings settings) {
+    return switch (settings.replication().mode()) {
+      case ASYNC -> 0;
+      case SEMI_SYNC -> 1;
+      case SYNC -> settings.countProcesses(Role.DATABASE) - 1;
+    };
   }
 
   static String formatStandbyNames(ReplicationMode mode, List<String> replicas) {

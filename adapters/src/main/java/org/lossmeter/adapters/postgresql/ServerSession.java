@@ -4,13 +4,9 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.sql.SQLTimeoutException;
 import java.time.Duration;
-import org.lossmeter.adapters.sql.ProbeTable;
-import org.lossmeter.adapters.sql.SqlRow;
 import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.adapters.sql.TermRecord;
 import org.lossmeter.settings.AttemptPlan;
-import org.lossmeter.settings.Role;
-import org.lossmeter.settings.TrialSettings;
 import org.lossmeter.transport.Polling;
 import org.postgresql.PGConnection;
 
@@ -84,49 +80,6 @@ record ServerSession(SqlSession session, Duration timeout) {
                     "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = ?",
                     PostgresqlConnector.formatLoadName(plan))
                 .isEmpty());
-  }
-
-  /** A commit that waits for a standby is invisible until its session ends. */
-  void prepareFinalRead(AttemptPlan plan) throws SQLException {
-    endLoadSessions(plan);
-    session.executeStatement(
-        ProbeTable.forAttempt(plan.attemptId()).formatBarrierInsert(new PostgresqlDialect()));
-  }
-
-  /**
-   * Throws unless this server streams to all other nodes with the requested mode and commit level.
-   */
-  void confirmReplication(TrialSettings settings) throws SQLException {
-    String expectedLevel = ServerParameters.getCommitLevel(settings);
-    String level = queryParameter(ServerParameters.SYNCHRONOUS_COMMIT);
-    SqlRow standbys =
-        session.queryRow(
-            """
-        SELECT count(*) AS streaming,
-          count(*) FILTER (WHERE sync_state = 'sync') + least(
-            count(*) FILTER (WHERE sync_state = 'quorum'),
-            substring(current_setting('synchronous_standby_names') FROM '[0-9]+')::numeric) AS awaited
-        FROM pg_stat_replication WHERE state = 'streaming' AND flush_lsn IS NOT NULL
-        """);
-    int replicaCount = settings.countProcesses(Role.DATABASE) - 1;
-    int expectedCount =
-        switch (settings.replication().mode()) {
-          case ASYNC -> 0;
-          case SEMI_SYNC -> 1;
-          case SYNC -> replicaCount;
-        };
-    // Without an awaited standby, every level except off waits for the local flush alone.
-    boolean levelMatches =
-        expectedCount == 0
-            ? level.equals("off") == expectedLevel.equals("off")
-            : level.equals(expectedLevel);
-    if (!levelMatches
-        || standbys.getLong("streaming") < replicaCount
-        || standbys.getLong("awaited") != expectedCount) {
-      throw new SQLException(
-          "expected synchronous_commit %s and %s streaming standbys, %s of them awaited; found %s and %s"
-              .formatted(expectedLevel, replicaCount, expectedCount, level, standbys.values()));
-    }
   }
 
   private void awaitQuery(String description, String sql) throws SQLException {

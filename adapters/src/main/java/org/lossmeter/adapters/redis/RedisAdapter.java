@@ -20,6 +20,7 @@ import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.ManagerKind;
 import org.lossmeter.settings.ReplicationMode;
+import org.lossmeter.settings.TimeoutAction;
 import org.lossmeter.settings.TrialSettings;
 
 /** The adapter for {@code database.type: redis}. */
@@ -44,7 +45,10 @@ public class RedisAdapter implements DatabaseAdapter {
   @Override
   public void validate(TrialSettings settings) {
     ServerFaults.validateFaults(settings);
-    RedisSetup.validateSettings(settings.database().settings());
+    RedisSetup.deriveParameters(settings);
+    if (settings.failover().manager() == ManagerKind.SENTINEL) {
+      SentinelFaults.validateSteps(settings);
+    }
     String noBacklog = "a replica applies each command as it receives it";
     refuseIf(
         ServerFaults.listDatabaseActions(settings).contains(Action.APPLY_STALL),
@@ -59,6 +63,10 @@ public class RedisAdapter implements DatabaseAdapter {
         settings.replication().fallbackTimeout() != null,
         "replication.fallback_timeout",
         "a WAIT that times out acknowledges nothing");
+    refuseIf(
+        settings.load().onTimeout() != null && settings.load().onTimeout() != TimeoutAction.CLOSE,
+        "load.on_timeout: cancel or both",
+        "the protocol has no cancel request");
   }
 
   @Override

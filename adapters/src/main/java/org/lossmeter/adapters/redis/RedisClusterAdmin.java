@@ -26,6 +26,7 @@ final class RedisClusterAdmin extends RedisObserver {
   private static final String ROLE_PARAMETER = "proc-title-template";
 
   private static final String ROLE_PREFIX = "role=";
+  private static final String MIN_REPLICAS = "min-replicas-to-write";
 
   /** Set by each promotion and replicated, so it holds the term of a node's last command. */
   private static final String LOG_TERM_KEY = ProbeCodec.RESERVED_KEY_PREFIX + "term";
@@ -69,7 +70,15 @@ final class RedisClusterAdmin extends RedisObserver {
         node,
         role -> role.adoptPrimary(term, node, replicas),
         List.of(
-            List.of("REPLICAOF", "NO", "ONE"), List.of("SET", LOG_TERM_KEY, Long.toString(term))));
+            List.of("REPLICAOF", "NO", "ONE"),
+            // No replica is connected yet. The server runs the pipeline before any client's write.
+            List.of("CONFIG", "SET", MIN_REPLICAS, "0"),
+            List.of("SET", LOG_TERM_KEY, Long.toString(term)),
+            List.of(
+                "CONFIG",
+                "SET",
+                MIN_REPLICAS,
+                plan.settings().database().settings().getOrDefault(MIN_REPLICAS, "0"))));
   }
 
   @Override
@@ -97,8 +106,8 @@ final class RedisClusterAdmin extends RedisObserver {
                   "SET",
                   ROLE_PARAMETER,
                   ROLE_PREFIX + Base64.getEncoder().encodeToString(role)));
-          commands.add(List.of("CONFIG", "REWRITE"));
           commands.addAll(roleCommands);
+          commands.add(List.of("CONFIG", "REWRITE"));
           return RedisConnector.runPipeline(jedis, commands);
         });
   }
@@ -120,7 +129,7 @@ final class RedisClusterAdmin extends RedisObserver {
     return new NodeStatus(
         node,
         info.getText("run_id"),
-        info.isPrimary() && node.equals(role.primary()),
+        info.isPrimary(),
         role.term(),
         following ? role.primary() : null,
         role.replicaSet(),

@@ -8,8 +8,10 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.DatabaseLogin;
+import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapters.resp.RespDialect;
 import org.lossmeter.settings.Endpoint;
 import org.lossmeter.settings.ReplicationMode;
@@ -31,6 +33,9 @@ final class RedisConnector {
   static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
   private static final String DEFAULT_USER = "default";
   private static final int SCAN_COUNT = 10_000;
+  private static final Pattern PERMANENT_ERROR =
+      Pattern.compile(
+          "WRONGPASS|NOAUTH|NOPERM|DENIED|MOVED|ERR (AUTH|unknown command|wrong number)");
 
   private final AdapterContext context;
   private final DatabaseLogin login;
@@ -97,8 +102,14 @@ final class RedisConnector {
                 .build())) {
       return query.runQuery(jedis);
     } catch (JedisException e) {
-      throw new IOException(process + ": " + e.getMessage(), e);
+      String message = process + ": " + e.getMessage();
+      throw isPermanent(e) ? new PermanentSetupException(message, e) : new IOException(message, e);
     }
+  }
+
+  /** Returns whether the server refused the login or a command, or is part of a Redis Cluster. */
+  static boolean isPermanent(JedisException error) {
+    return PERMANENT_ERROR.matcher(String.valueOf(error.getMessage())).lookingAt();
   }
 
   /** Sends {@code commands} in one write, returns their replies and throws at the first error. */

@@ -6,7 +6,9 @@ import java.util.List;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapter.ObservingClusterAdmin;
+import org.lossmeter.adapters.SettingConflict;
 import org.lossmeter.core.ProbeCodec;
+import org.lossmeter.core.observation.ServerObservation;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ManagerKind;
 import org.lossmeter.settings.ProcessPlan;
@@ -50,7 +52,18 @@ class RedisObserver implements ObservingClusterAdmin {
     return NodeStatus.ofRole(node, info.getText("run_id"), info.isPrimary());
   }
 
-  /** A server executes each command as it reads it, so the barrier's reply ends the wait. */
+  @Override
+  public boolean isElectionUnderWay() throws IOException {
+    return hasSentinel() && new Sentinel(plan, connector).isElectionUnderWay();
+  }
+
+  @Override
+  public ServerObservation describeServer(String node) throws IOException {
+    return new ServerObservation(
+        node, connector.queryInfo(node).getVersion(), queryConfiguration(node).parameters());
+  }
+
+  /** A server executes each command as it reads it, so it has no backlog. */
   @Override
   public void prepareFinalRead(String node, Duration timeout) throws IOException {
     connector.runQuery(
@@ -58,8 +71,7 @@ class RedisObserver implements ObservingClusterAdmin {
         timeout,
         jedis -> {
           closeClients(jedis, connector.getLoadClientName());
-          return jedis.rpush(
-              connector.getKeyPrefix() + ProbeCodec.RESERVED_KEY_PREFIX + "barrier", "final-read");
+          return true;
         });
   }
 
@@ -88,7 +100,30 @@ class RedisObserver implements ObservingClusterAdmin {
             .toList());
   }
 
+  private RedisConfiguration queryConfiguration(String node) throws IOException {
+    return connector.runQuery(
+        node, RedisConnector.STATUS_TIMEOUT, RedisConfiguration::queryConfiguration);
+  }
+
+  private void confirmSettings(String node) throws IOException {
+    SettingConflict conflict =
+        queryConfiguration(node).findConflict(plan.settings().replication().ackPoint());
+    ServerInfo info = connector.queryInfo(node);
+    String evictionPolicy = info.getText("maxmemory_policy");
+    if (evictionPolicy.startsWith("allkeys") && !info.getText("maxmemory").equals("0")) {
+      conflict =
+          new SettingConflict(
+              "maxmemory-policy", evictionPolicy, "evicted keys would count as lost");
+    }
+    if (conflict != null) {
+      throw conflict.toSetupException(node);
+    }
+  }
+
   private void confirmPrimary(String primary) throws IOException {
+    for (String node : nodes) {
+      confirmSettings(node);
+    }
     ServerInfo info = connector.queryInfo(primary);
     if (!info.isPrimary() || info.countOnlineReplicas() < nodes.size() - 1) {
       throw new IOException(
@@ -105,14 +140,6 @@ class RedisObserver implements ObservingClusterAdmin {
           && !(nodeInfo.getText("master_link_status").equals("up")
               && nodeInfo.getText("master_replid").equals(info.getText("master_replid")))) {
         throw new IOException(node + " is not replicating from " + primary);
-      }
-      String evictionPolicy = nodeInfo.getText("maxmemory_policy");
-      if (evictionPolicy.startsWith("allkeys") && !nodeInfo.getText("maxmemory").equals("0")) {
-        throw new IOException(
-            node
-                + " has maxmemory-policy "
-                + evictionPolicy
-                + ", so evicted keys would count as lost");
       }
     }
     // After a full resynchronization, a replica is "online" up to a second before it gets commands.

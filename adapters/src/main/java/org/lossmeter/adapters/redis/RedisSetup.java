@@ -8,7 +8,10 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
+import org.lossmeter.adapters.SettingConflict;
 import org.lossmeter.adapters.server.ServerDirectory;
 import org.lossmeter.adapters.server.ServerPrograms;
 import org.lossmeter.adapters.server.ServerSetup;
@@ -37,7 +40,28 @@ final class RedisSetup implements ServerSetup {
 
   private static final Pattern ALLOWED_VALUE = Pattern.compile("[A-Za-z0-9 -]*");
 
-  static void validateSettings(Map<String, String> settings) {
+  /**
+   * Returns the parameters that follow from {@code settings}, or throws a {@link UsageException}.
+   */
+  static SortedMap<String, String> deriveParameters(TrialSettings settings) {
+    validateSettings(settings.database().settings());
+    AckPoint ackPoint = settings.replication().ackPoint();
+    SortedMap<String, String> parameters = new TreeMap<>();
+    parameters.put("save", "");
+    parameters.put(RedisConfiguration.APPEND_ONLY, "yes");
+    parameters.put(
+        RedisConfiguration.APPEND_FSYNC, ackPoint == AckPoint.FSYNC ? "always" : "everysec");
+    parameters.put("repl-diskless-sync-delay", "0");
+    parameters.put("repl-backlog-size", "64mb");
+    parameters.putAll(settings.database().settings());
+    SettingConflict conflict = new RedisConfiguration(parameters).findConflict(ackPoint);
+    if (conflict != null) {
+      throw conflict.toUsageException();
+    }
+    return parameters;
+  }
+
+  private static void validateSettings(Map<String, String> settings) {
     settings.forEach(
         (name, value) -> {
           if (!ALLOWED_NAME.matcher(name).matches()) {
@@ -83,8 +107,9 @@ final class RedisSetup implements ServerSetup {
     command.add(directory.resolveServerPath(FILE_NAME));
     if (sentinel) {
       command.add("--sentinel");
-    } else if (settings.failover().manager() == ManagerKind.BUILTIN) {
-      // After a restart too, only the failover manager gives a node its role.
+    } else if (settings.failover().manager() == ManagerKind.BUILTIN
+        && !settings.failover().restartAsPrimary()) {
+      // Overrides the role in the file, so that a restarted node waits for the failover manager.
       command.addAll(
           List.of("--replicaof", NO_UPSTREAM.host(), Integer.toString(NO_UPSTREAM.port())));
     }
@@ -95,27 +120,17 @@ final class RedisSetup implements ServerSetup {
     TrialSettings settings = plan.settings();
     List<String> lines = new ArrayList<>();
     lines.add("masterauth " + quoteValue(plan.token()));
-    lines.add("save \"\"");
-    lines.add("appendonly yes");
-    lines.add(
-        "appendfsync "
-            + (settings.replication().ackPoint() == AckPoint.FSYNC ? "always" : "everysec"));
-    lines.add("repl-diskless-sync-delay 0");
-    lines.add("repl-backlog-size 64mb");
     // A Sentinel dials the address that a replica announces, and must do so through its link proxy.
     Endpoint announced = plan.resolveRoute(Sentinel.PROCESS_NAME, node);
     lines.add("replica-announce-ip " + quoteValue(announced.host()));
     lines.add("replica-announce-port " + announced.port());
     String firstPrimary = Role.DATABASE.formatName(1);
-    if (settings.failover().manager() != ManagerKind.BUILTIN && !node.equals(firstPrimary)) {
-      Endpoint upstream = plan.resolveRoute(node, firstPrimary);
+    boolean builtinManager = settings.failover().manager() == ManagerKind.BUILTIN;
+    if (builtinManager || !node.equals(firstPrimary)) {
+      Endpoint upstream = builtinManager ? NO_UPSTREAM : plan.resolveRoute(node, firstPrimary);
       lines.add("replicaof " + quoteValue(upstream.host()) + " " + upstream.port());
     }
-    // The settings reach an agent over the network.
-    validateSettings(settings.database().settings());
-    settings
-        .database()
-        .settings()
+    deriveParameters(settings)
         .forEach(
             (name, value) -> lines.add(name + " " + (value.isBlank() ? quoteValue("") : value)));
     return lines;

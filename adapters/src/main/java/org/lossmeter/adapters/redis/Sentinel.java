@@ -3,6 +3,7 @@ package org.lossmeter.adapters.redis;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.Endpoint;
 import org.lossmeter.settings.Role;
@@ -69,5 +70,17 @@ record Sentinel(AttemptPlan plan, RedisConnector connector) {
               + " connected replicas; expected "
               + expectedReplicaCount);
     }
+  }
+
+  /** Returns whether Sentinel regards its primary as down or is replacing it. */
+  boolean isElectionUnderWay() throws IOException {
+    String flags =
+        connector
+            .runQuery(
+                PROCESS_NAME,
+                RedisConnector.STATUS_TIMEOUT,
+                jedis -> jedis.sentinelMaster(GROUP_NAME))
+            .getOrDefault("flags", "");
+    return Stream.of("s_down", "o_down", "failover_in_progress").anyMatch(flags::contains);
   }
 }

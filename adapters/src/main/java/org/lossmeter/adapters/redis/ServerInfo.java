@@ -24,8 +24,14 @@ record ServerInfo(Map<String, String> fields) {
     return value;
   }
 
+  /** A master that is still loading its data accepts no write. */
   boolean isPrimary() throws IOException {
-    return getText("role").equals("master");
+    return getText("role").equals("master") && getText("loading").equals("0");
+  }
+
+  /** Valkey's {@code redis_version} is a constant. */
+  String getVersion() throws IOException {
+    return getText(fields.containsKey("valkey_version") ? "valkey_version" : "redis_version");
   }
 
   long countOnlineReplicas() {

@@ -1,8 +1,5 @@
 package org.lossmeter.adapters.sql;
 
-import java.nio.charset.StandardCharsets;
-import org.lossmeter.core.ProbeCodec;
-
 /**
  * The append-only table of one attempt. It has no unique key, so a write that was stored twice is
  * read twice. Each adapter creates it with its own binary column type.
@@ -21,11 +18,9 @@ public record ProbeTable(String name) {
     return new ProbeTable("lossmeter_" + attemptId);
   }
 
-  /** Returns the statement that inserts the final read's barrier row. */
-  public String formatBarrierInsert(SqlDialect dialect) {
-    byte[] key = (ProbeCodec.RESERVED_KEY_PREFIX + "barrier").getBytes(StandardCharsets.US_ASCII);
-    InsertBatch batch = new InsertBatch(this, dialect);
-    batch.addRow(key, key.length, key, 0);
-    return batch.takeStatement();
+  /** Returns a statement that needs the INSERT and SELECT privileges and changes nothing. */
+  public String formatPrivilegeCheck() {
+    return "INSERT INTO %1$s (%2$s, %3$s) SELECT %2$s, %3$s FROM %1$s WHERE FALSE"
+        .formatted(name, KEY_COLUMN, VALUE_COLUMN);
   }
 }

@@ -6,7 +6,10 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.agrona.CloseHelper;
+import org.lossmeter.adapter.PermanentSetupException;
 
 /** Runs administrative work on nodes, keeping one idle connection per node. Thread-safe. */
 public final class SqlSessionPool implements AutoCloseable {
@@ -20,11 +23,25 @@ public final class SqlSessionPool implements AutoCloseable {
     void runUpdate(SqlSession session) throws SQLException, IOException;
   }
 
+  /**
+   * The SQLSTATE classes for a refused login, a missing database or schema, and a denied access.
+   */
+  private static final Pattern PERMANENT_STATE = Pattern.compile("(28|3D|3F|42)...");
+
   private final SqlConnector connector;
+  private final Predicate<SQLException> permanentVendorError;
   private final Map<String, Connection> idleConnections = new ConcurrentHashMap<>();
 
   public SqlSessionPool(SqlConnector connector) {
+    this(connector, error -> false);
+  }
+
+  /**
+   * {@code permanentVendorError} accepts the permanent errors that no SQLSTATE class identifies.
+   */
+  public SqlSessionPool(SqlConnector connector, Predicate<SQLException> permanentVendorError) {
     this.connector = connector;
+    this.permanentVendorError = permanentVendorError;
   }
 
   /**
@@ -44,7 +61,8 @@ public final class SqlSessionPool implements AutoCloseable {
       pooled = idleConnections.putIfAbsent(node, connection) == null;
       return result;
     } catch (SQLException e) {
-      throw new IOException(node + ": " + e.getMessage(), e);
+      String message = node + ": " + e.getMessage();
+      throw isPermanent(e) ? new PermanentSetupException(message, e) : new IOException(message, e);
     } finally {
       if (!pooled) {
         CloseHelper.quietClose(connection);
@@ -66,5 +84,11 @@ public final class SqlSessionPool implements AutoCloseable {
   @Override
   public void close() {
     idleConnections.values().forEach(CloseHelper::quietClose);
+  }
+
+  private boolean isPermanent(SQLException error) {
+    return PERMANENT_STATE.matcher(String.valueOf(error.getSQLState())).matches()
+        || permanentVendorError.test(error)
+        || (error.getCause() instanceof SQLException cause && isPermanent(cause));
   }
 }

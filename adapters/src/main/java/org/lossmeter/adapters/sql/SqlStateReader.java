@@ -43,6 +43,8 @@ public final class SqlStateReader {
       throws IOException {
     try (Connection connection = connector.openConnection(node, READ_TIMEOUT);
         Statement statement = connection.createStatement()) {
+      // An attached server may default to a level that returns uncommitted rows.
+      connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
       // PostgreSQL's driver streams a result only inside a transaction.
       connection.setAutoCommit(false);
       statement.setFetchSize(FETCH_ROW_COUNT);

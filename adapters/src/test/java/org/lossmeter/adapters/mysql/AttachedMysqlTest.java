@@ -6,15 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static org.lossmeter.adapters.server.ServerCluster.NODE_1;
 import static org.lossmeter.adapters.server.ServerCluster.NODE_2;
+import static org.lossmeter.adapters.server.ServerCluster.NODE_3;
 import static org.lossmeter.adapters.server.ServerCluster.TIMEOUT;
 import static org.lossmeter.adapters.server.ServerCluster.awaitReply;
 
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -25,6 +24,7 @@ import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.Adapters;
 import org.lossmeter.adapter.ClusterAdmin;
 import org.lossmeter.adapter.DatabaseAdapter;
+import org.lossmeter.adapter.DatabaseLogin;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapter.RowReader;
 import org.lossmeter.adapter.WriteClient;
@@ -33,14 +33,6 @@ import org.lossmeter.adapter.WriteListener;
 import org.lossmeter.adapters.resp.RecordingListener;
 import org.lossmeter.adapters.server.ServerCluster;
 import org.lossmeter.adapters.sql.SqlSessionPool;
-import org.lossmeter.settings.AttachedCluster;
-import org.lossmeter.settings.AttemptPlan;
-import org.lossmeter.settings.Endpoint;
-import org.lossmeter.settings.LocalConfiguration;
-import org.lossmeter.settings.ProcessPlan;
-import org.lossmeter.settings.Role;
-import org.lossmeter.settings.SettingsLoader;
-import org.lossmeter.settings.TrialSettings;
 import org.lossmeter.transport.EventLoops;
 
 /** Attaches a second attempt to a cluster that the test started. */
@@ -62,7 +54,7 @@ class AttachedMysqlTest {
     cluster.startCluster(directory, type, "replication.fallback_timeout=90s");
     RecordingListener otherClient = cluster.sendWrite(NODE_1, "other");
     assertThat(awaitReply(otherClient)).isEqualTo(ACKNOWLEDGED);
-    AdapterContext context = createAttachedContext(type, directory);
+    AdapterContext context = cluster.createAttachedContext(getLogin());
     DatabaseAdapter adapter = Adapters.find(type);
     try (ClusterAdmin admin = adapter.createClusterAdmin(context);
         WriteClient client = adapter.createWriteClient(context);
@@ -85,7 +77,7 @@ class AttachedMysqlTest {
                   rowCount.incrementAndGet());
 
       assertThat(listener.getCalls()).containsOnly(ACKNOWLEDGED);
-      assertThat(rowCount).as("three equal rows and the barrier").hasValue(4);
+      assertThat(rowCount).hasValue(3);
       assertThat(admin.getStatus(NODE_1)).isEqualTo(initialStatus);
       assertThat(countOtherLoadSessions(context)).isEqualTo("1");
     }
@@ -95,10 +87,84 @@ class AttachedMysqlTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"mysql", "mariadb"})
+  void setupAcceptsOnlyServersThatMatchTheSettings(String type, @TempDir Path directory)
+      throws IOException {
+    cluster.startCluster(directory, type);
+    Flavor flavor = type.equals("mysql") ? new MysqlFlavor() : new MariadbFlavor();
+    ClusterAdmin admin = cluster.attachCluster(getLogin());
+    assertThat(admin.describeServer(NODE_1).version()).matches("\\d+\\.\\d+\\..*");
+    assertThat(admin.describeServer(NODE_1).settings())
+        .containsEntry("sync_binlog", "1")
+        .containsEntry(flavor.translateName("rpl_semi_sync_source_wait_no_replica"), "ON")
+        .isEqualTo(admin.describeServer(NODE_2).settings());
+
+    cluster.assertAttachRefused("Access denied", new DatabaseLogin(NodeSchema.ADMIN_USER, "wrong"));
+    cluster.assertAttachRefused(
+        "CREATE command denied", new DatabaseLogin(NodeSchema.LOAD_USER, getLogin().password()));
+    cluster.assertAttachRefused("mode must be semi-sync", getLogin(), "replication.mode=async");
+    cluster.assertAttachRefused(
+        "ack_point must be fsync", getLogin(), "replication.ack_point=receive");
+    assertVariableRefused(
+        NODE_3, flavor.translateName("rpl_semi_sync_source_wait_no_replica"), 0, "cannot be never");
+    assertVariableRefused(NODE_3, "sync_relay_log", 0, "database-3 has sync_relay_log=0");
+    assertVariableRefused(NODE_3, "read_only", 0, "database-3 is a replica with read_only=OFF");
+    if (flavor instanceof MariadbFlavor) {
+      executeStatements(NODE_1, "DROP TABLE lossmeter_0123456789abcdef");
+      assertVariableRefused(NODE_1, "innodb_force_primary_key", 1, "requires a primary key");
+    } else {
+      checkMysqlVariants();
+    }
+  }
+
+  private void checkMysqlVariants() throws IOException {
+    executeStatements(NODE_1, "DROP TABLE lossmeter_0123456789abcdef");
+    assertVariableRefused(NODE_1, "sql_require_primary_key", 1, "without a primary key");
+    if (!cluster.getAdmin().describeServer(NODE_1).version().startsWith("8.0.")) {
+      executeStatements(
+          NODE_1, "SET gtid_next = 'AUTOMATIC:admin'", "CREATE TABLE tagged (id INT)");
+    }
+    for (String node : List.of(NODE_3, NODE_2, NODE_1)) {
+      executeStatements(node, "STOP REPLICA", "UNINSTALL PLUGIN rpl_semi_sync_replica");
+      // The primary refuses until it has noticed that its replicas are gone.
+      await()
+          .atMost(TIMEOUT)
+          .ignoreException(IOException.class)
+          .untilAsserted(
+              () ->
+                  executeStatements(
+                      node, "FLUSH LOCAL BINARY LOGS", "UNINSTALL PLUGIN rpl_semi_sync_source"));
+    }
+    executeStatements(NODE_2, "START REPLICA");
+    executeStatements(NODE_3, "START REPLICA");
+
+    cluster.assertAttachRefused("replication.mode must be async", getLogin());
+    await()
+        .atMost(TIMEOUT)
+        .ignoreException(IOException.class)
+        .untilAsserted(
+            () ->
+                cluster
+                    .attachCluster(getLogin(), "replication.mode=async")
+                    .prepareFinalRead(NODE_1, TIMEOUT));
+
+    executeStatements(NODE_1, "SET GLOBAL require_secure_transport = ON");
+    cluster.assertAttachRefused("insecure transport", getLogin(), "replication.mode=async");
+  }
+
+  /** Sets a variable to {@code value}, 0 or 1, and afterwards to the other of the two. */
+  private void assertVariableRefused(String node, String name, int value, String expectedMessage)
+      throws IOException {
+    executeStatements(node, "SET GLOBAL " + name + " = " + value);
+    cluster.assertAttachRefused(expectedMessage, getLogin());
+    executeStatements(node, "SET GLOBAL " + name + " = " + (1 - value));
+  }
+
   private void checkReadOnlyNodeRejects(WriteClient client) throws Exception {
     RecordingListener listener = new RecordingListener();
     WriteConnection connection = openConnection(client, NODE_1, listener);
-    cluster.getAdmin().fence(NODE_1, 2);
+    executeStatements(NODE_1, "SET GLOBAL read_only = ON");
     sendRows(connection, 2);
 
     await()
@@ -143,28 +209,12 @@ class AttachedMysqlTest {
     }
   }
 
-  private AdapterContext createAttachedContext(String type, Path directory) throws IOException {
-    AttemptPlan started = cluster.getContext().plan();
-    Path passwordFile =
-        Files.writeString(directory.resolve("password"), NodeSchema.derivePassword(started));
-    List<Endpoint> nodes =
-        started.getProcesses(Role.DATABASE).stream().map(ProcessPlan::address).toList();
-    TrialSettings settings =
-        SettingsLoader.load(
-            null,
-            List.of(
-                "database.type=" + type,
-                "database.cluster=test",
-                "failover.manager=external",
-                "fault.type=none"),
-            2);
-    return new AdapterContext(
-        new AttemptPlan(
-            "0123456789abcdef", "unused", Map.of(), settings, started.processes(), List.of(), 0),
-        cluster.getContext().dialer(),
-        new LocalConfiguration(
-            Map.of(),
-            Map.of(),
-            Map.of("test", new AttachedCluster(nodes, null, passwordFile.toString()))));
+  private DatabaseLogin getLogin() {
+    return new DatabaseLogin(
+        NodeSchema.ADMIN_USER, NodeSchema.derivePassword(cluster.getContext().plan()));
+  }
+
+  private void executeStatements(String node, String... statements) throws IOException {
+    MysqlStatements.executeStatements(cluster, node, statements);
   }
 }

@@ -40,7 +40,7 @@ class GtidPositionTest {
 
   @Test
   void unknownNotationIsAnError() {
-    assertThatThrownBy(() -> GtidPosition.parseMysqlSet(SERVER_A + ":tag:1-5", Math::max))
+    assertThatThrownBy(() -> GtidPosition.parseMysqlSet(SERVER_A + ":1-5:tag", Math::max))
         .isInstanceOf(SQLException.class);
     assertThatThrownBy(() -> GtidPosition.parseMariadbList("1-1-5,"))
         .isInstanceOf(SQLException.class);
@@ -63,5 +63,18 @@ class GtidPositionTest {
         .isEqualTo(new Position(1, 10));
     assertThat(history.computePosition(GtidPosition.parseMysqlSet(SERVER_A + ":1-11", Math::max)))
         .isEqualTo(new Position(2, 1));
+  }
+
+  @Test
+  void eachTagIsASourceOfItsOwn() throws SQLException {
+    GtidPosition position =
+        GtidPosition.parseMysqlSet(
+            SERVER_A + ":1-779:admin:1:3-4:v2:1-8," + SERVER_B + ":admin:1-5", Math::max);
+
+    assertThat(position.getSequence(SERVER_A)).isEqualTo(779);
+    assertThat(position.getSequence(SERVER_A + ":admin")).isEqualTo(4);
+    assertThat(position.getSequence(SERVER_A + ":v2")).isEqualTo(8);
+    assertThat(position.getSequence(SERVER_B)).isZero();
+    assertThat(position.getSequence(SERVER_B + ":admin")).isEqualTo(5);
   }
 }

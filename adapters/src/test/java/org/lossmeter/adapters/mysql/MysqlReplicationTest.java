@@ -14,14 +14,19 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.adapter.ClusterAdmin;
+import org.lossmeter.adapter.LogCoverage;
 import org.lossmeter.adapter.Position;
 import org.lossmeter.adapters.resp.RecordingListener;
 import org.lossmeter.adapters.server.ServerCluster;
+import org.lossmeter.core.RowSink;
 
 /**
  * Takes one real cluster through three failovers, because starting a cluster takes many seconds.
@@ -33,31 +38,82 @@ class MysqlReplicationTest {
   @ValueSource(strings = {"mysql", "mariadb"})
   void onlyDiscardedBacklogIsLost(String type, @TempDir Path directory) throws IOException {
     cluster.startCluster(directory, type);
-    checkPromotionAppliesBacklog();
+    checkPromotionWaitsForAStalledApplier();
     checkPromotionDiscardsBacklog();
     checkIncompleteLogReadFails();
     checkDemotionNeverAcknowledgesWaitingCommit();
     checkRestartAfterFencePreventsPromotion();
+    checkReadNeedsNoReplica();
+    checkPurgedLogIsReported();
   }
 
   /**
    * Both replication threads are stopped at the promotion, when MariaDB would purge the backlog.
    */
-  private void checkPromotionAppliesBacklog() throws IOException {
+  private void checkPromotionWaitsForAStalledApplier() throws IOException {
     createBacklog(NODE_1, NODE_2, "applied");
-    changePrimary(2, NODE_2, List.of(NODE_1, NODE_3), true);
+    FutureTask<Boolean> promotion =
+        new FutureTask<>(
+            () -> {
+              changePrimary(2, NODE_2, List.of(NODE_1, NODE_3), true);
+              return true;
+            });
+    new Thread(promotion).start();
+    await().atMost(TIMEOUT).until(() -> cluster.getAdmin().getStatus(NODE_3).term() == 2);
+    assertThatThrownBy(() -> promotion.get(2, TimeUnit.SECONDS))
+        .isInstanceOf(TimeoutException.class);
+    assertThat(cluster.readValues(NODE_2)).as("a read starts no stopped applier").isEmpty();
+
+    cluster.getAdmin().setApplyStalled(NODE_2, false);
+    assertThat(promotion).succeedsWithin(TIMEOUT);
 
     assertThat(cluster.readValues(NODE_2)).containsExactly("applied");
     assertThat(readLogValues(NODE_2)).containsExactly("applied");
   }
 
-  /** The other nodes are ahead of the new primary, and must still acknowledge its barrier. */
+  /** The other nodes are ahead of the new primary, and must still confirm its writes. */
   private void checkPromotionDiscardsBacklog() throws IOException {
     createBacklog(NODE_2, NODE_3, "discarded");
+    await().atMost(TIMEOUT).until(() -> cluster.readValues(NODE_1).contains("discarded"));
+    cluster.getAdmin().setApplyStalled(NODE_1, true);
     changePrimary(3, NODE_3, List.of(NODE_1, NODE_2), false);
 
     assertThat(cluster.readValues(NODE_3)).containsExactly("applied");
     assertThat(readLogValues(NODE_3)).containsExactly("applied");
+    assertThat(awaitReply(cluster.sendWrite(NODE_3, "later"))).isEqualTo("ACKNOWLEDGED");
+    assertThat(cluster.readValues(NODE_1)).as("a repoint keeps a stall").doesNotContain("later");
+    cluster.getAdmin().setApplyStalled(NODE_1, false);
+    await().atMost(TIMEOUT).until(() -> cluster.readValues(NODE_1).contains("later"));
+  }
+
+  private void checkReadNeedsNoReplica() throws IOException {
+    RecordingListener waitingWrite = startWaitingCommit(NODE_1, "waiting");
+
+    assertThat(cluster.readValues(NODE_1)).contains("applied");
+    assertThat(readLogValues(NODE_1)).contains("applied", "waiting");
+    assertThat(awaitReply(waitingWrite)).isEqualTo("closed");
+  }
+
+  private void checkPurgedLogIsReported() throws IOException {
+    MysqlRowReader reader = new MysqlRowReader(cluster.getContext());
+    RowSink sink = (key, keyOffset, keyLength, value, valueOffset, valueLength) -> {};
+    assertThat(reader.readLog(NODE_2, () -> sink)).isEqualTo(LogCoverage.COMPLETE);
+
+    MysqlStatements.executeStatements(cluster, NODE_2, "PURGE BINARY LOGS TO 'binlog.000002'");
+
+    assertThat(reader.readLog(NODE_2, () -> sink)).isEqualTo(LogCoverage.PURGED);
+  }
+
+  private RecordingListener startWaitingCommit(String node, String value) {
+    RecordingListener listener = cluster.sendWrite(node, value);
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () ->
+                MysqlStatements.runQuery(cluster, node, SemiSyncStatus::queryStatus)
+                        .waitingSessionCount()
+                    > 0);
+    return listener;
   }
 
   private void checkIncompleteLogReadFails() {
@@ -78,19 +134,20 @@ class MysqlReplicationTest {
     admin.fence(NODE_2, 4);
     assertThatThrownBy(() -> admin.confirmReplication(NODE_3))
         .hasMessageContaining("not replicating");
-    RecordingListener waitingWrite = cluster.sendWrite(NODE_3, "unreplicated");
+    RecordingListener waitingWrite = startWaitingCommit(NODE_3, "unreplicated");
     admin.promote(NODE_1, 4, List.of(NODE_2), true);
     admin.repoint(NODE_2, 4, NODE_1);
 
-    assertThatThrownBy(() -> admin.repoint(NODE_3, 4, NODE_1))
-        .hasMessageContaining("Lock wait timeout");
-    assertThat(admin.getStatus(NODE_3).primary()).isFalse();
-    cluster.killNode(NODE_3);
+    admin.repoint(NODE_3, 4, NODE_1);
+
+    assertThat(MysqlStatements.runQuery(cluster, NODE_3, NodeControl::isWritable)).isFalse();
+    assertThat(admin.getStatus(NODE_3).upstream()).isEqualTo(NODE_1);
     assertThat(awaitReply(waitingWrite)).isEqualTo("closed");
     assertThat(cluster.readValues(NODE_1)).contains("applied").doesNotContain("unreplicated");
   }
 
   private void checkRestartAfterFencePreventsPromotion() throws IOException {
+    cluster.killNode(NODE_3);
     cluster.getAdmin().fence(NODE_2, 5);
     cluster.killNode(NODE_2);
     cluster.startNode(NODE_2);
@@ -120,7 +177,6 @@ class MysqlReplicationTest {
     }
   }
 
-  /** Omits the barrier rows, whose values are empty. */
   private List<String> readLogValues(String node) throws IOException {
     List<String> values = new CopyOnWriteArrayList<>();
     new MysqlRowReader(cluster.getContext())
@@ -129,7 +185,6 @@ class MysqlReplicationTest {
             () ->
                 (key, keyOffset, keyLength, value, valueOffset, valueLength) ->
                     values.add(new String(value, valueOffset, valueLength, UTF_8)));
-    values.removeIf(String::isEmpty);
     return values;
   }
 }

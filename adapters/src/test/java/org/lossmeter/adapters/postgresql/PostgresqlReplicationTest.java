@@ -10,30 +10,25 @@ import static org.lossmeter.adapters.server.ServerCluster.TIMEOUT;
 import static org.lossmeter.adapters.server.ServerCluster.awaitReply;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.ClusterAdmin;
+import org.lossmeter.adapter.DatabaseLogin;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapter.Position;
 import org.lossmeter.adapters.resp.RecordingListener;
 import org.lossmeter.adapters.server.ServerCluster;
 import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.sql.SqlSessionPool;
-import org.lossmeter.settings.AttachedCluster;
 import org.lossmeter.settings.AttemptPlan;
-import org.lossmeter.settings.Endpoint;
-import org.lossmeter.settings.LocalConfiguration;
-import org.lossmeter.settings.ProcessPlan;
-import org.lossmeter.settings.Role;
-import org.lossmeter.settings.SettingsLoader;
-import org.lossmeter.settings.TrialSettings;
 
 class PostgresqlReplicationTest {
   private static final String WAITING_COMMITS =
@@ -135,33 +130,16 @@ class PostgresqlReplicationTest {
     startCluster("failover.manager=external");
     RecordingListener otherApplication = cluster.sendWrite(NODE_1, "other");
     awaitReply(otherApplication);
-    AttemptPlan started = cluster.getContext().plan();
-    String passwordFile =
-        Files.writeString(directory.resolve("password"), started.token()).toString();
-    List<Endpoint> nodes =
-        started.getProcesses(Role.DATABASE).stream().map(ProcessPlan::address).toList();
-    LocalConfiguration configuration =
-        new LocalConfiguration(
-            Map.of(), Map.of(), Map.of("existing", new AttachedCluster(nodes, null, passwordFile)));
-    TrialSettings settings =
-        SettingsLoader.load(
-            null,
-            List.of("database.type=postgresql", "database.cluster=existing", "fault.type=none"),
-            2);
-    AttemptPlan plan =
-        new AttemptPlan(
-            "a".repeat(16), "other-token", Map.of(), settings, started.processes(), List.of(), 0);
+    AdapterContext context = cluster.createAttachedContext(getLogin());
+    AttemptPlan plan = context.plan();
 
-    try (ClusterAdmin admin =
-        new PostgresqlAdapter()
-            .createClusterAdmin(
-                new AdapterContext(plan, cluster.getContext().dialer(), configuration))) {
+    try (ClusterAdmin admin = new PostgresqlAdapter().createClusterAdmin(context)) {
       admin.initializeCluster();
       admin.confirmReplication(NODE_1);
       admin.prepareFinalRead(NODE_1, TIMEOUT);
 
       assertThat(queryText(NODE_1, "SELECT count(*) FROM lossmeter_" + plan.attemptId()))
-          .isEqualTo("1");
+          .isEqualTo("0");
       assertThat(otherApplication.getCalls()).containsExactly("ACKNOWLEDGED");
       assertThat(admin.getStatus(NODE_2).primary()).isFalse();
       queryText(NODE_2, "SELECT pg_promote()");
@@ -181,6 +159,68 @@ class PostgresqlReplicationTest {
           .contains("ready to accept")
           .doesNotContain(cluster.getContext().plan().token());
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"failover.manager=external", "failover.restart_as_primary=true"})
+  void restartedNodesKeepTheirRolesUnlessTheManagerDemotesThem(String override) throws IOException {
+    ClusterAdmin admin = startCluster(override);
+    for (String node : List.of(NODE_1, NODE_2)) {
+      cluster.killNode(node);
+      cluster.startNode(node);
+    }
+
+    assertThat(admin.getStatus(NODE_1).primary()).isTrue();
+    assertThat(admin.getStatus(NODE_2).primary()).isFalse();
+    writeValue(NODE_1, "after the restart");
+  }
+
+  @Test
+  void primaryWithoutStandbysIsRead() throws IOException {
+    startCluster();
+    writeValue(NODE_1, "replicated");
+    RecordingListener listener = startBlockedCommit();
+
+    assertThat(cluster.readValues(NODE_1)).contains("replicated");
+    assertThat(awaitReply(listener)).isEqualTo("closed");
+  }
+
+  @Test
+  void setupAcceptsOnlyServersThatMatchTheSettings() throws IOException {
+    startCluster("failover.manager=external");
+    ClusterAdmin admin = cluster.attachCluster(getLogin());
+    assertThat(admin.describeServer(NODE_1).settings())
+        .containsEntry("synchronous_standby_names", "ANY 1")
+        .isEqualTo(admin.describeServer(NODE_3).settings());
+
+    cluster.assertAttachRefused(
+        "password authentication failed", new DatabaseLogin(PostgresqlConnector.USER, "wrong"));
+    cluster.assertAttachRefused("no pg_hba.conf entry", new DatabaseLogin("other", "wrong"));
+    cluster.assertAttachRefused(
+        "synchronous_commit='on'", getLogin(), "replication.ack_point=receive");
+    cluster.assertAttachRefused("must be never", getLogin(), "replication.fallback_timeout=30s");
+    restartWithoutStandbyNames();
+    cluster.assertAttachRefused("database-3 has synchronous_standby_names=''", getLogin());
+
+    restartWithoutStandbyNames(
+        "--cluster_name=patroni", "--track_commit_timestamp=off", "--wal_log_hints=on");
+    assertThat(cluster.attachCluster(getLogin()).describeServer(NODE_3).settings())
+        .containsEntry("patroni.synchronous_mode_strict", ClusterAdmin.UNKNOWN_VALUE);
+  }
+
+  private void restartWithoutStandbyNames(String... options) throws IOException {
+    cluster.killNode(NODE_3);
+    String sql = "SELECT count(flush_lsn) FROM pg_stat_replication WHERE state = 'streaming'";
+    await().atMost(TIMEOUT).until(() -> queryText(NODE_1, sql).equals("1"));
+    cluster.startNode(
+        NODE_3,
+        Stream.concat(Stream.of("--synchronous_standby_names="), Stream.of(options))
+            .toArray(String[]::new));
+    await().atMost(TIMEOUT).until(() -> queryText(NODE_1, sql).equals("2"));
+  }
+
+  private DatabaseLogin getLogin() {
+    return new DatabaseLogin(PostgresqlConnector.USER, cluster.getContext().plan().token());
   }
 
   private ClusterAdmin startCluster(String... overrides) throws IOException {

@@ -30,6 +30,7 @@ class PostgresqlSettingsTest {
           """
       replication.fallback_timeout=10s                   | fallback_timeout
       failover.apply_backlog=false                       | apply_backlog
+      database.settings.fsync=off                        | ack_point must be receive
       database.calibration_loss=0.01                     | calibration_loss
       database.settings.archive_command=true             | archive_command
       database.settings.shared_preload_libraries=library | shared_preload_libraries
@@ -71,6 +72,23 @@ class PostgresqlSettingsTest {
                     loadSettings("database.settings.wal_bufers=1MB"), configuration))
         .isInstanceOf(UsageException.class)
         .hasMessageContaining("\"wal_bufers\"");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "true, never, false",
+    "true, 30s, true",
+    "false, never, true",
+    "false, 30s, false",
+    "unknown, never, false"
+  })
+  void patroniStrictModeMustMatchTheFallbackTimeout(
+      String strictMode, String fallbackTimeout, boolean expectedConflict) {
+    PatroniSettings patroni =
+        new PatroniSettings(Map.of("patroni.synchronous_mode_strict", strictMode));
+    TrialSettings settings = loadSettings("replication.fallback_timeout=" + fallbackTimeout);
+
+    assertThat(patroni.findConflict(settings.replication()) != null).isEqualTo(expectedConflict);
   }
 
   @Test

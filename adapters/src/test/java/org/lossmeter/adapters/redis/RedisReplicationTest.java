@@ -21,6 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.adapter.Adapters;
 import org.lossmeter.adapter.ClusterAdmin;
+import org.lossmeter.adapter.DatabaseLogin;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapter.Position;
 import org.lossmeter.adapters.resp.RecordingListener;
@@ -114,6 +115,9 @@ class RedisReplicationTest {
     "database.settings.dir=data, dir",
     "database.settings.maxmemory-policy=allkeys-lru, maxmemory-policy",
     "database.settings.hz=\"10\\nport 1\", only letters",
+    "database.settings.appendonly=no, ack_point must be receive",
+    "database.settings.appendfsync=everysec, ack_point must be receive",
+    "load.on_timeout=cancel, load.on_timeout",
     "fault.type=apply-lag, apply-stall",
     "replication.mode=sync, replication.mode",
     "replication.fallback_timeout=10s, replication.fallback_timeout",
@@ -125,6 +129,53 @@ class RedisReplicationTest {
     assertThatThrownBy(() -> Adapters.validateSettings(settings))
         .isInstanceOf(UsageException.class)
         .hasMessageContaining(expectedMessage);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"redis", "valkey"})
+  void shouldRestartAsPrimaryUntilItIsFenced(String type) throws IOException {
+    cluster.startCluster(directory, type, "failover.restart_as_primary=true");
+
+    cluster.killNode(NODE_1);
+    cluster.startNode(NODE_1);
+    assertThat(cluster.getAdmin().getStatus(NODE_1).primary()).isTrue();
+
+    cluster.getAdmin().fence(NODE_1, 2);
+    cluster.killNode(NODE_1);
+    cluster.startNode(NODE_1);
+    assertThat(cluster.getAdmin().getStatus(NODE_1).primary()).isFalse();
+  }
+
+  @Test
+  void shouldReadAPrimaryThatRefusesWritesWithoutReplicas() throws IOException {
+    cluster.startCluster(directory, "redis", "database.settings.min-replicas-to-write=1");
+    assertThat(awaitReply(cluster.sendWrite(NODE_1, "replicated"))).isEqualTo("ACKNOWLEDGED");
+    cluster.killNode(NODE_2);
+    cluster.killNode(NODE_3);
+
+    assertThat(cluster.getAdmin().describeServer(NODE_1).settings())
+        .containsEntry("min-replicas-to-write", "1");
+    assertThat(cluster.readValues(NODE_1)).containsExactly("replicated");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"redis", "valkey"})
+  void shouldAttachOnlyToServersThatMatchTheSettings(String type) throws IOException {
+    cluster.startCluster(directory, type);
+    RedisConnector connector = new RedisConnector(cluster.getContext());
+    DatabaseLogin login = new DatabaseLogin("default", cluster.getContext().plan().token());
+    ClusterAdmin admin = cluster.attachCluster(login);
+    assertThat(admin.describeServer(NODE_1).settings())
+        .containsEntry("appendfsync", "always")
+        .doesNotContainValue(ClusterAdmin.UNKNOWN_VALUE)
+        .isEqualTo(admin.describeServer(NODE_3).settings());
+
+    cluster.assertAttachRefused("WRONGPASS", new DatabaseLogin("default", "wrong"));
+    cluster.assertAttachRefused("ack_point must be fsync", login, "replication.ack_point=receive");
+    connector.runQuery(NODE_3, TIMEOUT, jedis -> jedis.configSet("appendonly", "no"));
+    cluster.assertAttachRefused("database-3 has appendonly=no", login);
+    connector.runQuery(NODE_2, TIMEOUT, jedis -> jedis.aclSetUser("default", "-config"));
+    cluster.assertAttachRefused("database-2 has appendfsync=unknown", login);
   }
 
   private RecordingListener sendUnreplicatedWrite() throws IOException {

@@ -1,6 +1,7 @@
 package org.lossmeter.adapters.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assumptions.assumeThatCode;
 import static org.awaitility.Awaitility.await;
 
@@ -27,15 +28,22 @@ import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.Adapters;
 import org.lossmeter.adapter.ClusterAdmin;
 import org.lossmeter.adapter.DatabaseAdapter;
+import org.lossmeter.adapter.DatabaseLogin;
 import org.lossmeter.adapter.LaunchCommand;
 import org.lossmeter.adapter.NodeLauncher;
+import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapter.RowReader;
 import org.lossmeter.adapter.WriteClient;
 import org.lossmeter.adapters.resp.RecordingListener;
 import org.lossmeter.core.ProbeCodec;
+import org.lossmeter.settings.AttachedCluster;
 import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.Endpoint;
 import org.lossmeter.settings.LocalConfiguration;
+import org.lossmeter.settings.ManagerKind;
 import org.lossmeter.settings.ProcessConfiguration;
+import org.lossmeter.settings.ProcessPlan;
+import org.lossmeter.settings.Role;
 import org.lossmeter.settings.SettingsLoader;
 import org.lossmeter.settings.TrialSettings;
 import org.lossmeter.transport.Dialer;
@@ -90,6 +98,9 @@ public final class ServerCluster implements AfterEachCallback {
     for (String node : List.of(NODE_1, NODE_2, NODE_3)) {
       startNode(node);
     }
+    if (settings.failover().manager() == ManagerKind.SENTINEL) {
+      startProcess(Role.FAILOVER_MANAGER.formatName(1));
+    }
     await()
         .atMost(TIMEOUT)
         .ignoreException(IOException.class)
@@ -104,12 +115,66 @@ public final class ServerCluster implements AfterEachCallback {
     return context;
   }
 
+  /** Returns the context of a second attempt that attaches to these servers with {@code login}. */
+  public AdapterContext createAttachedContext(DatabaseLogin login, String... overrides)
+      throws IOException {
+    Path passwordFile =
+        Files.writeString(Files.createTempFile(directory, "password", ""), login.password());
+    AttemptPlan started = context.plan();
+    List<Endpoint> nodes =
+        started.getProcesses(Role.DATABASE).stream().map(ProcessPlan::address).toList();
+    TrialSettings settings =
+        SettingsLoader.load(
+            null,
+            Stream.concat(
+                    Stream.of(
+                        "database.type=" + adapter.getType(),
+                        "database.cluster=test",
+                        "fault.type=none"),
+                    Stream.of(overrides))
+                .toList(),
+            2);
+    return new AdapterContext(
+        new AttemptPlan(
+            "0123456789abcdef", "unused", Map.of(), settings, started.processes(), List.of(), 0),
+        context.dialer(),
+        new LocalConfiguration(
+            Map.of(),
+            Map.of(),
+            Map.of("test", new AttachedCluster(nodes, login.user(), passwordFile.toString()))));
+  }
+
+  /** Runs the set-up of an attached trial once, with {@link #NODE_1} as the primary. */
+  public ClusterAdmin attachCluster(DatabaseLogin login, String... overrides) throws IOException {
+    ClusterAdmin attached = adapter.createClusterAdmin(createAttachedContext(login, overrides));
+    resources.addFirst(attached);
+    attached.initializeCluster();
+    attached.confirmReplication(NODE_1);
+    return attached;
+  }
+
+  public void assertAttachRefused(
+      String expectedMessage, DatabaseLogin login, String... overrides) {
+    assertThatThrownBy(() -> attachCluster(login, overrides))
+        .isInstanceOf(PermanentSetupException.class)
+        .hasMessageContaining(expectedMessage);
+  }
+
   public ClusterAdmin getAdmin() {
     return admin;
   }
 
   /** Starts or restarts {@code node} and waits until it answers. */
-  public void startNode(String node) throws IOException {
+  public void startNode(String node, String... extraArguments) throws IOException {
+    Process process = startProcess(node, extraArguments);
+    await()
+        .atMost(TIMEOUT)
+        .failFast(node + " exited", () -> !process.isAlive())
+        .ignoreException(IOException.class)
+        .untilAsserted(() -> admin.getStatus(node));
+  }
+
+  private Process startProcess(String node, String... extraArguments) throws IOException {
     int incarnation =
         configurations.containsKey(node) ? configurations.get(node).incarnation() + 1 : 1;
     Path runtimeDirectory = Files.createDirectories(directory.resolve(node));
@@ -127,17 +192,13 @@ public final class ServerCluster implements AfterEachCallback {
     LaunchCommand.Native command =
         (LaunchCommand.Native) launcher.prepareLaunch(configurations.get(node));
     ProcessBuilder builder =
-        new ProcessBuilder(command.arguments())
-            .redirectErrorStream(true)
-            .redirectOutput(getLogFile(node).toFile());
+        new ProcessBuilder().redirectErrorStream(true).redirectOutput(getLogFile(node).toFile());
+    builder.command(
+        Stream.concat(command.arguments().stream(), Stream.of(extraArguments)).toList());
     builder.environment().putAll(command.environment());
     Process process = builder.start();
     processes.put(node, process);
-    await()
-        .atMost(TIMEOUT)
-        .failFast(node + " exited", () -> !process.isAlive())
-        .ignoreException(IOException.class)
-        .untilAsserted(() -> admin.getStatus(node));
+    return process;
   }
 
   public Path getLogFile(String node) {

@@ -133,7 +133,10 @@ class AttachedClusterTest {
         directory,
         Stream.concat(
                 Stream.of(
-                    "--local-config=local.yaml", "database.type=redis", "database.cluster=staging"),
+                    "--local-config=local.yaml",
+                    "database.type=redis",
+                    "database.cluster=staging",
+                    "replication.ack_point=receive"),
                 Stream.of(settings))
             .toArray(String[]::new));
   }
