@@ -20,8 +20,11 @@ class MetricsServerTest extends AgentFixture {
 
       assertThat(IOUtils.toString(address, StandardCharsets.UTF_8).lines())
           .contains(
+              "# TYPE lossmeter_process_cpu_seconds_total counter",
               "# TYPE lossmeter_process_running gauge",
-              "lossmeter_process_running{attempt=\"" + ATTEMPT_ID + "\",process=\"database-2\"} 1");
+              "lossmeter_process_running{attempt=\""
+                  + ATTEMPT_ID
+                  + "\",process=\"database-2\"} 1.0");
     }
   }
 }
