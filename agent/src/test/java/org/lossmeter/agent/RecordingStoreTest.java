@@ -34,6 +34,7 @@ class RecordingStoreTest extends AgentFixture {
     api.commitRecording(ATTEMPT_ID, checksums).join();
     api.stopAttempt(GENERATION, ATTEMPT_ID, false).join();
     Path attempts = getDataDirectory().resolve("attempts");
+    Files.createDirectories(attempts.resolve(ATTEMPT_ID).resolve("private"));
     Files.writeString(attempts.resolve(ATTEMPT_ID).resolve("private/attempt.json"), "{");
     Files.createFile(attempts.resolve("unrelated"));
 

@@ -40,7 +40,7 @@ public final class EventLog {
     try {
       Files.writeString(file, line, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
     } catch (IOException e) {
-      LOGGER.warn("Cannot append the {} event to {}", kind, file, e);
+      LOGGER.warn("Cannot append the {} event to {}: {}", kind, file, Failures.describeFailure(e));
     }
   }
 

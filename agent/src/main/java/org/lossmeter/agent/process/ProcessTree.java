@@ -87,7 +87,7 @@ final class ProcessTree {
         watchdog.registerProcess(handle);
       }
     } catch (IOException e) {
-      LOGGER.warn("cannot register process {} with the orphan watchdog", handle, e);
+      LOGGER.warn("cannot register process {} with the orphan watchdog: {}", handle, e.toString());
     }
   }
 

@@ -1,6 +1,7 @@
 package org.lossmeter.agent.service;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -9,6 +10,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.lossmeter.transport.Failures;
 import org.slf4j.LoggerFactory;
 
 /** Runs blocking operations off the event loops. */
@@ -57,6 +59,9 @@ public final class BlockingTasks {
             () -> {
               try {
                 task.run();
+              } catch (IOException e) {
+                LoggerFactory.getLogger(BlockingTasks.class)
+                    .warn("{} failed: {}", description, Failures.describeFailure(e));
               } catch (Exception e) {
                 LoggerFactory.getLogger(BlockingTasks.class).warn("{} failed", description, e);
               }

@@ -85,7 +85,7 @@ record AttemptPoll(
               Reason.HARNESS_FAILED, detail + " after losing the agents " + lostAgents)
           .withCause(Invalidity.Cause.AGENT_LOST);
     }
-    return new Invalidity(Reason.HARNESS_FAILED, detail);
+    return new Invalidity(Reason.DEADLINE_MISSED, detail);
   }
 
   /**

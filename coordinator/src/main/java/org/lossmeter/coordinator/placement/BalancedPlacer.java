@@ -2,7 +2,9 @@ package org.lossmeter.coordinator.placement;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.lossmeter.settings.Role;
 
@@ -67,10 +69,20 @@ final class BalancedPlacer {
         }
       }
     }
-    return Optional.of(
-        trials.stream()
-            .map(trial -> trial.placement.buildPlacement(/* undersized= */ false))
-            .toList());
+    Map<TrialDemand, Optional<IdealPlacement>> ideals = new HashMap<>();
+    List<Placement> placements = new ArrayList<>();
+    for (int index = 0; index < trials.size(); index++) {
+      Placement placement = trials.get(index).placement.buildPlacement(/* undersized= */ false);
+      if (ideals
+          .computeIfAbsent(
+              demands.get(index), demand -> IdealPlacement.findPlacement(demand, machines))
+          .filter(ideal -> ideal.isMatchedBy(placement))
+          .isEmpty()) {
+        return Optional.empty();
+      }
+      placements.add(placement);
+    }
+    return Optional.of(placements);
   }
 
   /** Puts the likely primaries first and the workers next, and otherwise keeps the order. */

@@ -62,7 +62,7 @@ class AttemptPollTest {
   @CsvSource({
     "controller, HARNESS_FAILED, AGENT_LOST",
     "ledger-1 ledger-3, HARNESS_FAILED, AGENT_LOST",
-    "ledger-1 database-1, HARNESS_FAILED,"
+    "ledger-1 database-1, DEADLINE_MISSED,"
   })
   void attributesMissedDeadlineToTheHarnessOnlyWithLostHarnessAgents(
       String names, Reason expectedReason, Invalidity.Cause expectedCause) {
