@@ -189,6 +189,36 @@ class ReconcilerTest {
   }
 
   @Test
+  void listsEveryRangeUpToTheCapAndThenStatesWhatIsOmitted() {
+    RecordingBuilder builder = new RecordingBuilder();
+    for (long sequence = 1; sequence < 100_000; sequence += 2) {
+      builder.addAbsent(1, sequence, sequence, Outcome.ACKNOWLEDGED);
+      builder.addPresent(3, sequence, sequence, Outcome.REJECTED);
+    }
+    builder.markers.add(new Marker(1, "fault", 1, 1));
+    assertThat(builder.reconcile().lossWindows().get(0).ranges()).hasSize(50_000);
+    assertThat(builder.reconcile().anomalies().get(0).omittedRangeCount()).isNull();
+
+    TrialResult result =
+        builder
+            .addAbsent(2, 1, 7, Outcome.ACKNOWLEDGED)
+            .addPresent(4, 1, 2, Outcome.REJECTED)
+            .reconcile();
+
+    assertThat(result.lossWindows().get(0).ranges()).hasSize(25_000);
+    assertThat(result.lossWindows())
+        .extracting(LossWindow::omitted)
+        .containsExactly(
+            new LossWindow.OmittedRanges(
+                25_000, 25_000, new LostRange(50_001, 99_999, 50_000L, 99_998L)),
+            null);
+    Anomaly anomaly = result.anomalies().get(0);
+    assertThat(anomaly.count()).isEqualTo(50_002);
+    assertThat(anomaly.identities()).hasSize(50_000);
+    assertThat(anomaly.omittedRangeCount()).isEqualTo(1);
+  }
+
+  @Test
   void countsBeyondThirtyTwoBits() {
     Counts counts =
         new RecordingBuilder()

@@ -145,6 +145,23 @@ class RecordingTest {
   }
 
   @Test
+  void keepsOutcomesAndMarkersOfInvalidTrialWithoutCountingThem() throws IOException {
+    builder.invalidity = new Invalidity(Reason.FINAL_READ_FAILED, "timeout");
+    Recording recording =
+        Recording.createInvalid(
+            builder.build().trial(), builder.events, builder.outcomes, builder.markers);
+    RecordingWriter.commit(directory, RecordingWriter.writeFiles(recording, directory));
+
+    assertThat(RecordingReader.read(directory).outcomes()).isEqualTo(builder.outcomes);
+    assertThat(RecordingReader.read(directory).markers()).isEqualTo(builder.markers);
+    TrialResult result = TrialAnalyzer.analyze(directory);
+    assertThat(result.counts()).isNull();
+    assertThat(result.rounds())
+        .containsExactly(
+            new TrialResult.Round(Verdict.INVALID, List.of(Reason.FINAL_READ_FAILED), null));
+  }
+
+  @Test
   void refusesNewerFormatVersion() throws IOException {
     replaceWithChecksum(
         "trial.json",

@@ -3,6 +3,7 @@ package org.lossmeter.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +16,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.core.Json;
+import org.lossmeter.core.Outcome;
 import org.lossmeter.core.RecordingReader;
 import org.lossmeter.report.AttemptReader;
 import org.lossmeter.report.CampaignFiles;
@@ -67,9 +70,21 @@ class RecordedTrialTest {
   }
 
   @Test
-  void analyzeReproducesArchivedResult() throws IOException {
-    assertThat(runCommand(3, "analyze", TRIAL, "--format", "json").readStdout())
-        .isEqualTo(Files.readString(FIXTURE.resolve("result.json")));
+  void analyzeReproducesArchivedResultAndOnlyAddsToIt() throws IOException {
+    ObjectNode result =
+        (ObjectNode)
+            Json.getMapper()
+                .readTree(runCommand(3, "analyze", TRIAL, "--format", "json").readStdout());
+
+    assertThat(result.remove("rounds"))
+        .containsExactly(result.deepCopy().retain("verdict", "reasons", "counts"));
+    for (JsonNode counts : result.findValues("counts")) {
+      for (Outcome outcome : Outcome.values()) {
+        assertThat(((ObjectNode) counts).remove(outcome.getLabel() + "_log_only").asLong())
+            .isZero();
+      }
+    }
+    assertThat(FIXTURE.resolve("result.json")).hasBinaryContent(Json.toIndentedBytes(result));
   }
 
   @Test

@@ -39,6 +39,8 @@ class RecountQueryTest {
   @Test
   void agreesWithReconcilerOnRealRecording() throws Exception {
     assertQueryAgrees(RecordedTrialTest.FIXTURE.resolve("recording"));
+    assertQueryAgrees(
+        RecordedCampaignTest.FIXTURE.resolve(RecordedCampaignTest.LOG_ONLY).resolve("recording"));
   }
 
   @ParameterizedTest
@@ -95,28 +97,48 @@ class RecountQueryTest {
     assertThat(runQuery(recordingDirectory))
         .isEqualTo(
             Map.of(
-                "acknowledged", List.of(counts.acknowledgedPresent(), counts.lost()),
-                "unanswered", List.of(counts.unansweredPresent(), counts.unansweredAbsent()),
-                "rejected", List.of(counts.rejectedPresent(), counts.rejectedAbsent()),
-                "uncovered", List.of(counts.uncoveredPresent(), counts.uncoveredAbsent())));
+                "acknowledged",
+                List.of(
+                    counts.acknowledgedPresent(),
+                    counts.lost() + counts.acknowledgedLogOnly(),
+                    counts.acknowledgedLogOnly()),
+                "unanswered",
+                List.of(
+                    counts.unansweredPresent(),
+                    counts.unansweredAbsent(),
+                    counts.unansweredLogOnly()),
+                "rejected",
+                List.of(
+                    counts.rejectedPresent(), counts.rejectedAbsent(), counts.rejectedLogOnly()),
+                "uncovered",
+                List.of(
+                    counts.uncoveredPresent(), counts.uncoveredAbsent(), counts.uncoveredLogOnly()),
+                "bounds",
+                List.of(counts.lost(), counts.computeLossBounds().upper())));
   }
 
-  /** Returns the present and absent writes by outcome. */
+  /** Returns the present, absent and log-only writes by outcome, and the loss bounds. */
   private static Map<String, List<Long>> runQuery(Path recordingDirectory)
       throws IOException, SQLException {
     Map<String, List<Long>> cells = new HashMap<>();
     for (Outcome outcome : Outcome.values()) {
-      cells.put(outcome.getLabel(), List.of(0L, 0L));
+      cells.put(outcome.getLabel(), List.of(0L, 0L, 0L));
     }
     try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
         Statement statement = connection.createStatement()) {
       statement.execute(
           "SET file_search_path = " + statement.enquoteLiteral(recordingDirectory.toString()));
       try (ResultSet rows = statement.executeQuery(Files.readString(QUERY_FILE))) {
+        long lowerBound = 0;
+        long upperBound = 0;
         while (rows.next()) {
+          lowerBound += rows.getLong("lost");
+          upperBound += rows.getLong("upper_bound");
           cells.put(
-              rows.getString("outcome"), List.of(rows.getLong("present"), rows.getLong("absent")));
+              rows.getString("outcome"),
+              List.of(rows.getLong("present"), rows.getLong("absent"), rows.getLong("log_only")));
         }
+        cells.put("bounds", List.of(lowerBound, upperBound));
       }
     }
     return cells;
