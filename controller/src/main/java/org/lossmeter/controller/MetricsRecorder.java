@@ -3,51 +3,55 @@ package org.lossmeter.controller;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.lossmeter.agent.ControllerMetrics;
+import org.lossmeter.agent.ProcessStatus;
 import org.lossmeter.controller.load.LoadHistory;
-import org.lossmeter.controller.remote.AgentGroup;
 
-/**
- * Measures the controller's phases and the CPU time of the load. No count depends on it. Not
- * thread-safe.
- */
+/** Measures the controller's phases and the CPU time of the load. No count depends on it. */
 final class MetricsRecorder {
-  private final AgentGroup agents;
+  private final TrialContext context;
   private final Map<String, Long> phaseMillis = new LinkedHashMap<>();
   private final Map<String, Long> loadCpuNanos = new TreeMap<>();
-  private Map<String, Long> cpuNanosAtLoadStart = Map.of();
-  private long phaseStartNanos = System.nanoTime();
+  private Map<String, ProcessStatus> processesAtLoadStart = Map.of();
+  private long phaseStartNanos;
 
-  MetricsRecorder(AgentGroup agents) {
-    this.agents = agents;
+  MetricsRecorder(TrialContext context) {
+    this.context = context;
+    this.phaseStartNanos = context.timers().getNanos();
   }
 
+  /** Does not wait for the agents, because a lost one must not delay a successor. */
   void markLoadStart() {
-    cpuNanosAtLoadStart = agents.readCpuNanos();
     endPhase("setup");
+    context.agents().listProcesses().thenAccept(processes -> processesAtLoadStart = processes);
   }
 
-  void markLoadEnd() {
+  CompletableFuture<Void> markLoadEnd() {
     endPhase("load");
-    agents
-        .readCpuNanos()
-        .forEach(
-            (process, nanos) -> {
-              Long startNanos = cpuNanosAtLoadStart.get(process);
-              if (startNanos != null) {
-                loadCpuNanos.put(process, nanos - startNanos);
-              }
-            });
+    return context
+        .agents()
+        .listProcesses()
+        .thenAccept(
+            processes ->
+                processes.forEach(
+                    (name, status) -> {
+                      ProcessStatus start = processesAtLoadStart.get(name);
+                      if (start != null) {
+                        loadCpuNanos.put(name, status.cpuNanos() - start.cpuNanos());
+                      }
+                    }));
   }
 
   void endPhase(String phase) {
-    long nowNanos = System.nanoTime();
+    long nowNanos = context.timers().getNanos();
     phaseMillis.put(phase, TimeUnit.NANOSECONDS.toMillis(nowNanos - phaseStartNanos));
     phaseStartNanos = nowNanos;
   }
 
-  ControllerMetrics buildMetrics(LoadHistory history) {
+  ControllerMetrics buildMetrics() {
+    LoadHistory history = context.workers().getHistory();
     return new ControllerMetrics(
         phaseMillis, loadCpuNanos, history.getStatusByStream(), history.getSamples());
   }

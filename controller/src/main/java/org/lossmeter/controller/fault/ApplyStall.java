@@ -1,86 +1,86 @@
 package org.lossmeter.controller.fault;
 
-import java.io.IOException;
 import java.time.Duration;
-import java.util.concurrent.TimeoutException;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import org.lossmeter.adapter.ClusterAdmin;
 import org.lossmeter.adapter.NodeStatus;
-import org.lossmeter.controller.remote.Tasks;
-import org.slf4j.LoggerFactory;
+import org.lossmeter.controller.TrialContext;
+import org.lossmeter.controller.async.Futures;
+import org.lossmeter.core.observation.StepEffect;
 
 /** Stalls one database node's applier and watches for the backlog that proves the stall. */
 final class ApplyStall {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
-
-  /** A node that does not answer for this long has died, which ends its stall too. */
+  private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration RESUME_TIMEOUT = Duration.ofSeconds(3);
 
-  private final ClusterAdmin admin;
+  private final TrialContext context;
   private final String node;
-  private volatile boolean ended;
-  private volatile boolean backlogObserved;
+  private @Nullable NodeStatus previousStatus;
+  private boolean backlogObserved;
+  private boolean watching;
+  private boolean resumed;
 
-  private ApplyStall(ClusterAdmin admin, String node) {
-    this.admin = admin;
+  ApplyStall(TrialContext context, String node) {
+    this.context = context;
     this.node = node;
   }
 
+  CompletableFuture<Void> startStall() {
+    return setStalled(true)
+        .thenRun(
+            () -> {
+              watching = true;
+              context
+                  .timers()
+                  .superviseTask(context.timers().repeatUntil(POLL_INTERVAL, this::checkBacklog));
+            });
+  }
+
   /**
-   * Starts a stall that lasts for {@code duration} or, if that is null, until {@link #endStall}.
+   * Fails if a reachable node does not confirm it. The stall of a dead node ended with its process.
    */
-  static ApplyStall startStall(ClusterAdmin admin, String node, @Nullable Duration duration)
-      throws IOException {
-    admin.setApplyStalled(node, true);
-    ApplyStall stall = new ApplyStall(admin, node);
-    Tasks.startBackgroundTask("watching the apply backlog of " + node, stall::watchBacklog);
-    if (duration != null) {
-      Tasks.startBackgroundTask(
-          "ending the apply stall of " + node,
-          () -> {
-            Tasks.sleep(duration);
-            stall.endStall();
-          });
+  CompletableFuture<Void> endStall() {
+    watching = false;
+    if (resumed) {
+      return Futures.createCompleted();
     }
-    return stall;
+    return context
+        .timers()
+        .callWithRetries("resuming the applier of " + node, RESUME_TIMEOUT, () -> setStalled(false))
+        .thenRun(() -> resumed = true)
+        .exceptionallyCompose(
+            failure ->
+                context.monitor().listStatuses().stream()
+                        .anyMatch(status -> status.node().equals(node))
+                    ? CompletableFuture.failedFuture(failure)
+                    : Futures.createCompleted());
   }
 
-  static void resumeApplier(ClusterAdmin admin, String node) throws InterruptedException {
-    try {
-      Tasks.runWithRetries(
-          "resuming the applier of " + node,
-          RESUME_TIMEOUT,
-          () -> admin.setApplyStalled(node, false));
-    } catch (TimeoutException e) {
-      // If the node is alive and still stalled, the final read fails on its barrier.
-      LoggerFactory.getLogger(ApplyStall.class).warn("{}", e.getMessage());
-    }
+  StepEffect getEffect() {
+    return StepEffect.ofProcess(node, backlogObserved ? 1 : 0);
   }
 
-  synchronized void endStall() throws InterruptedException {
-    if (!ended) {
-      ended = true;
-      resumeApplier(admin, node);
-    }
+  private CompletableFuture<Void> setStalled(boolean stalled) {
+    return context
+        .timers()
+        .awaitReply(context.cluster().setApplyStalled(node, stalled), REPLY_TIMEOUT);
   }
 
-  String getNode() {
-    return node;
-  }
-
-  boolean wasBacklogObserved() {
-    return backlogObserved;
-  }
-
-  private void watchBacklog() throws IOException, InterruptedException {
-    NodeStatus previous = admin.getStatus(node);
-    while (!ended && !backlogObserved) {
-      Tasks.sleep(POLL_INTERVAL);
-      NodeStatus status = admin.getStatus(node);
-      backlogObserved =
-          status.applied().equals(previous.applied())
-              && status.received().compareTo(status.applied()) > 0;
-      previous = status;
-    }
+  /** Returns whether the watch is over. */
+  private CompletableFuture<Boolean> checkBacklog() {
+    return context
+        .timers()
+        .awaitReply(context.cluster().getStatus(node), REPLY_TIMEOUT)
+        .handle(
+            (status, failure) -> {
+              if (watching && status != null && previousStatus != null) {
+                backlogObserved =
+                    status.applied().equals(previousStatus.applied())
+                        && status.received().compareTo(status.applied()) > 0;
+              }
+              previousStatus = status;
+              return backlogObserved || !watching;
+            });
   }
 }

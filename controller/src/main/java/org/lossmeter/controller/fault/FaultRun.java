@@ -1,60 +1,42 @@
 package org.lossmeter.controller.fault;
 
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.agent.BoundStep;
-import org.lossmeter.controller.cluster.Primary;
-import org.lossmeter.controller.remote.Deadline;
-import org.lossmeter.controller.remote.Tasks;
+import org.lossmeter.controller.TrialContext;
+import org.lossmeter.controller.async.Futures;
 import org.lossmeter.core.Durations;
-import org.lossmeter.core.EventKinds;
-import org.lossmeter.core.StepEvidence;
+import org.lossmeter.core.observation.StepObservation;
+import org.lossmeter.settings.Action;
 import org.lossmeter.settings.FaultStep;
+import org.lossmeter.settings.Signal;
 import org.lossmeter.settings.TargetBinding;
 
-/**
- * Runs the steps of one fault in order and collects the evidence of their effects. Not thread-safe.
- */
+/** Runs the steps of one fault in order, ends their effects, and collects their observations. */
 public final class FaultRun {
-  private final FaultEnvironment environment;
-  private final StepInjector injector;
+  /** Neither a stalled ledger nor a silent node may change the timing between steps by more. */
+  private static final Duration PREPARATION_TIMEOUT = Duration.ofMillis(100);
+
+  private final TrialContext context;
   private final String idPrefix;
+  private final List<StepRun> steps = new ArrayList<>();
+  private final int leadingStepCount;
   private final StepWrapper wrapper;
-  private final TargetBinding binding;
-  private final RequiredTargets requiredTargets;
-  private final List<ApplyStall> applyStalls = new ArrayList<>();
-  private final List<Deadline> effectEnds = new ArrayList<>();
-  private final Set<String> affectedProcesses = new TreeSet<>();
-  private long term;
+  private final ReactionWatch reaction;
+  private @Nullable StepRun lastInjection;
+  private boolean lastWaitSawPromotion;
 
   /** Surrounds the injection of each step, for example with markers. */
   public interface StepWrapper {
-    /** Calls {@code injection} once and returns its result: whether the step was confirmed. */
-    boolean wrapInjection(FaultStep step, Callable<Boolean> injection) throws Exception;
-  }
-
-  /** What a step did, measured when the whole fault is over. */
-  private record Effect(boolean effective, String detail) {
-    /** A step is effective if it affected something and missed no required target. */
-    static Effect fromCount(String unit, long count, List<String> missedTargets) {
-      String detail = unit + ": " + count;
-      return missedTargets.isEmpty()
-          ? new Effect(count > 0, detail)
-          : new Effect(false, detail + ", none for " + String.join(", ", missedTargets));
-    }
+    /** Calls {@code injection} once. Its result is whether the step was confirmed. */
+    CompletableFuture<?> wrapInjection(
+        FaultStep step, Supplier<CompletableFuture<Boolean>> injection);
   }
 
   /**
@@ -62,161 +44,287 @@ public final class FaultRun {
    * in the attempt.
    */
   public FaultRun(
-      FaultEnvironment environment, String idPrefix, Primary primary, StepWrapper wrapper) {
-    this.environment = environment;
-    this.injector = new StepInjector(environment.plan(), environment.agents());
+      TrialContext context,
+      String idPrefix,
+      List<FaultStep> faultSteps,
+      String primary,
+      StepWrapper wrapper) {
+    this.context = context;
     this.idPrefix = idPrefix;
     this.wrapper = wrapper;
-    this.binding = new TargetBinding(environment.plan().settings(), primary.node());
-    this.requiredTargets = new RequiredTargets(binding, primary.node());
-    this.term = primary.term();
+    this.reaction = new ReactionWatch(context);
+    TargetBinding binding = new TargetBinding(context.plan().settings(), primary);
+    for (FaultStep step : faultSteps) {
+      steps.add(
+          new StepRun(
+              context,
+              new BoundStep(
+                  idPrefix + steps.size() + "/",
+                  step,
+                  binding.resolveTargets(step),
+                  binding.resolvePeers(step))));
+    }
+    this.leadingStepCount = (int) steps.stream().takeWhile(step -> !step.injectsFault()).count();
   }
 
-  /** Returns when every step has run and every step's duration has passed. */
-  public List<StepEvidence> runSteps(List<FaultStep> steps) throws Exception {
-    Map<BoundStep, Supplier<Effect>> effects = new LinkedHashMap<>();
-    for (FaultStep step : steps) {
-      BoundStep bound =
-          new BoundStep(
-              idPrefix + effects.size() + "/",
-              step,
-              binding.resolveTargets(step),
-              binding.resolvePeers(step));
-      environment
-          .eventLog()
-          .record(
-              EventKinds.FAULT_STEP,
-              String.join(" ", bound.targets()),
-              Map.of("step", step.name(), "action", step.action().getLabel()));
-      wrapper.wrapInjection(
-          step,
-          () -> {
-            try {
-              effects.put(bound, injectStep(bound));
-              return true;
-            } catch (IOException | ExecutionException | TimeoutException e) {
-              effects.put(bound, () -> new Effect(false, Tasks.describeFailure(e)));
-              return false;
-            }
-          });
-    }
-    for (Deadline end : effectEnds) {
-      Tasks.sleep(end.getRemaining());
-    }
-    endApplyStalls();
-    List<StepEvidence> evidence = new ArrayList<>();
-    effects.forEach(
-        (bound, supplier) -> {
-          Effect effect = supplier.get();
-          evidence.add(
-              new StepEvidence(
-                  bound.step().name(),
-                  bound.step().action().getLabel(),
-                  bound.targets(),
-                  effect.effective(),
-                  effect.detail()));
-        });
-    return evidence;
+  /** Returns the planned length of the steps before the first injection. */
+  public Duration computeLeadingDuration() {
+    return steps.subList(0, leadingStepCount).stream()
+        .map(StepRun::getStep)
+        .filter(step -> step.action() == Action.WAIT)
+        .map(this::getWaitDuration)
+        .reduce(Duration.ZERO, Duration::plus);
   }
 
-  private Supplier<Effect> injectStep(BoundStep bound)
-      throws IOException, ExecutionException, InterruptedException, TimeoutException {
-    return switch (bound.step().action()) {
-      case WAIT -> confirmEffect(awaitCondition(bound.step()));
-      case HEAL -> {
-        injector.healProcesses(idPrefix, affectedProcesses);
-        endApplyStalls();
-        effectEnds.clear();
-        yield confirmEffect("ended the effects of the earlier steps");
+  /** Runs the steps before the first injection, which disturb no process. */
+  public CompletableFuture<Void> runLeadingSteps() {
+    return Futures.runInOrder(steps.subList(0, leadingStepCount), this::runStep);
+  }
+
+  /** Runs the other steps, and completes when every step's {@code duration} has passed. */
+  public CompletableFuture<Void> runRemainingSteps() {
+    return Futures.runInOrder(steps.subList(leadingStepCount, steps.size()), this::runStep)
+        .thenCompose(unused -> Futures.awaitAll(steps.stream().map(StepRun::awaitExpiry)));
+  }
+
+  /** Completes once the ledger holds the intent to inject the first step. */
+  public CompletableFuture<?> saveFirstIntent() {
+    return steps.get(leadingStepCount).saveIntent();
+  }
+
+  public long getFirstInjectionMillis() {
+    return steps.get(leadingStepCount).getStartMillis();
+  }
+
+  /** Returns false if no step can disturb a process. */
+  public boolean hasInjection() {
+    return leadingStepCount < steps.size();
+  }
+
+  /** Adopts the steps that an earlier controller began. */
+  public void recoverSteps() {
+    for (StepRun step : steps) {
+      step.recoverState();
+      if (step.wasInjected()) {
+        reaction.recordInjection(step.getStep(), step.getStartMillis());
       }
-      case SWITCHOVER -> {
-        environment
-            .manager()
-            .requestSwitchover()
-            .get(getFailoverDeadline().toNanos(), TimeUnit.NANOSECONDS);
-        yield confirmEffect("the failover manager accepted the switchover");
-      }
-      case EXTERNAL -> {
-        ExternalStep.awaitStep(environment, bound);
-        yield confirmEffect(
-            bound.step().hook() == null ? "an operator confirmed the step" : "the hook succeeded");
-      }
-      case APPLY_STALL -> stallAppliers(bound);
-      case SIGNAL, POWER_CUT, RESTART, SNAPSHOT, WIPE ->
-          injectThroughAgents(bound, "processes affected");
-      case LINK_STALL, LINK_DELAY -> injectThroughAgents(bound, "bytes held");
-      case LINK_RESET -> injectThroughAgents(bound, "connections reset");
-      case DISK_STALL, DISK_DELAY, DISK_FULL ->
-          injectThroughAgents(bound, "disk operations affected");
+    }
+  }
+
+  /** Returns whether a step may have reached its targets. */
+  public boolean hasBegun() {
+    return steps.stream().anyMatch(StepRun::wasInjected);
+  }
+
+  /**
+   * Returns whether an effect awaits the failover tool's reaction. The effect of an external step
+   * cannot be seen to end, so it awaits a promotion.
+   */
+  public boolean hasOpenEffects() {
+    return steps.stream().anyMatch(StepRun::isEffectActive)
+        || steps.stream()
+            .filter(step -> step.wasInjected() && step.getStep().action() == Action.EXTERNAL)
+            .limit(1)
+            .anyMatch(
+                step ->
+                    context
+                        .monitor()
+                        .getHistory()
+                        .listPromotions(step.getStartMillis(), Long.MAX_VALUE)
+                        .isEmpty());
+  }
+
+  /**
+   * Waits until the failover tool has reacted to the last step, and to the end of every effect so
+   * far, or {@code failover.deadline} has passed.
+   */
+  public CompletableFuture<Boolean> awaitReaction(long harnessEndMillis) {
+    return reaction.awaitFinalReaction(
+        steps.stream()
+            .filter(StepRun::wasInjected)
+            .mapToLong(StepRun::getLatestMillis)
+            .reduce(harnessEndMillis, Math::max));
+  }
+
+  /** Ends the effects that still last, and fails unless that is confirmed. */
+  public CompletableFuture<Void> liftEffects() {
+    return liftEffects(StepRun::isEffectActive);
+  }
+
+  /** A stopped or stalled node can resume its applier only after the other effects have ended. */
+  private CompletableFuture<Void> liftEffects(Predicate<StepRun> selected) {
+    Predicate<StepRun> applyStall = step -> step.getStep().action() == Action.APPLY_STALL;
+    CompletableFuture<Void> others =
+        Futures.awaitAll(
+            steps.stream().filter(selected.and(applyStall.negate())).map(StepRun::liftEffect));
+    return CompletableFuture.allOf(
+        others,
+        others
+            .exceptionally(failure -> null)
+            .thenCompose(
+                unused ->
+                    Futures.awaitAll(
+                        steps.stream().filter(selected.and(applyStall)).map(StepRun::liftEffect))));
+  }
+
+  /**
+   * Ends an interrupted fault. It lifts every effect, also of a step whose intent did not reach the
+   * ledger, and restarts the dead targets of the steps that {@code restored} selects.
+   */
+  CompletableFuture<Void> revertSteps(Predicate<StepRun> restored) {
+    List<String> targets =
+        steps.stream()
+            .filter(restored)
+            .flatMap(step -> step.getBoundStep().targets().stream())
+            .distinct()
+            .toList();
+    CompletableFuture<Void> lifted = liftEffects(StepRun::hasLastingEffect);
+    return CompletableFuture.allOf(
+        lifted, new StepInjector(context).restoreProcesses(idPrefix, targets));
+  }
+
+  /**
+   * Ends an interrupted fault, and restarts only the processes that its remaining steps would have
+   * restarted.
+   */
+  public CompletableFuture<Void> abandonSteps() {
+    return revertSteps(step -> step.isPending() && step.getStep().action() == Action.RESTART);
+  }
+
+  public CompletableFuture<List<StepObservation>> collectObservations() {
+    return (lastInjection == null
+            ? Futures.createCompleted()
+            : lastInjection.observeExternalEffects())
+        .thenCompose(
+            observed -> {
+              List<CompletableFuture<StepObservation>> observations =
+                  steps.stream()
+                      .filter(StepRun::hasBegun)
+                      .map(StepRun::collectObservation)
+                      .toList();
+              return Futures.collectResults(observations);
+            });
+  }
+
+  private CompletableFuture<Void> runStep(StepRun step) {
+    if (step.getStep().unless() != null && lastWaitSawPromotion) {
+      step.skipStep();
+      return Futures.createCompleted();
+    }
+    return (step.injectsFault() ? prepareInjection(step) : Futures.createCompleted())
+        .thenCompose(unused -> wrapper.wrapInjection(step.getStep(), () -> injectStep(step)))
+        .thenRun(() -> {});
+  }
+
+  /**
+   * Brings the role history up to date, so that no earlier change is attributed to {@code step}.
+   */
+  private CompletableFuture<Void> prepareInjection(StepRun step) {
+    return observeLastInjection()
+        .thenCompose(
+            unused ->
+                context
+                    .timers()
+                    .awaitReply(
+                        CompletableFuture.allOf(
+                            step.hasBegun() ? Futures.createCompleted() : step.saveIntent(),
+                            context.monitor().probeReachableNodes()),
+                        PREPARATION_TIMEOUT)
+                    .exceptionally(failure -> null));
+  }
+
+  /** No agent reports the effect of these steps, so it must be seen before the next one begins. */
+  private CompletableFuture<?> observeLastInjection() {
+    if (lastInjection == null) {
+      return Futures.createCompleted();
+    }
+    return switch (lastInjection.getStep().action()) {
+      case SWITCHOVER ->
+          lastInjection.isPending() ? Futures.createCompleted() : reaction.awaitSwitchover();
+      case EXTERNAL ->
+          CompletableFuture.allOf(
+              context.monitor().probeAllNodes(), lastInjection.observeExternalEffects());
+      default -> Futures.createCompleted();
     };
   }
 
-  private Supplier<Effect> injectThroughAgents(BoundStep bound, String unit)
-      throws ExecutionException, InterruptedException, TimeoutException {
-    Duration duration = bound.step().duration();
-    affectedProcesses.addAll(bound.targets());
-    affectedProcesses.addAll(bound.peers());
-    injector.applyStep(bound);
-    if (duration != null) {
-      effectEnds.add(Deadline.after(duration));
-    }
-    return () -> {
-      Map<String, Long> counts = injector.countEffect(bound);
-      return Effect.fromCount(
-          unit,
-          counts.values().stream().mapToLong(Long::longValue).sum(),
-          requiredTargets.listMissedTargets(bound, counts));
+  private CompletableFuture<Boolean> injectStep(StepRun step) {
+    step.markStart();
+    return performAction(step)
+        .handle(
+            (detail, failure) -> {
+              if (failure == null) {
+                step.recordResult(StepObservation.Status.APPLIED, detail);
+              } else {
+                step.recordResult(
+                    StepObservation.Status.UNCONFIRMED, Futures.describeFailure(failure));
+              }
+              if (step.injectsFault()) {
+                lastInjection = step;
+                reaction.recordInjection(step.getStep(), step.getStartMillis());
+              }
+              return failure == null;
+            });
+  }
+
+  /** Returns a remark for the step's observation. */
+  private CompletableFuture<String> performAction(StepRun run) {
+    FaultStep step = run.getStep();
+    return switch (step.action()) {
+      case WAIT -> awaitCondition(step);
+      case HEAL -> liftEffects().thenApply(unused -> "ended the effects of the earlier steps");
+      case SWITCHOVER ->
+          context
+              .timers()
+              .awaitReply(
+                  context.cluster().requestSwitchover(), context.getFailoverSettings().deadline())
+              .thenApply(unused -> "the failover manager accepted the switchover");
+      case EXTERNAL ->
+          run.applyStep()
+              .thenApply(
+                  unused ->
+                      step.hook() == null
+                          ? "an operator confirmed the step"
+                          : "the hook succeeded");
+      default ->
+          run.applyStep()
+              .thenRun(() -> recordEndedStops(run.getBoundStep()))
+              .thenApply(unused -> "");
     };
   }
 
-  private Supplier<Effect> stallAppliers(BoundStep bound) throws IOException {
-    Duration duration = bound.step().duration();
-    List<ApplyStall> stalls = new ArrayList<>();
-    for (String node : bound.targets()) {
-      ApplyStall stall = ApplyStall.startStall(environment.admin(), node, duration);
-      stalls.add(stall);
-      applyStalls.add(stall);
+  private void recordEndedStops(BoundStep applied) {
+    FaultStep step = applied.step();
+    if (step.signal() == Signal.CONT
+        || step.signal() == Signal.KILL
+        || step.action() == Action.POWER_CUT) {
+      steps.stream()
+          .filter(earlier -> earlier.getStep().signal() == Signal.STOP)
+          .forEach(earlier -> earlier.recordEffectEnd(applied.targets()));
     }
-    if (duration != null) {
-      effectEnds.add(Deadline.after(duration));
-    }
-    return () -> {
-      List<String> missedNodes =
-          stalls.stream()
-              .filter(stall -> !stall.wasBacklogObserved())
-              .map(ApplyStall::getNode)
-              .toList();
-      return Effect.fromCount(
-          "nodes with an unapplied backlog", stalls.size() - missedNodes.size(), missedNodes);
-    };
   }
 
   /** A promotion that does not come is no miss of the step: the verdict names it as no_failover. */
-  private String awaitCondition(FaultStep step) throws InterruptedException {
-    Duration duration = Objects.requireNonNullElse(step.duration(), getFailoverDeadline());
+  private CompletableFuture<String> awaitCondition(FaultStep step) {
+    Duration duration = getWaitDuration(step);
     if (step.until() == null) {
-      Tasks.sleep(duration);
-      return "waited " + Durations.format(duration);
+      return context
+          .timers()
+          .awaitDelay(duration)
+          .thenApply(unused -> "waited " + Durations.format(duration));
     }
-    Optional<Primary> promoted =
-        environment.observer().awaitPromotion(term, Deadline.after(duration)::hasPassed);
-    promoted.ifPresent(primary -> term = primary.term());
-    return promoted
-        .map(primary -> primary + " was promoted")
-        .orElse("no promotion within " + Durations.format(duration));
+    return reaction
+        .awaitPromotion(duration)
+        .thenApply(
+            promotion -> {
+              lastWaitSawPromotion = promotion.isPresent();
+              return promotion
+                  .map(primary -> primary.node() + " was promoted")
+                  .orElse("no promotion within " + Durations.format(duration));
+            });
   }
 
-  private void endApplyStalls() throws InterruptedException {
-    for (ApplyStall stall : applyStalls) {
-      stall.endStall();
-    }
-  }
-
-  private Duration getFailoverDeadline() {
-    return environment.plan().settings().failover().deadline();
-  }
-
-  private static Supplier<Effect> confirmEffect(String detail) {
-    return () -> new Effect(true, detail);
+  private Duration getWaitDuration(FaultStep step) {
+    return Objects.requireNonNullElse(step.duration(), context.getFailoverSettings().deadline());
   }
 }

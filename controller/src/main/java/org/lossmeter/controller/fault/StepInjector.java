@@ -4,19 +4,17 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.lossmeter.agent.AgentClient;
 import org.lossmeter.agent.BoundStep;
 import org.lossmeter.agent.ProcessStatus;
-import org.lossmeter.controller.remote.AgentGroup;
-import org.lossmeter.controller.remote.Tasks;
+import org.lossmeter.controller.TrialContext;
+import org.lossmeter.controller.agents.AgentGroup;
+import org.lossmeter.controller.async.Futures;
+import org.lossmeter.controller.async.Timers;
+import org.lossmeter.controller.port.AgentPort;
+import org.lossmeter.core.observation.StepEffect;
 import org.lossmeter.settings.Action;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.FaultStep;
@@ -24,113 +22,119 @@ import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.Role;
 import org.lossmeter.settings.Signal;
 
-/**
- * Applies single fault steps through the agents and the database's administration interface.
- * Thread-safe.
- */
-public final class StepInjector {
+/** Applies and reverts single fault steps through the agents. */
+final class StepInjector {
   /** An agent that a real fault has cut off must not delay the next step for long. */
   private static final Duration APPLY_TIMEOUT = Duration.ofSeconds(5);
 
-  /** A restart is confirmed only after the process has recovered. */
+  /** For steps that wait until a process has shut down or recovered. */
   private static final Duration RESTART_TIMEOUT = Duration.ofMinutes(2);
 
   private final AttemptPlan plan;
   private final AgentGroup agents;
+  private final Timers timers;
 
-  public StepInjector(AttemptPlan plan, AgentGroup agents) {
-    this.plan = plan;
-    this.agents = agents;
+  StepInjector(TrialContext context) {
+    this.plan = context.plan();
+    this.agents = context.agents();
+    this.timers = context.timers();
   }
 
-  /** Applies a step that agents implement, and throws unless every agent concerned confirms it. */
-  void applyStep(BoundStep bound)
-      throws ExecutionException, InterruptedException, TimeoutException {
+  /** Applies a step that agents implement, and fails unless every agent concerned confirms it. */
+  CompletableFuture<Void> applyStep(BoundStep bound) {
     FaultStep step = bound.step();
-    if (step.action() == Action.POWER_CUT) {
-      freezeAndSilence(bound);
-    }
-    if (step.action() == Action.RESTART) {
-      bound.targets().forEach(target -> revertEffects(formatSilenceId(target)));
-    }
-    sendSteps(List.of(bound));
-    if (step.signal() == Signal.KILL || step.action() == Action.POWER_CUT) {
-      discardHeldBytes(bound.targets());
-    }
+    CompletableFuture<Void> prepared =
+        switch (step.action()) {
+          case POWER_CUT -> freezeAndSilence(bound);
+          case RESTART -> restoreLinks(bound.targets());
+          default -> Futures.createCompleted();
+        };
+    boolean kills = step.signal() == Signal.KILL || step.action() == Action.POWER_CUT;
+    return prepared
+        .thenCompose(unused -> sendStep(bound))
+        .thenCompose(
+            unused -> kills ? discardHeldBytes(bound.targets()) : Futures.createCompleted());
   }
 
   /**
    * Ends the link, disk and SIGSTOP effects of every step whose ID starts with {@code idPrefix}.
+   * Fails unless the agent of each of {@code processes} confirms it.
    */
-  Set<AgentClient> revertEffects(String idPrefix) {
-    return Tasks.collectConfirmations(
-        agents.getAll(),
-        APPLY_TIMEOUT,
-        agent -> agent.getApi().revertFaults(plan.attemptId(), idPrefix));
+  CompletableFuture<Void> healProcesses(String idPrefix, Collection<String> processes) {
+    return revertEffects(idPrefix)
+        .thenCompose(
+            confirmed -> {
+              List<String> unconfirmed =
+                  processes.stream()
+                      .filter(process -> !confirmed.contains(agents.getHost(process)))
+                      .toList();
+              return unconfirmed.isEmpty()
+                  ? Futures.createCompleted()
+                  : CompletableFuture.failedFuture(
+                      new IOException(
+                          "the agents of " + unconfirmed + " did not confirm the heal"));
+            });
+  }
+
+  /** Returns what the reachable agents observed of the step. */
+  CompletableFuture<List<StepEffect>> listEffects(BoundStep bound) {
+    return timers
+        .collectReplies(
+            findHosts(bound), APPLY_TIMEOUT, agent -> agent.listFaultEffects(bound.id()))
+        .thenApply(replies -> replies.values().stream().flatMap(List::stream).toList());
   }
 
   /**
-   * Reverts as {@link #revertEffects} does, and throws unless the agent of each of {@code
-   * processes} confirms it.
+   * Ends the freeze of an interrupted power cut under {@code idPrefix}, restores the links of
+   * {@code processes}, and restarts those that are not running.
    */
-  void healProcesses(String idPrefix, Collection<String> processes) throws IOException {
-    Set<AgentClient> confirmed = revertEffects(idPrefix);
-    List<String> unconfirmed =
-        processes.stream()
-            .filter(process -> !confirmed.containsAll(agents.getHosts(List.of(process))))
-            .toList();
-    if (!unconfirmed.isEmpty()) {
-      throw new IOException("the agents of " + unconfirmed + " did not confirm the heal");
-    }
+  CompletableFuture<Void> restoreProcesses(String idPrefix, List<String> processes) {
+    return CompletableFuture.allOf(revertEffects(idPrefix), restoreLinks(processes))
+        .thenCompose(unused -> agents.listProcesses())
+        .thenCompose(
+            statuses -> {
+              List<String> stopped =
+                  statuses.values().stream()
+                      .filter(process -> !process.running() && processes.contains(process.name()))
+                      .map(ProcessStatus::name)
+                      .toList();
+              return sendStep(
+                  new BoundStep(
+                      idPrefix + "restore/", FaultStep.of(Action.RESTART), stopped, List.of()));
+            });
   }
 
-  /** Returns how many processes, bytes or disk operations the step affected, by target. */
-  Map<String, Long> countEffect(BoundStep bound) {
-    return Tasks.collectReplies(
-            findHosts(bound),
-            APPLY_TIMEOUT,
-            agent -> agent.getApi().getFaultEffect(plan.attemptId(), bound.id()))
-        .values()
-        .stream()
-        .flatMap(counts -> counts.entrySet().stream())
-        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Long::sum));
+  private CompletableFuture<Set<AgentPort>> revertEffects(String idPrefix) {
+    return timers.collectConfirmations(
+        agents.getAll(), APPLY_TIMEOUT, agent -> agent.revertFaults(idPrefix));
   }
 
-  /**
-   * Restarts those of {@code processes} that are not running, and restores the links of all of
-   * them.
-   */
-  void restoreProcesses(String id, Collection<String> processes)
-      throws ExecutionException, InterruptedException, TimeoutException {
-    processes.forEach(process -> revertEffects(formatSilenceId(process)));
-    List<String> stopped =
-        agents.listProcesses().values().stream()
-            .filter(process -> !process.running() && processes.contains(process.name()))
-            .map(ProcessStatus::name)
-            .toList();
-    sendSteps(List.of(new BoundStep(id, FaultStep.of(Action.RESTART), stopped, List.of())));
+  private CompletableFuture<Void> restoreLinks(List<String> processes) {
+    return Futures.awaitAll(
+        processes.stream().map(process -> revertEffects(formatSilenceId(process))));
   }
 
   /**
    * Freezes every target before it kills any, so that no target outlives another. The links of a
    * target that stays down are silent until its restart, as those of a machine without power are.
    */
-  private void freezeAndSilence(BoundStep bound)
-      throws ExecutionException, InterruptedException, TimeoutException {
+  private CompletableFuture<Void> freezeAndSilence(BoundStep bound) {
     // A frozen controller could not go on to kill itself.
     List<String> targets =
         bound.targets().stream()
             .filter(target -> plan.getProcess(target).role() != Role.CONTROLLER)
             .toList();
     FaultStep freeze = FaultStep.of(Action.SIGNAL).withSignal(Signal.STOP);
-    sendSteps(List.of(new BoundStep(bound.id() + "freeze", freeze, targets, List.of())));
-    sendSteps(
-        targets.stream()
-            .filter(
-                target ->
-                    plan.getProcess(target).role() == Role.DATABASE || !bound.step().autoRestart())
-            .map(this::bindSilence)
-            .toList());
+    return sendStep(new BoundStep(bound.id() + "freeze", freeze, targets, List.of()))
+        .thenCompose(
+            unused ->
+                Futures.awaitAll(
+                    targets.stream()
+                        .filter(
+                            target ->
+                                plan.getProcess(target).role() == Role.DATABASE
+                                    || !bound.step().autoRestart())
+                        .map(target -> sendStep(bindSilence(target)))));
   }
 
   private BoundStep bindSilence(String target) {
@@ -147,34 +151,27 @@ public final class StepInjector {
     return "power/" + target + "/";
   }
 
-  private void discardHeldBytes(List<String> senders) {
-    Tasks.collectConfirmations(
-        agents.getAll(),
-        APPLY_TIMEOUT,
-        agent ->
-            combine(
-                senders.stream()
-                    .map(sender -> agent.getApi().discardFrom(plan.attemptId(), sender))));
+  private CompletableFuture<Void> discardHeldBytes(List<String> senders) {
+    return Futures.awaitAll(
+        senders.stream()
+            .map(
+                sender ->
+                    timers.collectConfirmations(
+                        agents.getAll(), APPLY_TIMEOUT, agent -> agent.discardFrom(sender))));
   }
 
-  private void sendSteps(List<BoundStep> steps)
-      throws ExecutionException, InterruptedException, TimeoutException {
-    boolean restart = steps.stream().anyMatch(bound -> bound.step().action() == Action.RESTART);
-    combine(
-            steps.stream()
-                .flatMap(
-                    bound ->
-                        findHosts(bound).stream()
-                            .map(agent -> agent.getApi().applyFault(plan.attemptId(), bound))))
-        .get((restart ? RESTART_TIMEOUT : APPLY_TIMEOUT).toNanos(), TimeUnit.NANOSECONDS);
+  private CompletableFuture<Void> sendStep(BoundStep bound) {
+    Duration timeout =
+        switch (bound.step().action()) {
+          case RESTART, WIPE, SNAPSHOT -> RESTART_TIMEOUT;
+          default -> APPLY_TIMEOUT;
+        };
+    return timers.awaitReply(
+        Futures.awaitAll(findHosts(bound).stream().map(agent -> agent.applyFault(bound))), timeout);
   }
 
-  private List<AgentClient> findHosts(BoundStep bound) {
+  private List<AgentPort> findHosts(BoundStep bound) {
     return agents.getHosts(
         Stream.concat(bound.targets().stream(), bound.peers().stream()).toList());
-  }
-
-  private static CompletableFuture<Void> combine(Stream<CompletableFuture<?>> futures) {
-    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
   }
 }

@@ -3,110 +3,197 @@ package org.lossmeter.controller.load;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.concurrent.Callable;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
-import org.lossmeter.controller.remote.Tasks;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import org.lossmeter.adapter.PermanentSetupException;
+import org.lossmeter.controller.async.Futures;
+import org.lossmeter.controller.async.LoadClock;
+import org.lossmeter.controller.async.Timers;
+import org.lossmeter.core.Marker;
+import org.lossmeter.core.observation.LoadObservation;
+import org.lossmeter.load.RateSchedule;
 import org.lossmeter.load.WorkerApi;
 import org.lossmeter.load.WorkerStatus;
+import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.LoadSettings;
+import org.lossmeter.settings.Role;
 
-/** Starts, polls, marks and stops the attempt's load workers. Thread-safe. */
+/** Starts, polls, marks and stops the attempt's load workers. */
 public final class WorkerGroup {
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
-  private static final Duration MARKER_TIMEOUT = Duration.ofMillis(500);
+  private static final Duration MARKER_TIMEOUT = Duration.ofSeconds(2);
+
+  /** A worker that a harness fault has stopped must not delay the fault past that stop. */
+  private static final Duration HARNESS_FAULT_MARKER_TIMEOUT = Duration.ofMillis(500);
 
   /** How long a worker may take to commit its last outcomes, beyond {@code load.timeout}. */
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(20);
 
   private final LoadSettings load;
-  private final Map<String, WorkerApi> workers;
-  private final LoadHistory history;
+  private final Duration markerTimeout;
+  private final Timers timers;
+  private final LoadClock clock;
+  private final Map<String, WorkerApi> workers = new LinkedHashMap<>();
+  private final LoadHistory history = new LoadHistory();
+  private RateSchedule schedule = RateSchedule.UNCHANGED;
+  private LoadObservation baseline = LoadObservation.ZERO;
 
   /** Whether idle workers are told to start. It is false before and after the load. */
-  private volatile boolean running;
+  private boolean running;
 
-  private volatile @Nullable Long loadStartNanos;
-
-  public WorkerGroup(LoadSettings load, Map<String, WorkerApi> workers) {
-    this.load = load;
-    this.workers = Map.copyOf(workers);
-    this.history = new LoadHistory(load);
+  public WorkerGroup(
+      AttemptPlan plan, Timers timers, LoadClock clock, Function<String, WorkerApi> connector) {
+    this.load = plan.settings().load();
+    this.markerTimeout =
+        plan.settings().harnessFaults().isEmpty() ? MARKER_TIMEOUT : HARNESS_FAULT_MARKER_TIMEOUT;
+    this.timers = timers;
+    this.clock = clock;
+    plan.getProcesses(Role.WORKER)
+        .forEach(worker -> workers.put(worker.name(), connector.apply(worker.name())));
   }
 
   public LoadHistory getHistory() {
     return history;
   }
 
-  /** Returns the time since the load started, or 0 before that. */
-  public long getElapsedMillis() {
-    Long startNanos = loadStartNanos;
-    return startNanos == null ? 0 : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
-  }
-
-  public void sleepUntilOffset(Duration offset) throws InterruptedException {
-    Tasks.sleep(offset.minusMillis(getElapsedMillis()));
-  }
-
-  /** Throws unless every worker holds its reservations and connections. */
-  public void checkReady() throws IOException {
-    Map<String, WorkerStatus> replies = requestStatuses();
-    Set<String> waiting = new TreeSet<>(workers.keySet());
-    replies.forEach(
-        (worker, status) -> {
-          if (status.state() != WorkerStatus.State.CONNECTING) {
-            waiting.remove(worker);
-          }
-        });
-    if (!waiting.isEmpty()) {
-      throw new IOException("the workers " + waiting + " are not ready");
-    }
+  /** Fails unless every worker holds its reservations and connections. */
+  public CompletableFuture<Void> checkReady() {
+    return requestStatuses(STATUS_TIMEOUT, WorkerApi::getStatus)
+        .thenCompose(
+            replies -> {
+              for (WorkerStatus status : replies.values()) {
+                if (status.state() == WorkerStatus.State.CONNECTING
+                    && status.setupFailure() != null) {
+                  return CompletableFuture.failedFuture(
+                      new PermanentSetupException(status.setupFailure()));
+                }
+              }
+              replies.values().removeIf(status -> status.state() == WorkerStatus.State.CONNECTING);
+              List<String> waiting =
+                  workers.keySet().stream().filter(worker -> !replies.containsKey(worker)).toList();
+              return waiting.isEmpty()
+                  ? Futures.createCompleted()
+                  : CompletableFuture.failedFuture(
+                      new IOException("the workers " + waiting + " are not ready"));
+            });
   }
 
   /**
-   * Starts the load, or adopts its position from the workers if an earlier controller started it.
-   *
-   * @param publishedMillis the last position that an earlier controller published, in case no
-   *     worker survived it
+   * Adopts the rate schedule of an earlier controller from the workers, and returns their position
+   * in it; 0 if the load has not started.
    */
-  public synchronized void startLoad(long publishedMillis) {
-    long elapsedMillis =
-        requestStatuses().values().stream()
-            .mapToLong(WorkerStatus::elapsedMillis)
-            .reduce(publishedMillis, Math::max);
-    startWorkers(workers.keySet(), elapsedMillis);
-    loadStartNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(elapsedMillis);
+  public CompletableFuture<Long> recoverPosition() {
+    return requestStatuses(STATUS_TIMEOUT, WorkerApi::getStatus)
+        .thenApply(
+            replies -> {
+              schedule =
+                  replies.values().stream()
+                      .map(WorkerStatus::rateSchedule)
+                      .max(Comparator.comparingInt(known -> known.changes().size()))
+                      .orElse(schedule);
+              // A clock ahead of any worker's would count slots as due that the worker never
+              // missed.
+              long elapsedMillis =
+                  replies.values().stream()
+                      .mapToLong(WorkerStatus::elapsedMillis)
+                      .filter(millis -> millis > 0)
+                      .min()
+                      .orElse(0);
+              return schedule.changes().stream()
+                  .mapToLong(RateSchedule.Change::elapsedMillis)
+                  .reduce(elapsedMillis, Math::max);
+            });
+  }
+
+  /**
+   * Starts the workers and the clock at {@code elapsedMillis}, and polls until {@link #stopLoad}.
+   */
+  CompletableFuture<Void> startLoad(long elapsedMillis) {
     running = true;
+    return startWorkers(workers.keySet(), () -> Math.max(elapsedMillis, clock.getMillis()))
+        .thenRun(
+            () -> {
+              clock.startAt(elapsedMillis);
+              Duration pollInterval = Duration.ofMillis(Math.max(250, 2L * workers.size()));
+              timers.superviseTask(
+                  timers.repeatUntil(
+                      pollInterval, () -> observeLoad().thenApply(unused -> !running)));
+            });
   }
 
-  /** Polls the workers until {@link #stopLoad}. */
-  public void monitorLoad() throws InterruptedException {
-    Duration pollInterval = Duration.ofMillis(Math.max(250, 2L * workers.size()));
-    while (running) {
-      pollWorkers();
-      Tasks.sleep(pollInterval);
+  RateSchedule getSchedule() {
+    return schedule;
+  }
+
+  void setSchedule(RateSchedule newSchedule) {
+    boolean changed = !schedule.equals(newSchedule);
+    schedule = newSchedule;
+    if (changed && running) {
+      startWorkers(workers.keySet(), clock::getMillis);
     }
   }
 
-  /** Records every worker's counters and starts the load on workers that were restarted. */
-  public synchronized void pollWorkers() {
-    Map<String, WorkerStatus> replies = requestStatuses();
-    history.recordPoll(getElapsedMillis(), replies);
-    if (running) {
-      replies.values().removeIf(status -> status.state() != WorkerStatus.State.READY);
-      startWorkers(replies.keySet(), getElapsedMillis());
-    }
+  /** Makes every later observation count from {@code newBaseline}. */
+  void setBaseline(LoadObservation newBaseline) {
+    baseline = newBaseline;
   }
 
-  /** Returns the slots scheduled and offered from the start of the load until now. */
-  public synchronized SlotCounts countSlots() {
-    long elapsedMillis = getElapsedMillis();
-    pollWorkers();
-    return history.getWindowEnd(elapsedMillis);
+  /** Returns the sums of the latest replies, without a request. */
+  public LoadObservation getKnownCounters() {
+    return createObservation(clock.getMillis(), 0, Map.of());
+  }
+
+  /** Requests every worker's counters, and starts the load on workers that were restarted. */
+  public CompletableFuture<LoadObservation> observeLoad() {
+    long millis = clock.getMillis();
+    return requestStatuses(STATUS_TIMEOUT, WorkerApi::getStatus)
+        .thenApply(
+            replies -> {
+              history.recordSample(clock.getMillis());
+              if (running) {
+                startWorkers(
+                    replies.entrySet().stream()
+                        .filter(
+                            reply ->
+                                reply.getValue().state() == WorkerStatus.State.READY
+                                    || !reply.getValue().rateSchedule().equals(schedule))
+                        .map(Map.Entry::getKey)
+                        .toList(),
+                    clock::getMillis);
+              }
+              return createObservation(millis, countDueSlots(millis), replies);
+            });
+  }
+
+  /**
+   * Records the marker {@link Marker#WINDOW_STEP}, and returns the counters at it. They are absent
+   * if a worker did not reply, because its older counters would credit the window with earlier
+   * writes.
+   */
+  public CompletableFuture<Optional<LoadObservation>> markWindowStart() {
+    long millis = clock.getMillis();
+    return requestStatuses(
+            markerTimeout,
+            worker ->
+                worker
+                    .markBefore(Marker.WINDOW_STEP)
+                    .thenCompose(
+                        status -> worker.markAfter(Marker.WINDOW_STEP).thenApply(unused -> status)))
+        .thenApply(
+            replies ->
+                replies.size() < workers.size()
+                    ? Optional.empty()
+                    : Optional.of(createObservation(millis, 0, replies)));
   }
 
   /**
@@ -114,39 +201,86 @@ public final class WorkerGroup {
    * late may have taken its marker after the injection, so it gets no second marker and records
    * none.
    *
-   * @param injection returns whether it was confirmed; without that, no marker is known to follow
-   *     it
+   * @param injection takes the counters at the first marker, and returns whether it was confirmed;
+   *     without that, no marker is known to follow it
    */
-  public boolean injectBetweenMarkers(String step, Callable<Boolean> injection) throws Exception {
-    Set<String> marked =
-        Tasks.collectConfirmations(
-            workers.keySet(), MARKER_TIMEOUT, worker -> getWorker(worker).markBefore(step));
-    if (!injection.call()) {
-      return false;
-    }
-    Tasks.collectConfirmations(marked, MARKER_TIMEOUT, worker -> getWorker(worker).markAfter(step));
-    return true;
+  public CompletableFuture<Void> injectBetweenMarkers(
+      String step, Function<LoadObservation, CompletableFuture<Boolean>> injection) {
+    long millis = clock.getMillis();
+    return requestStatuses(markerTimeout, worker -> worker.markBefore(step))
+        .thenCompose(
+            replies ->
+                injection
+                    .apply(createObservation(millis, countDueSlots(millis), replies))
+                    .thenCompose(
+                        confirmed ->
+                            timers.collectConfirmations(
+                                confirmed ? replies.keySet() : Set.<String>of(),
+                                markerTimeout,
+                                worker -> getWorker(worker).markAfter(step)))
+                    .thenRun(() -> {}));
   }
 
-  /** Lets every reachable worker drain and commit. The caller kills the workers afterwards. */
-  public synchronized void stopLoad() {
+  /**
+   * Lets every reachable worker drain and commit, and returns the counters of a load that was due
+   * until {@code endMillis}.
+   */
+  public CompletableFuture<LoadObservation> stopLoad(long endMillis) {
     running = false;
-    Map<String, WorkerStatus> replies =
-        Tasks.collectReplies(
-            workers.keySet(),
-            load.timeout().plus(DRAIN_TIMEOUT),
-            worker -> getWorker(worker).stopLoad());
-    history.recordPoll(getElapsedMillis(), replies);
+    return requestStatuses(load.timeout().plus(DRAIN_TIMEOUT), WorkerApi::stopLoad)
+        .thenApply(
+            replies -> {
+              history.recordSample(clock.getMillis());
+              return createObservation(endMillis, countDueSlots(endMillis), replies);
+            });
   }
 
-  private Map<String, WorkerStatus> requestStatuses() {
-    return Tasks.collectReplies(
-        workers.keySet(), STATUS_TIMEOUT, worker -> getWorker(worker).getStatus());
+  private LoadObservation createObservation(
+      long millis, long dueSlots, Map<String, WorkerStatus> replies) {
+    LoadObservation total = history.createObservation(millis, dueSlots, replies);
+    Map<String, Long> acknowledgedByNode = new TreeMap<>(total.acknowledgedByNode());
+    acknowledgedByNode.replaceAll((node, count) -> count - baseline.countAcknowledgedBy(node));
+    return new LoadObservation(
+        millis,
+        total.scheduled() - baseline.scheduled(),
+        total.sent() - baseline.sent(),
+        total.skipped() - baseline.skipped(),
+        total.stalled() - baseline.stalled(),
+        total.ledgerStallMillis() - baseline.ledgerStallMillis(),
+        acknowledgedByNode);
   }
 
-  private void startWorkers(Collection<String> names, long elapsedMillis) {
-    Tasks.collectConfirmations(
-        names, STATUS_TIMEOUT, worker -> getWorker(worker).startLoad(elapsedMillis));
+  private long countDueSlots(long millis) {
+    return (long) schedule.computeSlotsThrough(load, TimeUnit.MILLISECONDS.toNanos(millis));
+  }
+
+  private CompletableFuture<Map<String, WorkerStatus>> requestStatuses(
+      Duration timeout, Function<WorkerApi, CompletableFuture<WorkerStatus>> request) {
+    return timers.collectReplies(
+        workers.keySet(),
+        timeout,
+        worker ->
+            request
+                .apply(getWorker(worker))
+                .thenApply(
+                    status -> {
+                      history.recordStatus(worker, status);
+                      return status;
+                    }));
+  }
+
+  private CompletableFuture<?> startWorkers(Collection<String> names, LongSupplier elapsedMillis) {
+    return timers.collectConfirmations(
+        names,
+        STATUS_TIMEOUT,
+        name -> {
+          WorkerApi worker = getWorker(name);
+          CompletableFuture<Void> scheduled =
+              schedule.equals(RateSchedule.UNCHANGED)
+                  ? Futures.createCompleted()
+                  : worker.setRateSchedule(schedule);
+          return scheduled.thenCompose(unused -> worker.startLoad(elapsedMillis.getAsLong()));
+        });
   }
 
   private WorkerApi getWorker(String name) {

@@ -1,44 +1,79 @@
 package org.lossmeter.controller.log;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.Callable;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.lossmeter.controller.async.LoadClock;
+import org.lossmeter.controller.port.LedgerPort;
 import org.lossmeter.core.Json;
-import org.lossmeter.ledger.LedgerSession;
 
 /**
  * The attempt's progress, as single-decree decisions of the ledger. A successor adopts every entry
- * that its predecessors may have decided. Thread-safe.
+ * that its predecessors may have decided.
  */
 public final class ControllerLog {
-  private final LedgerSession ledger;
-  private final Map<String, byte[]> recovered;
+  /** Separates these entries from the decisions of the ledger itself, such as its seal. */
+  private static final String KEY_PREFIX = "controller/";
 
-  /** Blocks until the predecessors' entries are recovered. */
-  public ControllerLog(LedgerSession ledger) {
+  private final LedgerPort ledger;
+  private final LoadClock clock;
+  private final Map<String, Entry> recovered = new TreeMap<>();
+
+  /** {@code millis} is the time of the proposal, which no time inside {@code value} exceeds. */
+  record Entry(long millis, JsonNode value) {}
+
+  public ControllerLog(LedgerPort ledger, LoadClock clock) {
     this.ledger = ledger;
-    this.recovered = ledger.recoverDecisions().join();
+    this.clock = clock;
+  }
+
+  /** Must complete before any other call. */
+  public CompletableFuture<Void> recoverEntries() {
+    return ledger
+        .recoverDecisions()
+        .thenAccept(
+            decisions ->
+                decisions.forEach(
+                    (name, bytes) -> {
+                      if (name.startsWith(KEY_PREFIX)) {
+                        recovered.put(
+                            name.substring(KEY_PREFIX.length()),
+                            Json.fromBytes(bytes, Entry.class));
+                      }
+                    }));
+  }
+
+  /** Returns the time of the predecessors' last entry, or 0. */
+  public long getRecoveredMillis() {
+    return recovered.values().stream().mapToLong(Entry::millis).max().orElse(0);
   }
 
   /** Returns the value that an earlier controller decided for {@code key}. */
   public <T> Optional<T> findRecovered(LogKey<T> key) {
-    return Optional.ofNullable(recovered.get(key.name()))
-        .map(value -> Json.fromBytes(value, key.type()));
+    return Optional.ofNullable(recovered.get(key.name())).map(entry -> decodeValue(entry, key));
   }
 
-  /**
-   * Blocks until {@code key} is decided. The result differs from {@code proposal} if an earlier
-   * proposal won.
-   */
-  public <T> T decide(LogKey<T> key, T proposal) {
-    return Json.fromBytes(ledger.decide(key.name(), Json.toBytes(proposal)).join(), key.type());
+  /** The result differs from {@code proposal} if an earlier proposal won. */
+  public <T> CompletableFuture<T> decideValue(LogKey<T> key, T proposal) {
+    Entry entry = new Entry(clock.getMillis(), Json.getMapper().valueToTree(proposal));
+    return ledger
+        .decideValue(KEY_PREFIX + key.name(), Json.toBytes(entry))
+        .thenApply(bytes -> decodeValue(Json.fromBytes(bytes, Entry.class), key));
   }
 
   /**
    * Returns the recovered value of {@code key}, or else runs {@code task} and decides its result.
    */
-  public <T> T computeOnce(LogKey<T> key, Callable<T> task) throws Exception {
-    Optional<T> value = findRecovered(key);
-    return value.isPresent() ? value.get() : decide(key, task.call());
+  public <T> CompletableFuture<T> computeOnce(LogKey<T> key, Supplier<CompletableFuture<T>> task) {
+    return findRecovered(key)
+        .map(CompletableFuture::completedFuture)
+        .orElseGet(() -> task.get().thenCompose(value -> decideValue(key, value)));
+  }
+
+  private static <T> T decodeValue(Entry entry, LogKey<T> key) {
+    return Json.getMapper().convertValue(entry.value(), key.type());
   }
 }

@@ -6,16 +6,19 @@ import java.util.concurrent.CompletableFuture;
 import org.lossmeter.agent.AttemptStatus;
 import org.lossmeter.agent.BoundStep;
 import org.lossmeter.core.Event;
+import org.lossmeter.core.observation.StepEffect;
 
 /** One machine's {@link org.lossmeter.agent.AgentApi} operations on the controller's attempt. */
 public interface AgentPort {
   CompletableFuture<AttemptStatus> getAttempt();
 
+  CompletableFuture<Void> recordFaultStart();
+
   CompletableFuture<Void> applyFault(BoundStep step);
 
   CompletableFuture<Void> revertFaults(String idPrefix);
 
-  CompletableFuture<Map<String, Long>> getFaultEffect(String stepId);
+  CompletableFuture<List<StepEffect>> listFaultEffects(String stepId);
 
   CompletableFuture<Void> discardFrom(String deadProcess);
 

@@ -3,6 +3,7 @@ package org.lossmeter.controller.port;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.lossmeter.adapter.NodeStatus;
+import org.lossmeter.core.observation.ServerObservation;
 
 /**
  * The system under test: the asynchronous forms of {@link org.lossmeter.adapter.ClusterAdmin} and
@@ -15,8 +16,10 @@ public interface ClusterPort {
 
   CompletableFuture<NodeStatus> getStatus(String node);
 
-  /** Fails if the failover tool cannot be asked. */
-  CompletableFuture<Boolean> isElectionInProgress();
+  /** Fails if the failover tool is unreachable. */
+  CompletableFuture<Boolean> isElectionUnderWay();
+
+  CompletableFuture<ServerObservation> describeServer(String node);
 
   CompletableFuture<Void> setApplyStalled(String node, boolean stalled);
 

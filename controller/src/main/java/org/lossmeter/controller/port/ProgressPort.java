@@ -10,4 +10,7 @@ public interface ProgressPort {
 
   /** Records an event; see {@link org.lossmeter.core.EventKinds}. */
   void recordEvent(String kind, String node, Map<String, String> details);
+
+  /** Receives the exception that aborts the attempt, for diagnosis. */
+  default void reportFailure(Throwable failure) {}
 }

@@ -1,0 +1,56 @@
+package org.lossmeter.controller;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.lossmeter.controller.agents.AgentGroup;
+import org.lossmeter.controller.agents.ProcessReport;
+import org.lossmeter.controller.agents.ProgressReporter;
+import org.lossmeter.controller.async.LoadClock;
+import org.lossmeter.controller.async.Timers;
+import org.lossmeter.controller.cluster.RoleMonitor;
+import org.lossmeter.controller.load.WorkerGroup;
+import org.lossmeter.controller.log.ControllerLog;
+import org.lossmeter.controller.port.ClusterPort;
+import org.lossmeter.controller.port.ControllerPorts;
+import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.FailoverSettings;
+
+/** The components that every phase of an attempt shares. */
+public record TrialContext(
+    AttemptPlan plan,
+    Timers timers,
+    LoadClock clock,
+    ControllerLog log,
+    AgentGroup agents,
+    WorkerGroup workers,
+    ClusterPort cluster,
+    RoleMonitor monitor,
+    ProgressReporter progress) {
+
+  static TrialContext create(
+      AttemptPlan plan, ControllerPorts ports, Consumer<Throwable> failureHandler) {
+    Timers timers = new Timers(ports.scheduler(), failureHandler);
+    LoadClock clock = new LoadClock(timers);
+    ControllerLog log = new ControllerLog(ports.ledger(), clock);
+    WorkerGroup workers = new WorkerGroup(plan, timers, clock, ports.workers());
+    return new TrialContext(
+        plan,
+        timers,
+        clock,
+        log,
+        new AgentGroup(plan, timers, ports.agents()),
+        workers,
+        ports.cluster(),
+        new RoleMonitor(plan, ports.cluster(), timers, clock, log),
+        new ProgressReporter(
+            ports.progress(), () -> workers.getHistory().createSample(clock.getMillis())));
+  }
+
+  public FailoverSettings getFailoverSettings() {
+    return plan.settings().failover();
+  }
+
+  public CompletableFuture<ProcessReport> requestProcessReport() {
+    return agents.listProcesses().thenApply(processes -> new ProcessReport(plan, processes));
+  }
+}

@@ -1,0 +1,52 @@
+package org.lossmeter.controller.async;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Operations on futures that need no clock. */
+public final class Futures {
+  private Futures() {}
+
+  public static CompletableFuture<Void> createCompleted() {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  /** Completes once all of {@code futures} have, and fails if any of them did. */
+  public static CompletableFuture<Void> awaitAll(Stream<? extends CompletableFuture<?>> futures) {
+    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Like {@link #awaitAll}, and returns the results in order. */
+  public static <T> CompletableFuture<List<T>> collectResults(List<CompletableFuture<T>> futures) {
+    return awaitAll(futures.stream())
+        .thenApply(unused -> futures.stream().map(CompletableFuture::join).toList());
+  }
+
+  /** Runs {@code task} for each of {@code items} in turn. */
+  public static <T> CompletableFuture<Void> runInOrder(
+      List<T> items, Function<T, CompletableFuture<Void>> task) {
+    CompletableFuture<Void> previous = createCompleted();
+    for (T item : items) {
+      previous = previous.thenCompose(unused -> task.apply(item));
+    }
+    return previous;
+  }
+
+  /** Returns the failure inside any wrappers that futures added. */
+  public static Throwable unwrapFailure(Throwable failure) {
+    Throwable cause = failure.getCause();
+    boolean wrapper =
+        failure instanceof CompletionException || failure instanceof ExecutionException;
+    return wrapper && cause != null ? unwrapFailure(cause) : failure;
+  }
+
+  public static String describeFailure(Throwable failure) {
+    Throwable cause = unwrapFailure(failure);
+    return Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+  }
+}

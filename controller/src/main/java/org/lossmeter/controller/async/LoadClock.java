@@ -1,0 +1,29 @@
+package org.lossmeter.controller.async;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The time of every observation: milliseconds since the start of the load, and 0 before it. */
+public final class LoadClock {
+  private final Timers timers;
+  private @Nullable Long originNanos;
+
+  public LoadClock(Timers timers) {
+    this.timers = timers;
+  }
+
+  /** {@code elapsedMillis} is positive if an earlier controller started the load. */
+  public void startAt(long elapsedMillis) {
+    originNanos = timers.getNanos() - TimeUnit.MILLISECONDS.toNanos(elapsedMillis);
+  }
+
+  public long getMillis() {
+    return originNanos == null ? 0 : TimeUnit.NANOSECONDS.toMillis(timers.getNanos() - originNanos);
+  }
+
+  public CompletableFuture<Void> awaitTime(long millis) {
+    return timers.awaitDelay(Duration.ofMillis(millis - getMillis()));
+  }
+}

@@ -1,0 +1,63 @@
+package org.lossmeter.controller.round;
+
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.controller.TrialContext;
+import org.lossmeter.controller.async.Futures;
+import org.lossmeter.core.observation.LoadObservation;
+
+/** The interval before a fault's first injection in which the primary must acknowledge the load. */
+final class LoadWindow {
+  private static final long LENGTH_MILLIS = 5_000;
+
+  /** A longer window could hide an idle primary just before the fault, so it is marked again. */
+  private static final long MAX_LENGTH_MILLIS = 7_500;
+
+  private final TrialContext context;
+  private long startMillis;
+  private @Nullable LoadObservation startCounters;
+  private boolean cancelled;
+
+  LoadWindow(TrialContext context) {
+    this.context = context;
+  }
+
+  /**
+   * Marks the window of an injection at {@code injectionMillis}, but not before {@code
+   * earliestMillis}, and completes at its end. A window that starts late keeps its length.
+   */
+  CompletableFuture<Void> runWindow(long earliestMillis, long injectionMillis) {
+    long lengthMillis = Math.min(LENGTH_MILLIS, injectionMillis - earliestMillis);
+    return context
+        .clock()
+        .awaitTime(injectionMillis - lengthMillis)
+        .thenCompose(unused -> cancelled ? Futures.createCompleted() : markAndWait(lengthMillis));
+  }
+
+  /**
+   * Repeats the window while it is too long, as after a slow snapshot or a stop of the controller.
+   */
+  CompletableFuture<Void> renewIfTooLong() {
+    return context.clock().getMillis() - startMillis <= MAX_LENGTH_MILLIS
+        ? Futures.createCompleted()
+        : markAndWait(LENGTH_MILLIS).thenCompose(unused -> renewIfTooLong());
+  }
+
+  void cancelMarker() {
+    cancelled = true;
+  }
+
+  /** Returns null unless every worker took the marker. */
+  @Nullable LoadObservation getStartCounters() {
+    return startCounters;
+  }
+
+  private CompletableFuture<Void> markAndWait(long lengthMillis) {
+    startMillis = context.clock().getMillis();
+    return context
+        .workers()
+        .markWindowStart()
+        .thenAccept(counters -> startCounters = counters.orElse(null))
+        .thenCompose(unused -> context.clock().awaitTime(startMillis + lengthMillis));
+  }
+}
