@@ -51,10 +51,12 @@ final class GeneratedTrial {
               PAUSE_OFFSETS_MILLIS.get(
                   Math.floorMod(seed / FAMILY_PERIOD, PAUSE_OFFSETS_MILLIS.size())));
       case 4 -> {
-        // The primary resumes and replies while the workers are stopped.
-        pausePrimary(scenario.random.nextInt(20, 120));
+        // After the first stop, all connections are due. The primary replies during the second.
+        int firstStopMillis = scenario.random.nextInt(150, 400);
+        pausePrimary(firstStopMillis + scenario.random.nextInt(100, 250));
         scenario.outsideFaults.add(
-            OutsideFault.stopWorkersAtFirstTimeout(scenario.random.nextInt(300, 800)));
+            OutsideFault.stopWorkersAtTimeouts(
+                List.of(firstStopMillis, scenario.random.nextInt(500, 900))));
         scenario.allowUncoveredWorkers(2);
       }
       case 5 -> {

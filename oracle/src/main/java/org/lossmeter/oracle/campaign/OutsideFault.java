@@ -3,10 +3,10 @@ package org.lossmeter.oracle.campaign;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.lossmeter.oracle.Libc;
 
@@ -39,20 +39,35 @@ interface OutsideFault {
     };
   }
 
-  /** Stops the workers when they begin to close connections whose writes have timed out. */
-  static OutsideFault stopWorkersAtFirstTimeout(int stopMillis) {
+  /** For each duration in turn, stops the workers when they next close a timed-out connection. */
+  static OutsideFault stopWorkersAtTimeouts(List<Integer> durationsMillis) {
     return trial -> {
       if (!trial.awaitLoad()) {
         return false;
       }
       List<ProcessHandle> workers = trial.findProcesses("worker");
-      while (!trial.tap().awaitUnansweredClose(Duration.ofMillis(100))) {
-        if (trial.hasResult()) {
-          return false;
+      AtomicInteger stopCount = new AtomicInteger();
+      try {
+        for (int durationMillis : durationsMillis) {
+          int previousCount = stopCount.get();
+          // Closing takes only milliseconds, so the tap's thread sends the signal.
+          trial
+              .tap()
+              .setEarlyCloseListener(
+                  () -> {
+                    sendSignal(workers, Libc.SIGSTOP);
+                    stopCount.incrementAndGet();
+                  });
+          sendSignal(workers, Libc.SIGCONT);
+          trial
+              .process()
+              .waitUntil("a timeout", () -> stopCount.get() > previousCount || trial.hasResult());
+          Thread.sleep(durationMillis);
         }
+      } finally {
+        sendSignal(workers, Libc.SIGCONT);
       }
-      pauseProcesses(workers, stopMillis);
-      return true;
+      return stopCount.get() > 0;
     };
   }
 

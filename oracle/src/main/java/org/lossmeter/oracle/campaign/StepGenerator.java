@@ -20,6 +20,7 @@ final class StepGenerator {
   private final int detectionMillis;
   private final List<Map<String, Object>> steps = new ArrayList<>();
   private final Set<String> deadNodes = new TreeSet<>();
+  private boolean hasRestartedReplica;
 
   StepGenerator(Scenario scenario, GeneratedDatabase database, int detectionMillis) {
     this.scenario = scenario;
@@ -37,6 +38,13 @@ final class StepGenerator {
     restartReplicas();
     if (scenario.random.nextInt(4) > 0) {
       addFollowUp();
+    }
+    if (database == GeneratedDatabase.BUILTIN
+        && hasRestartedReplica
+        && deadNodes.contains(PRIMARY)) {
+      // Safe settings elect no restarted replica while the primary is missing.
+      steps.add(Steps.createWait((detectionMillis + 2000) + "ms"));
+      restartNodes(List.of(PRIMARY));
     }
     return steps;
   }
@@ -124,6 +132,7 @@ final class StepGenerator {
   private void restartReplicas() {
     List<String> deadReplicas = REPLICAS.stream().filter(deadNodes::contains).toList();
     if (!deadReplicas.isEmpty()) {
+      hasRestartedReplica = true;
       steps.add(Steps.createWait(drawDurationAroundDetection()));
       restartNodes(scenario.random.nextInt(3) == 0 ? List.copyOf(deadNodes) : deadReplicas);
     }

@@ -87,8 +87,7 @@ final class ClassificationCheck {
       expectCount("/counts/" + outcome + "_present", writes.intersectWith(stored));
       expectCount("/counts/" + outcome + "_log_only", writes.intersectWith(logOnly));
       if (!outcome.equals("acknowledged")) {
-        expectCount(
-            "/counts/" + outcome + "_absent", writes.subtractSet(stored).subtractSet(logOnly));
+        expectCount("/counts/" + outcome + "_absent", writes.subtractSet(stored));
       }
     }
   }

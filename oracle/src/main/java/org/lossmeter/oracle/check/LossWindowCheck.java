@@ -1,6 +1,7 @@
 package org.lossmeter.oracle.check;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.BitSet;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,15 @@ final class LossWindowCheck {
             || !hasDifference(range, "last_offset", last, marker.before())) {
           wrongOffsets.addRange(clientId, first, last);
         }
+      }
+      if (window.has("omitted")) {
+        BitSet omitted = lost.getSequences(clientId);
+        omitted.clear(0, listed.getSequences(clientId).length());
+        omitted.stream().forEach(sequence -> listed.addRange(clientId, sequence, sequence));
+        report.expectTrue(
+            Promise.LOSS_WINDOWS,
+            window.at("/omitted/lost").asLong() == omitted.cardinality(),
+            "wrong omitted count in the loss window of client " + clientId);
       }
       report.figures().merge("loss_windows_checked", 1L, Long::sum);
     }

@@ -61,6 +61,11 @@ final class ConnectionRecorder {
     }
   }
 
+  boolean hasUnansweredWrite() {
+    Request request = pendingRequests.peekFirst();
+    return request != null && request.isWrite();
+  }
+
   @Nullable Long getFirstAckMillis() {
     return firstAckMillis;
   }

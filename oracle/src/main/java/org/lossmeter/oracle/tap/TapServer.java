@@ -18,14 +18,14 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.oracle.OracleJson;
 
 /** An HTTP CONNECT proxy on loopback that appends each closed connection's record to a file. */
@@ -36,7 +36,7 @@ public final class TapServer implements AutoCloseable {
   private final Writer output;
   private final EventLoopGroup eventLoops;
   private final int port;
-  private final CountDownLatch firstUnansweredClose = new CountDownLatch(1);
+  private final AtomicReference<@Nullable Runnable> earlyCloseListener = new AtomicReference<>();
   private final WireProtocol protocol;
 
   /** Starts a tap for RESP. */
@@ -111,9 +111,16 @@ public final class TapServer implements AutoCloseable {
     return protocol;
   }
 
-  /** Waits until a connection has closed with an unanswered write. Returns false on timeout. */
-  public boolean awaitUnansweredClose(Duration timeout) throws InterruptedException {
-    return firstUnansweredClose.await(timeout.toMillis(), TimeUnit.MILLISECONDS);
+  /** Runs {@code listener} once, on an event loop, when a client next closes before a reply. */
+  public void setEarlyCloseListener(Runnable listener) {
+    earlyCloseListener.set(listener);
+  }
+
+  void reportEarlyClose() {
+    Runnable listener = earlyCloseListener.getAndSet(null);
+    if (listener != null) {
+      listener.run();
+    }
   }
 
   void updateLastSequence(int clientId, long sequence) {
@@ -121,10 +128,6 @@ public final class TapServer implements AutoCloseable {
   }
 
   synchronized void appendRecord(ConnectionRecord connection) {
-    if (connection.ranges().stream()
-        .anyMatch(range -> range.reply() == ConnectionRecord.Reply.NONE)) {
-      firstUnansweredClose.countDown();
-    }
     try {
       output.write(OracleJson.MAPPER.writeValueAsString(connection) + "\n");
       output.flush();

@@ -99,6 +99,9 @@ final class Tunnel {
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
       if (event instanceof ChannelInputShutdownEvent) {
+        if (recorder.hasUnansweredWrite()) {
+          server.reportEarlyClose();
+        }
         client.close();
       }
     }
