@@ -94,12 +94,12 @@ public final class ClientJournal {
   /**
    * Notes each client's last transmitted number. {@code queuedCounts} gives, by client index, how
    * many of the newest issued numbers may not have reached the socket. Only the first call for a
-   * step has an effect.
+   * step has an effect, except that {@link Marker#WINDOW_STEP} may be marked again.
    */
   public void markBefore(String step, int[] queuedCounts) {
     long[] before = new long[clients.length];
     Arrays.setAll(before, index -> clients[index].sentThrough - queuedCounts[index]);
-    if (markedSteps.add(step)) {
+    if (markedSteps.add(step) || step.equals(Marker.WINDOW_STEP)) {
       beforeByStep.put(step, before);
     }
   }

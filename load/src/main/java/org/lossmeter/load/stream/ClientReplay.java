@@ -46,7 +46,7 @@ final class ClientReplay {
   }
 
   Marker createMarker(String step, long before, long after) {
-    if (!markedSteps.add(step)) {
+    if (!markedSteps.add(step) && !step.equals(Marker.WINDOW_STEP)) {
       throw createFailure("has two markers for step " + step);
     }
     markedThrough = Math.max(markedThrough, requireReserved(after));

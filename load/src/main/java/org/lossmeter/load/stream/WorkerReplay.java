@@ -1,6 +1,6 @@
 package org.lossmeter.load.stream;
 
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,7 +19,9 @@ public final class WorkerReplay {
   private final Int2ObjectHashMap<ClientReplay> clients = new Int2ObjectHashMap<>();
   private final Map<Integer, Long> markByClientId = new TreeMap<>();
   private final Outcomes recordedOutcomes = new Outcomes();
-  private final List<Marker> markers = new ArrayList<>();
+  private final Map<MarkerKey, Marker> markers = new LinkedHashMap<>();
+
+  private record MarkerKey(int clientId, String step) {}
 
   /** Takes the next entry of the worker's own stream. */
   public synchronized void acceptWorkerEntry(byte[] entry) {
@@ -36,7 +38,7 @@ public final class WorkerReplay {
         case RELEASE -> client.releaseAfterDrain(reader.readNumber());
         case NODE -> client.setNode(reader.readText());
         case MARKER ->
-            markers.add(
+            addMarker(
                 client.createMarker(reader.readText(), reader.readNumber(), reader.readNumber()));
       }
     }
@@ -75,7 +77,12 @@ public final class WorkerReplay {
   }
 
   public synchronized List<Marker> getMarkers() {
-    return List.copyOf(markers);
+    return List.copyOf(markers.values());
+  }
+
+  /** A repeated marker replaces the earlier one. */
+  private void addMarker(Marker marker) {
+    markers.put(new MarkerKey(marker.clientId(), marker.step()), marker);
   }
 
   private ClientReplay getClient(int clientId) {

@@ -274,6 +274,20 @@ class WorkerTest {
   }
 
   @Test
+  void keepsLatestWindowMarker() throws IOException {
+    SimulatedWorker simulated = startWorker("load.clients=1");
+    simulated.worker.markBefore(Marker.WINDOW_STEP);
+    for (int pair = 0; pair < 2; pair++) {
+      simulated.runTicks(100);
+      simulated.worker.markBefore(Marker.WINDOW_STEP);
+      simulated.worker.markAfter(Marker.WINDOW_STEP);
+    }
+    simulated.runTicks(20);
+    assertThat(simulated.replayStreams(simulated.ledger.committedCount, true).buildMarkers())
+        .containsExactly(new Marker(1, Marker.WINDOW_STEP, 200, 200));
+  }
+
+  @Test
   void restartedWorkerUsesNewClientIdsAndOffersNoEarlierSlot() throws IOException {
     SimulatedWorker simulated = createWorker(2);
     simulated.runTicks(20);
