@@ -30,6 +30,7 @@
     <module>report</module>
     <module>coordinator</module>
     <module>cli</module>
+    <module>simulation</module>
     <module>system-tests</module>
     <module>oracle</module>
     <module>benchmarks</module>
@@ -93,6 +94,12 @@
         <groupId>org.lossmeter</groupId>
         <artifactId>lossmeter-storage</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.lossmeter</groupId>
+        <artifactId>lossmeter-storage</artifactId>
+        <version>${project.version}</version>
+        <type>test-jar</type>
       </dependency>
       <dependency>
         <groupId>org.lossmeter</groupId>

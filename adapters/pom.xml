@@ -29,11 +29,6 @@
       <version>0.40.2</version>
     </dependency>
     <dependency>
-      <groupId>org.lossmeter</groupId>
-      <artifactId>lossmeter-failover</artifactId>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
       <groupId>redis.clients</groupId>
       <artifactId>jedis</artifactId>
     </dependency>

@@ -19,5 +19,11 @@
       <groupId>org.lossmeter</groupId>
       <artifactId>lossmeter-storage</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.lossmeter</groupId>
+      <artifactId>lossmeter-storage</artifactId>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -11,7 +11,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.lossmeter.database.format.ByteReader;
-import org.lossmeter.storage.simulation.MemoryStorage;
+import org.lossmeter.storage.MemoryStorage;
 
 class WriteAheadLogTest {
   private MemoryStorage storage = new MemoryStorage();

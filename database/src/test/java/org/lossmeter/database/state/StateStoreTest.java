@@ -25,7 +25,7 @@ import org.lossmeter.database.log.WriteAheadLog;
 import org.lossmeter.database.runtime.BackgroundWorker;
 import org.lossmeter.database.runtime.IoTask;
 import org.lossmeter.database.runtime.RefusedCommandException;
-import org.lossmeter.storage.simulation.MemoryStorage;
+import org.lossmeter.storage.MemoryStorage;
 
 class StateStoreTest {
   private static final int MEMTABLE_BYTES = 10_000;

@@ -121,19 +121,26 @@ public final class Election {
     if (isResumption()) {
       return fenced.stream().filter(status -> status.node().equals(oldPrimary)).toList();
     }
-    return Stream.of(
-            fenced.stream()
-                .filter(votingRule::isTrusted)
-                .filter(status -> !status.node().equals(oldPrimary))
-                .toList(),
-            votingRule.selectVoters(fenced, nodes.size()))
-        .filter(this::isSufficient)
-        .findFirst()
-        .orElse(List.of());
+    List<NodeStatus> replicas =
+        fenced.stream()
+            .filter(status -> votingRule.isTrusted(status) && !status.node().equals(oldPrimary))
+            .toList();
+    if (isSufficient(replicas, replicas.size())) {
+      return replicas;
+    }
+    // Once every node has reported, no other copy of a write exists, so restarted nodes vote too.
+    boolean allReported = fenced.size() == nodes.size();
+    List<NodeStatus> voters =
+        fenced.stream()
+            .filter(status -> allReported ? !status.diskIncomplete() : votingRule.isTrusted(status))
+            .toList();
+    return isSufficient(voters, allReported ? nodes.size() : voters.size()) ? voters : List.of();
   }
 
-  private boolean isSufficient(List<NodeStatus> voters) {
-    return settings.requireQuorum() ? quorumRule.isSatisfiedBy(voters) : !voters.isEmpty();
+  private boolean isSufficient(List<NodeStatus> voters, int fenceCount) {
+    return settings.requireQuorum()
+        ? quorumRule.isSatisfiedBy(voters, fenceCount)
+        : !voters.isEmpty();
   }
 
   private Comparator<NodeStatus> createRanking() {

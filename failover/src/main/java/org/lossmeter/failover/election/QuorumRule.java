@@ -33,9 +33,10 @@ final class QuorumRule {
     this.oldPrimary = oldPrimary;
   }
 
-  boolean isSatisfiedBy(List<NodeStatus> voters) {
+  /** {@code fenceCount} is the number of nodes that are known to have adopted the term. */
+  boolean isSatisfiedBy(List<NodeStatus> voters, int fenceCount) {
     List<String> fenced = voters.stream().map(NodeStatus::node).toList();
-    if (fenced.size() <= nodes.size() / 2) {
+    if (fenceCount <= nodes.size() / 2) {
       return false;
     }
     // A replicated write is on two nodes, so one node may be missing whatever the earlier terms

@@ -1,6 +1,5 @@
 package org.lossmeter.failover.election;
 
-import java.util.List;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.settings.AckPoint;
 import org.lossmeter.settings.FailoverSettings;
@@ -33,16 +32,5 @@ public final class VotingRule {
   /** Returns whether the node is assumed to have every term and write that it confirmed. */
   public boolean isTrusted(NodeStatus status) {
     return !(safeSettings ? status.diskUnverified() : status.diskIncomplete());
-  }
-
-  /**
-   * Returns the reports that count. Once all {@code nodeCount} nodes have reported, no other copy
-   * of a write exists, so only a disk that is known to be incomplete is left out.
-   */
-  List<NodeStatus> selectVoters(List<NodeStatus> reports, int nodeCount) {
-    return reports.stream()
-        .filter(
-            report -> reports.size() == nodeCount ? !report.diskIncomplete() : isTrusted(report))
-        .toList();
   }
 }

@@ -14,8 +14,8 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
+import org.lossmeter.storage.MemoryStorage;
 import org.lossmeter.storage.StorageFile;
-import org.lossmeter.storage.simulation.MemoryStorage;
 
 class LedgerLogTest {
   private final Deque<Runnable> diskWrites = new ArrayDeque<>();

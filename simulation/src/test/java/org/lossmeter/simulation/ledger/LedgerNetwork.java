@@ -1,0 +1,145 @@
+package org.lossmeter.simulation.ledger;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import org.lossmeter.ledger.protocol.Message;
+import org.lossmeter.ledger.protocol.MessageCodec;
+import org.lossmeter.ledger.protocol.Network;
+import org.lossmeter.ledger.protocol.Participant;
+import org.lossmeter.simulation.kernel.IoPath;
+import org.lossmeter.simulation.kernel.SimulatedNetwork;
+import org.lossmeter.simulation.kernel.SimulatedProcess;
+import org.lossmeter.simulation.kernel.Simulator;
+
+/**
+ * Carries encoded messages between hosts, with loss, duplication, reordering, and one-way links
+ * that drop or hold their traffic. Ledger nodes are the hosts below the node count.
+ */
+final class LedgerNetwork {
+  private static final int MAX_HOSTS = 16;
+
+  private final Simulator simulator;
+  private final List<SimulatedNode> nodes;
+  private final SimulatedNetwork routes;
+  private final long[] refusedUntilNanos = new long[MAX_HOSTS];
+  private long trafficDigest;
+
+  LedgerNetwork(Simulator simulator, List<SimulatedNode> nodes) {
+    this.simulator = simulator;
+    this.nodes = nodes;
+    int maxDelayMillis = simulator.drawElement(List.of(1, 20, 150));
+    routes = new SimulatedNetwork(simulator, () -> simulator.drawNanos(maxDelayMillis));
+    routes.setErrorProbability(simulator.drawElement(List.of(0.0, 0.02, 0.1)));
+  }
+
+  long getTrafficDigest() {
+    return trafficDigest;
+  }
+
+  /** Drops or holds, at random, what {@code sender} sends to {@code receiver}. */
+  void blockLink(int sender, int receiver, long durationNanos) {
+    boolean drop = simulator.drawBoolean(0.5);
+    getPath(sender, receiver).failOperations(drop ? durationNanos : 0);
+    getPath(sender, receiver).stallOperations(drop ? 0 : durationNanos);
+  }
+
+  /** Makes every node appear to refuse the connections of {@code host}, as a firewall can. */
+  void refuseConnections(int host, long durationNanos) {
+    refusedUntilNanos[host] = simulator.getNowNanos() + durationNanos;
+  }
+
+  void stopMessageLoss() {
+    routes.setErrorProbability(0);
+  }
+
+  /** Creates a participant in {@code process} on {@code host}, and starts its ticks. */
+  <T extends Participant> T attachParticipant(
+      int host, SimulatedProcess process, Function<Network, T> factory) {
+    HostNetwork network = new HostNetwork(host, process);
+    T participant = factory.apply(network);
+    network.participant = participant;
+    process.scheduleRepeatedly(
+        participant::getTickIntervalNanos, () -> participant.handleTick(process.readClockNanos()));
+    network.forEachPeer(
+        index ->
+            process.scheduleTask(
+                0, () -> participant.handleConnect(index, process.readClockNanos())));
+    return participant;
+  }
+
+  private IoPath getPath(int sender, int receiver) {
+    return routes.getPath(Integer.toString(sender), Integer.toString(receiver));
+  }
+
+  private void transmitMessage(
+      int sender, int receiver, Message message, Consumer<Message> handler) {
+    long nowNanos = simulator.getNowNanos();
+    IoPath path = getPath(sender, receiver);
+    if (path.isFailing() || routes.drawError()) {
+      return;
+    }
+    ByteBuf frame = Unpooled.buffer();
+    MessageCodec.encode(message, frame);
+    trafficDigest = 31 * trafficDigest + nowNanos + frame.hashCode();
+    Message decoded = MessageCodec.decode(frame);
+    path.startOperation(() -> handler.accept(decoded));
+    if (routes.drawError()) {
+      simulator.scheduleTask(
+          path.computeFaultDelayNanos() + simulator.drawNanos(1_000),
+          () -> handler.accept(decoded));
+    }
+  }
+
+  private final class HostNetwork implements Network {
+    private final int host;
+    private final SimulatedProcess process;
+    private Participant participant;
+
+    HostNetwork(int host, SimulatedProcess process) {
+      this.host = host;
+      this.process = process;
+    }
+
+    @Override
+    public void send(int nodeIndex, Message message) {
+      transmitMessage(host, nodeIndex, message, request -> deliverRequest(nodeIndex, request));
+    }
+
+    @Override
+    public void broadcast(Message message) {
+      forEachPeer(index -> send(index, message));
+    }
+
+    private void forEachPeer(IntConsumer action) {
+      IntStream.range(0, nodes.size()).filter(index -> index != host).forEach(action);
+    }
+
+    private void deliverRequest(int nodeIndex, Message request) {
+      SimulatedNode node = nodes.get(nodeIndex);
+      if (node.isAlive() && simulator.getNowNanos() >= refusedUntilNanos[host]) {
+        node.handleRequest(reply -> sendReply(nodeIndex, reply), request);
+      } else {
+        transmitMessage(
+            nodeIndex,
+            host,
+            request,
+            unused -> process.runTask(() -> participant.handleRefusal(nodeIndex)));
+      }
+    }
+
+    private void sendReply(int nodeIndex, Message message) {
+      transmitMessage(
+          nodeIndex,
+          host,
+          message,
+          reply ->
+              process.runTask(
+                  () -> participant.handleReply(nodeIndex, reply, process.readClockNanos())));
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package org.lossmeter.simulation.ledger;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import org.lossmeter.ledger.log.LogExecutors;
+import org.lossmeter.ledger.node.LedgerNode;
+import org.lossmeter.ledger.node.NodeIdentity;
+import org.lossmeter.ledger.protocol.Connection;
+import org.lossmeter.ledger.protocol.Membership;
+import org.lossmeter.ledger.protocol.Message;
+import org.lossmeter.ledger.protocol.Network;
+import org.lossmeter.ledger.protocol.NodeState;
+import org.lossmeter.simulation.kernel.SimulatedProcess;
+import org.lossmeter.simulation.kernel.Simulator;
+
+/** A ledger machine: a disk, and the successive incarnations of the production node on it. */
+final class SimulatedNode {
+  private final Simulator simulator;
+  private final LedgerNetwork network;
+  private final Membership membership;
+  private final int index;
+  private final SimulatedDisk disk;
+  private final int maxDiskDelayMillis;
+  private SimulatedProcess process;
+  private LedgerNode node;
+  private int incarnation;
+  private long diskStalledUntilNanos;
+
+  SimulatedNode(Simulator simulator, LedgerNetwork network, Membership membership, int index) {
+    this.simulator = simulator;
+    this.network = network;
+    this.membership = membership;
+    this.index = index;
+    disk = new SimulatedDisk(simulator);
+    maxDiskDelayMillis = simulator.drawElement(List.of(2, 30, 300));
+  }
+
+  int getIndex() {
+    return index;
+  }
+
+  SimulatedDisk getDisk() {
+    return disk;
+  }
+
+  boolean hasStarted() {
+    return incarnation > 0;
+  }
+
+  boolean isAlive() {
+    return hasStarted() && process.isAlive();
+  }
+
+  boolean isInService() {
+    return isAlive() && node.getState() == NodeState.IN_SERVICE;
+  }
+
+  void start() {
+    incarnation++;
+    process = new SimulatedProcess(simulator);
+    disk.failWrites(0);
+    node = network.attachParticipant(index, process, this::createNode);
+  }
+
+  /** Kills the process, damages the disk at random, and restarts after {@code downtimeNanos}. */
+  void crash(long downtimeNanos) {
+    if (!isAlive()) {
+      return;
+    }
+    process.kill();
+    try {
+      disk.applyDamage(simulator.drawElement(List.of(SimulatedDisk.Damage.values())));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    simulator.scheduleTask(downtimeNanos, this::start);
+  }
+
+  void pause(long durationNanos) {
+    if (isAlive()) {
+      process.pause(durationNanos);
+    }
+  }
+
+  void stallDisk(long durationNanos) {
+    diskStalledUntilNanos = simulator.getNowNanos() + durationNanos;
+  }
+
+  void handleRequest(Connection sender, Message request) {
+    process.runTask(
+        appendFlush(() -> node.handleRequest(sender, request, process.readClockNanos())));
+  }
+
+  private LedgerNode createNode(Network peers) {
+    LogExecutors executors =
+        new LogExecutors(
+            task -> process.scheduleTask(simulator.drawNanos(1), appendFlush(task)),
+            task -> process.scheduleTask(drawWriteDelayNanos(), task),
+            task -> process.scheduleTask(simulator.drawNanos(maxDiskDelayMillis), task));
+    try {
+      return new LedgerNode(
+          membership, new NodeIdentity("attempt", index, incarnation), disk, executors, peers);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private long drawWriteDelayNanos() {
+    return Math.max(0, diskStalledUntilNanos - simulator.getNowNanos())
+        + simulator.drawNanos(maxDiskDelayMillis);
+  }
+
+  private Runnable appendFlush(Runnable task) {
+    return () -> {
+      task.run();
+      node.flush(process.readClockNanos());
+    };
+  }
+}
