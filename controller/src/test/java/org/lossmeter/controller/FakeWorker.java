@@ -1,0 +1,135 @@
+package org.lossmeter.controller;
+
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.controller.async.Futures;
+import org.lossmeter.load.RateSchedule;
+import org.lossmeter.load.SlotCounters;
+import org.lossmeter.load.WorkerApi;
+import org.lossmeter.load.WorkerStatus;
+import org.lossmeter.settings.LoadSettings;
+
+/** A worker whose counters follow its schedule and the cluster's current primary. */
+final class FakeWorker implements WorkerApi {
+  private static final long TICK_MILLIS = 10;
+
+  /** The time of the latest first marker, by step. */
+  final Map<String, Long> markerMillis = new TreeMap<>();
+
+  final Set<String> closedMarkers = new TreeSet<>();
+
+  /** A stopped worker neither replies nor sends. */
+  boolean stopped;
+
+  /** The highest rate that the cluster acknowledges, in writes/s. */
+  long capacity = 1_000_000;
+
+  @Nullable String setupFailure;
+  private final FakeScheduler scheduler;
+  private final FakeCluster cluster;
+  private final LoadSettings load;
+  private final Map<String, Long> acknowledgedByNode = new TreeMap<>();
+  private WorkerStatus.State state = WorkerStatus.State.READY;
+  private RateSchedule schedule = RateSchedule.UNCHANGED;
+  private SlotCounters slots = SlotCounters.ZERO;
+  private long elapsedMillis;
+
+  FakeWorker(FakeScheduler scheduler, FakeCluster cluster, LoadSettings load) {
+    this.scheduler = scheduler;
+    this.cluster = cluster;
+    this.load = load;
+  }
+
+  @Override
+  public CompletableFuture<WorkerStatus> getStatus() {
+    long skipped = slots.skippedBackpressure();
+    return stopped
+        ? new CompletableFuture<>()
+        : CompletableFuture.completedFuture(
+            new WorkerStatus(
+                1,
+                setupFailure == null ? state : WorkerStatus.State.CONNECTING,
+                elapsedMillis,
+                slots.scheduled(),
+                slots.sent() + skipped,
+                slots.sent(),
+                slots.acknowledged(),
+                0,
+                0,
+                skipped,
+                Map.copyOf(acknowledgedByNode),
+                0,
+                0,
+                null,
+                null,
+                slots,
+                0,
+                schedule,
+                setupFailure));
+  }
+
+  @Override
+  public CompletableFuture<Void> startLoad(long startMillis) {
+    if (state == WorkerStatus.State.READY) {
+      state = WorkerStatus.State.RUNNING;
+      elapsedMillis = startMillis;
+      scheduler.runAt(scheduler.getMillis() + TICK_MILLIS, this::handleTick);
+    }
+    return Futures.createCompleted();
+  }
+
+  @Override
+  public CompletableFuture<Void> setRateSchedule(RateSchedule newSchedule) {
+    schedule = newSchedule;
+    return Futures.createCompleted();
+  }
+
+  @Override
+  public CompletableFuture<WorkerStatus> markBefore(String step) {
+    markerMillis.put(step, scheduler.getMillis());
+    return getStatus();
+  }
+
+  @Override
+  public CompletableFuture<WorkerStatus> markAfter(String step) {
+    closedMarkers.add(step);
+    return getStatus();
+  }
+
+  @Override
+  public CompletableFuture<WorkerStatus> stopLoad() {
+    state = WorkerStatus.State.STOPPED;
+    return getStatus();
+  }
+
+  private void handleTick() {
+    if (state != WorkerStatus.State.RUNNING) {
+      return;
+    }
+    elapsedMillis += TICK_MILLIS;
+    long dueCount =
+        Math.round(schedule.computeSlotsThrough(load, TimeUnit.MILLISECONDS.toNanos(elapsedMillis)))
+            - slots.scheduled();
+    long offeredCount = stopped ? 0 : dueCount;
+    long sentCount =
+        cluster.findPrimary().isEmpty() ? 0 : Math.min(offeredCount, capacity * TICK_MILLIS / 1000);
+    cluster.findPrimary().ifPresent(node -> acknowledgedByNode.merge(node, sentCount, Long::sum));
+    slots =
+        slots.add(
+            new SlotCounters(
+                dueCount,
+                sentCount,
+                0,
+                offeredCount - sentCount,
+                dueCount - offeredCount,
+                0,
+                sentCount,
+                0));
+    scheduler.runAt(scheduler.getMillis() + TICK_MILLIS, this::handleTick);
+  }
+}
