@@ -74,12 +74,6 @@ public interface AgentApi {
   /** Ends the link, disk and SIGSTOP effects of the steps whose ID starts with {@code idPrefix}. */
   CompletableFuture<Void> revertFaults(String attemptId, String idPrefix);
 
-  /**
-   * Returns how many processes, bytes or disk operations the step has affected here, by target. An
-   * absent target has the count 0.
-   */
-  CompletableFuture<Map<String, Long>> getFaultEffect(String attemptId, String stepId);
-
   /** Returns what the step has done so far to this machine's processes and links. */
   CompletableFuture<List<StepEffect>> listFaultEffects(String attemptId, String stepId);
 

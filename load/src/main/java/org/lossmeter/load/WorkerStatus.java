@@ -36,44 +36,6 @@ public record WorkerStatus(
     long inFlight,
     RateSchedule rateSchedule,
     @Nullable String setupFailure) {
-  public WorkerStatus(
-      int incarnation,
-      State state,
-      long elapsedMillis,
-      long scheduledSlots,
-      long offeredSlots,
-      long sent,
-      long acknowledged,
-      long unanswered,
-      long rejected,
-      long skipped,
-      Map<String, Long> acknowledgedByNode,
-      long ledgerStallMillis,
-      long ledgerBacklogBytes,
-      @Nullable LatencySummary ackToCommit,
-      @Nullable LatencySummary writeLatency) {
-    this(
-        incarnation,
-        state,
-        elapsedMillis,
-        scheduledSlots,
-        offeredSlots,
-        sent,
-        acknowledged,
-        unanswered,
-        rejected,
-        skipped,
-        acknowledgedByNode,
-        ledgerStallMillis,
-        ledgerBacklogBytes,
-        ackToCommit,
-        writeLatency,
-        SlotCounters.ZERO,
-        0,
-        RateSchedule.UNCHANGED,
-        null);
-  }
-
   public enum State {
     CONNECTING,
     READY,

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import org.lossmeter.adapter.Adapters;
 import org.lossmeter.agent.AgentApi;
 import org.lossmeter.agent.AgentOptions;
@@ -165,15 +164,6 @@ public final class AgentService implements AgentApi {
   @Override
   public CompletableFuture<Void> revertFaults(String attemptId, String idPrefix) {
     return runAsync(() -> getDeployment(attemptId).getFaults().revertSteps(idPrefix));
-  }
-
-  @Override
-  public CompletableFuture<Map<String, Long>> getFaultEffect(String attemptId, String stepId) {
-    return listFaultEffects(attemptId, stepId)
-        .thenApply(
-            effects ->
-                effects.stream()
-                    .collect(Collectors.toMap(StepEffect::target, StepEffect::count, Long::sum)));
   }
 
   @Override
