@@ -5,7 +5,6 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.agent.AttemptProgress;
 import org.lossmeter.agent.Phase;
-import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.async.Timers;
 import org.lossmeter.controller.cluster.ClusterSetup;
 import org.lossmeter.controller.log.ControllerLog;
@@ -16,6 +15,7 @@ import org.lossmeter.core.Reason;
 import org.lossmeter.ledger.MajorityLostException;
 import org.lossmeter.ledger.SupersededException;
 import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.transport.Failures;
 
 /**
  * Takes one attempt from wherever its predecessors left it to a committed recording, or aborts it.
@@ -74,7 +74,7 @@ public final class TrialController {
             metrics.endPhase("recording");
             context.progress().finishAttempt(metrics.buildMetrics());
           } else {
-            context.progress().abortAttempt(describeAbort(Futures.unwrapFailure(failure)));
+            context.progress().abortAttempt(describeAbort(Failures.unwrapFailure(failure)));
           }
           return context.progress().getProgress();
         });
@@ -137,7 +137,7 @@ public final class TrialController {
             failure instanceof MajorityLostException
                 ? Reason.LEDGER_MAJORITY_LOST
                 : Reason.HARNESS_FAILED,
-            Futures.describeFailure(failure));
+            Failures.describeFailure(failure));
     boolean beforeFault =
         loadPhase == null
             ? logRecovered && context.log().findRecovered(SETUP_END).isEmpty()

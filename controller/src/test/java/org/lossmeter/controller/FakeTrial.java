@@ -2,6 +2,7 @@ package org.lossmeter.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,7 @@ import org.lossmeter.controller.port.ControllerPorts;
 import org.lossmeter.controller.port.LedgerPort;
 import org.lossmeter.controller.port.ProgressPort;
 import org.lossmeter.controller.port.RecordingPort;
+import org.lossmeter.controller.port.Scheduler;
 import org.lossmeter.core.Event;
 import org.lossmeter.core.Invalidity;
 import org.lossmeter.core.SealEvidence;
@@ -52,6 +54,7 @@ final class FakeTrial implements LedgerPort, RecordingPort, ProgressPort {
   private final AttemptPlan plan;
   private final Map<String, byte[]> decisions = new TreeMap<>();
   private CompletableFuture<AttemptProgress> result = new CompletableFuture<>();
+  private Scheduler controllerScheduler = scheduler.replaceController();
   private @Nullable TrialRecord stagedRecord;
 
   FakeTrial(String... overrides) {
@@ -101,11 +104,12 @@ final class FakeTrial implements LedgerPort, RecordingPort, ProgressPort {
 
   /** Starts a controller, which replaces the running one. */
   void startController() {
+    controllerScheduler = scheduler.replaceController();
     result =
         new TrialController(
                 plan,
                 new ControllerPorts(
-                    scheduler.replaceController(),
+                    controllerScheduler,
                     this,
                     cluster,
                     endpoint -> agent,
@@ -167,15 +171,8 @@ final class FakeTrial implements LedgerPort, RecordingPort, ProgressPort {
   @Override
   public CompletableFuture<Boolean> readRows(String node) {
     readNodes.add(node);
-    CompletableFuture<AttemptProgress> caller = result;
     CompletableFuture<Void> finished = new CompletableFuture<>();
-    runAt(
-        scheduler.getMillis() + 1_000,
-        () -> {
-          if (caller.equals(result)) {
-            finished.complete(null);
-          }
-        });
+    controllerScheduler.scheduleTask(Duration.ofSeconds(1), () -> finished.complete(null));
     return finished.thenRun(readListener).thenApply(unused -> true);
   }
 

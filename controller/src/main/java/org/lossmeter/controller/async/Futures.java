@@ -1,10 +1,7 @@
 package org.lossmeter.controller.async;
 
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -35,18 +32,5 @@ public final class Futures {
       previous = previous.thenCompose(unused -> task.apply(item));
     }
     return previous;
-  }
-
-  /** Returns the failure inside any wrappers that futures added. */
-  public static Throwable unwrapFailure(Throwable failure) {
-    Throwable cause = failure.getCause();
-    boolean wrapper =
-        failure instanceof CompletionException || failure instanceof ExecutionException;
-    return wrapper && cause != null ? unwrapFailure(cause) : failure;
-  }
-
-  public static String describeFailure(Throwable failure) {
-    Throwable cause = unwrapFailure(failure);
-    return Objects.requireNonNullElse(cause.getMessage(), cause.toString());
   }
 }

@@ -15,6 +15,7 @@ import java.util.function.Supplier;
 import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.controller.port.Scheduler;
 import org.lossmeter.core.Durations;
+import org.lossmeter.transport.Failures;
 
 /** Delays, timeouts, loops and retries on a {@link Scheduler}. */
 public final class Timers {
@@ -149,7 +150,7 @@ public final class Timers {
                       if (failure == null) {
                         return success.complete(value);
                       }
-                      Throwable cause = Futures.unwrapFailure(failure);
+                      Throwable cause = Failures.unwrapFailure(failure);
                       if (cause instanceof PermanentSetupException) {
                         throw new CompletionException(cause);
                       }
@@ -160,7 +161,7 @@ public final class Timers {
                                         + " did not succeed within "
                                         + Durations.format(timeout)
                                         + ": "
-                                        + Futures.describeFailure(cause))
+                                        + Failures.describeFailure(cause))
                                 .initCause(cause));
                       }
                       return false;

@@ -7,13 +7,13 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.controller.TrialContext;
-import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.port.RecordingPort;
 import org.lossmeter.core.Invalidity;
 import org.lossmeter.core.Reason;
 import org.lossmeter.core.observation.ReadObservation;
 import org.lossmeter.core.observation.RoleObservation;
 import org.lossmeter.core.observation.ServerObservation;
+import org.lossmeter.transport.Failures;
 
 /**
  * Reads the node that clients would now use: the only writable one, whatever its term. A read that
@@ -64,7 +64,7 @@ public final class FinalRead {
                         this::attemptRead))
         .exceptionally(
             failure ->
-                Result.ofFailure(Reason.FINAL_READ_FAILED, Futures.describeFailure(failure)));
+                Result.ofFailure(Reason.FINAL_READ_FAILED, Failures.describeFailure(failure)));
   }
 
   /** A cluster that does not settle is still read, so that its loss is counted. */
@@ -111,7 +111,7 @@ public final class FinalRead {
             failure ->
                 CompletableFuture.failedFuture(
                     new IOException(
-                        "reading " + node + " failed: " + Futures.describeFailure(failure),
+                        "reading " + node + " failed: " + Failures.describeFailure(failure),
                         failure)))
         .thenCompose(
             logReadable ->

@@ -29,7 +29,6 @@ import org.lossmeter.settings.Role;
 public final class RoleMonitor {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
-  private static final Duration LATE_REPLY_TIMEOUT = Duration.ofSeconds(10);
 
   /** A longer interval between two of this monitor's tasks means that its process was stopped. */
   private static final long GAP_MILLIS = 1_000;
@@ -82,7 +81,7 @@ public final class RoleMonitor {
     if (takeover) {
       recordGap(observedMillis);
     }
-    nodes.forEach(node -> repeatTask(() -> pollNode(node)));
+    nodes.forEach(node -> repeatTask(() -> probeNode(node)));
     if (!nodesReportTerms) {
       repeatTask(this::pollFailoverTool);
     }
@@ -200,17 +199,11 @@ public final class RoleMonitor {
                     : CompletableFuture.completedFuture(true)));
   }
 
-  private CompletableFuture<?> pollNode(NodeState node) {
-    CompletableFuture<NodeStatus> reply = cluster.getStatus(node.name);
-    return recordReply(node, reply).thenCompose(unused -> awaitLateReply(reply));
-  }
-
   /** An unreachable tool counts as electing, because nothing shows that it is not. */
   private CompletableFuture<?> pollFailoverTool() {
     long requestMillis = clock.getMillis();
-    CompletableFuture<Boolean> reply = cluster.isElectionUnderWay();
     return timers
-        .awaitReply(reply, STATUS_TIMEOUT)
+        .awaitReply(cluster.isElectionUnderWay(), STATUS_TIMEOUT)
         .exceptionally(failure -> true)
         .thenAccept(
             electing -> {
@@ -219,23 +212,14 @@ public final class RoleMonitor {
                 toolElecting = electing;
                 recordChanges();
               }
-            })
-        .thenCompose(unused -> awaitLateReply(reply));
-  }
-
-  /** Keeps the requests to a silent process from accumulating in the adapter. */
-  private CompletableFuture<?> awaitLateReply(CompletableFuture<?> reply) {
-    return timers.awaitReply(reply, LATE_REPLY_TIMEOUT).handle((unused, failure) -> true);
-  }
-
-  private CompletableFuture<?> probeNode(NodeState node) {
-    return recordReply(node, cluster.getStatus(node.name));
+            });
   }
 
   /** Records the node as unreachable at the timeout, and records a later reply all the same. */
-  private CompletableFuture<?> recordReply(NodeState node, CompletableFuture<NodeStatus> reply) {
+  private CompletableFuture<?> probeNode(NodeState node) {
     detectGap();
     long requestNumber = ++requestCount;
+    CompletableFuture<NodeStatus> reply = cluster.getStatus(node.name);
     return timers
         .awaitReply(reply, STATUS_TIMEOUT)
         .handle(

@@ -17,6 +17,7 @@ import org.lossmeter.settings.Action;
 import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.Signal;
 import org.lossmeter.settings.TargetBinding;
+import org.lossmeter.transport.Failures;
 
 /** Runs the steps of one fault in order, ends their effects, and collects their observations. */
 public final class FaultRun {
@@ -257,7 +258,7 @@ public final class FaultRun {
                 step.recordResult(StepObservation.Status.APPLIED, detail);
               } else {
                 step.recordResult(
-                    StepObservation.Status.UNCONFIRMED, Futures.describeFailure(failure));
+                    StepObservation.Status.UNCONFIRMED, Failures.describeFailure(failure));
               }
               if (step.injectsFault()) {
                 lastInjection = step;

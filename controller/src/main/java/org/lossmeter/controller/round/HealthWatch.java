@@ -8,10 +8,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.controller.TrialContext;
-import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.async.Timers;
 import org.lossmeter.core.observation.LoadObservation;
 import org.lossmeter.core.observation.UnplannedFault;
+import org.lossmeter.transport.Failures;
 
 /** Detects that a trial is degraded before its fault, so that it can end and queue again. */
 final class HealthWatch {
@@ -91,7 +91,7 @@ final class HealthWatch {
                             new UnplannedFault(
                                 UnplannedFault.Kind.REPLICATION_DOWN,
                                 primary,
-                                Futures.describeFailure(failure))));
+                                Failures.describeFailure(failure))));
     return replication.thenApply(
         faults ->
             faults.isEmpty() && !hasUnplannedPromotion() ? Optional.empty() : Optional.of(faults));
