@@ -7,6 +7,13 @@
   <includeBaseDirectory>false</includeBaseDirectory>
   <fileSets>
     <fileSet>
+      <directory>src/main/distribution</directory>
+      <outputDirectory>.</outputDirectory>
+      <excludes>
+        <exclude>bin/**</exclude>
+      </excludes>
+    </fileSet>
+    <fileSet>
       <directory>src/main/distribution/bin</directory>
       <outputDirectory>bin</outputDirectory>
       <fileMode>0755</fileMode>
