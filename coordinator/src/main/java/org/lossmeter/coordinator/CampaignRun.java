@@ -1,6 +1,7 @@
 package org.lossmeter.coordinator;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
@@ -87,6 +88,14 @@ public final class CampaignRun {
         }
         return scheduleTrials(fleet, identity);
       }
+    } catch (IOException | UncheckedIOException e) {
+      options
+          .log()
+          .accept(
+              "An I/O error stopped the campaign in "
+                  + directory
+                  + ". Fix its cause, then continue with --resume.");
+      throw e;
     }
   }
 

@@ -41,7 +41,7 @@ public final class Warnings {
             .toList();
     if (!shortfalls.isEmpty()) {
       warnings.add(
-          "load shortfall in %s, where the harness did not send %s of %s"
+          "load shortfall in %s, whose clients did not send %s of %s"
               .formatted(
                   formatCount(shortfalls.size(), "attempt"),
                   formatCount(shortfalls.stream().mapToLong(AttemptEvidence::unsentWrites).sum()),

@@ -11,6 +11,7 @@ import org.lossmeter.core.analysis.FailoverRules;
 import org.lossmeter.core.observation.LoadObservation;
 import org.lossmeter.core.observation.Observations;
 import org.lossmeter.core.observation.RoleHistory;
+import org.lossmeter.core.observation.RoundObservation;
 
 /**
  * The facts, besides its verdict and counts, that a campaign takes from an attempt's recording.
@@ -21,7 +22,8 @@ import org.lossmeter.core.observation.RoleHistory;
  * @param interrupted whether that evidence is the coordinator's cancellation or exit
  * @param recovery whether the fault ended with its original primary in that role again
  * @param measuredRate the writes per second that {@code load.rate: auto} chose
- * @param unsentWrites scheduled writes that the harness failed to send, anywhere in the trial
+ * @param unsentWrites scheduled writes that the harness missed at any time, or that the database
+ *     did not accept before the fault
  * @param servers null if the servers were not observed
  */
 public record AttemptEvidence(
@@ -58,7 +60,12 @@ public record AttemptEvidence(
         observed.filter(AttemptEvidence::endsInRecovery).isPresent(),
         measuredRate,
         load.scheduled(),
-        load.countDropped(),
+        load.countDropped()
+            + observed
+                .flatMap(all -> all.rounds().stream().findFirst())
+                .map(RoundObservation::faultStart)
+                .orElse(load)
+                .skipped(),
         observed
             .map(Observations::servers)
             .filter(servers -> !servers.isEmpty())

@@ -26,6 +26,11 @@ final class RerunCommand {
     StringJoiner command = new StringJoiner(" ").add("./lossmeter trial");
     SettingsLoader.formatOverrides(settings)
         .forEach(override -> command.add("--set").add(quoteArgument(override)));
+    if (settings.database().cluster() != null
+        || settings.fault().steps().stream().anyMatch(step -> step.hook() != null)) {
+      // A recording holds no local path, so the user substitutes the file's name.
+      command.add("--local-config FILE");
+    }
     return Optional.of(
         command.add("--output").add(quoteArgument("out/rerun-" + trial.attemptId())).toString());
   }
