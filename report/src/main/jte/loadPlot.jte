@@ -7,6 +7,12 @@
 <text y="-5">Acks per second, peak ${Numbers.formatCount(plot.peakRate())}</text>
 <rect class="frame" width="${LoadPlot.WIDTH}" height="${LoadPlot.HEIGHT}"/>
 <polygon class="rate" points="${plot.ratePoints()}"/>
+@for(long x : plot.faultPositions())
+<path class="fault" d="M${x} 0v${LoadPlot.HEIGHT}"/>
+@endfor
+@if(!plot.faultPositions().isEmpty())
+<text x="${LoadPlot.WIDTH}" y="-5" text-anchor="end">Dashed: the fault's first step</text>
+@endif
 <g transform="translate(0 72)">
 <text y="-5">Bytes awaiting ledger commit, peak ${Numbers.formatCount(plot.peakBacklogBytes())}</text>
 <rect class="frame" width="${LoadPlot.WIDTH}" height="${LoadPlot.HEIGHT}"/>

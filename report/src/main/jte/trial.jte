@@ -7,6 +7,10 @@
 <header>
   <b>lossmeter trial report</b>
   @if(result.trial() != null)
+    !{var labels = result.trial().labels();}
+    @if(labels.containsKey("profile"))
+      <small>profile ${labels.get("profile")}, campaign ${labels.get("campaign_id")} of ${labels.get("campaign_started_at")}</small>
+    @endif
     <small>attempt ${result.trial().attemptId()}, seed ${result.trial().seed()}, build ${result.trial().buildVersion()}</small>
   @endif
 </header>

@@ -62,7 +62,8 @@ class HtmlReportTest {
   @Test
   void omitsLoadPlotWhenMetricsAreMalformed() throws IOException {
     SyntheticCampaign campaign = runCampaign(SyntheticAttempt.CLEAN);
-    assertThat(campaign.renderReport(ReportFormat.HTML)).contains("Acks per second, peak 60,000");
+    assertThat(campaign.renderReport(ReportFormat.HTML))
+        .contains("Acks per second, peak 60,000", "class=\"fault\" d=\"M250 0");
 
     Files.writeString(campaign.getAttemptDirectory(1).resolve("metrics.json"), "{");
 

@@ -18,13 +18,15 @@ import org.lossmeter.core.Json;
  *
  * @param ratePoints SVG polygon points of acks per second
  * @param backlogPoints SVG polygon points of the bytes appended to the ledger but not yet committed
+ * @param faultPositions the x coordinate of each fault's first step
  */
 public record LoadPlot(
     String ratePoints,
     long peakRate,
     String backlogPoints,
     long peakBacklogBytes,
-    long durationSeconds) {
+    long durationSeconds,
+    List<Long> faultPositions) {
   public static final int WIDTH = 500;
   public static final int HEIGHT = 50;
 
@@ -36,7 +38,7 @@ public record LoadPlot(
    * Returns the plot, or null if {@code metricsFile} is missing, malformed or has under two
    * samples.
    */
-  static @Nullable LoadPlot read(Path metricsFile) throws IOException {
+  static @Nullable LoadPlot read(Path metricsFile, List<Long> faultMillis) throws IOException {
     if (!Files.exists(metricsFile)) {
       return null;
     }
@@ -50,12 +52,16 @@ public record LoadPlot(
     if (intervals.size() < 2) {
       return null;
     }
+    long durationMillis = findPeak(intervals, Interval::endMillis);
     return new LoadPlot(
         tracePolygon(intervals, Interval::rate),
         findPeak(intervals, Interval::rate),
         tracePolygon(intervals, Interval::backlogBytes),
         findPeak(intervals, Interval::backlogBytes),
-        Math.round(findPeak(intervals, Interval::endMillis) / 1000.0));
+        Math.round(durationMillis / 1000.0),
+        faultMillis.stream()
+            .map(millis -> Math.min(WIDTH, WIDTH * millis / durationMillis))
+            .toList());
   }
 
   /** Merges cumulative samples into intervals, each with its mean rate and its highest backlog. */

@@ -2,10 +2,13 @@ package org.lossmeter.report.html;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.core.Format1Migration;
+import org.lossmeter.core.TrialRecord;
 import org.lossmeter.core.TrialResult;
+import org.lossmeter.core.observation.StepObservation;
 import org.lossmeter.report.TrialFiles;
 import org.lossmeter.report.view.TrialView;
 
@@ -19,7 +22,16 @@ public record TrialDetail(
     return new TrialDetail(
         new TrialView(result),
         LossPlot.of(result.lossWindows(), maxPlotSegments),
-        LoadPlot.read(trialDirectory.resolve(TrialFiles.METRICS)));
+        LoadPlot.read(trialDirectory.resolve(TrialFiles.METRICS), listFaultMillis(result.trial())));
+  }
+
+  private static List<Long> listFaultMillis(@Nullable TrialRecord trial) {
+    return trial == null || trial.observations() == null
+        ? List.of()
+        : trial.observations().rounds().stream()
+            .flatMap(round -> round.findFirstInjection().stream())
+            .map(StepObservation::startMillis)
+            .toList();
   }
 
   public boolean hasOmittedRanges() {
