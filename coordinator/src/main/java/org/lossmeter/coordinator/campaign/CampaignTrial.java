@@ -1,9 +1,7 @@
 package org.lossmeter.coordinator.campaign;
 
 import java.time.Duration;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.lossmeter.coordinator.placement.ProcessDemand;
 import org.lossmeter.coordinator.placement.ResourceModel;
 import org.lossmeter.report.rules.Expectation;
 import org.lossmeter.settings.TrialSettings;
@@ -28,9 +26,5 @@ public record CampaignTrial(
 
   public Duration estimateDuration() {
     return ResourceModel.estimateDuration(settings);
-  }
-
-  public List<ProcessDemand> listProcesses() {
-    return ResourceModel.listProcesses(settings);
   }
 }

@@ -13,8 +13,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import org.lossmeter.coordinator.placement.ResourceModel;
-import org.lossmeter.coordinator.placement.Resources;
 import org.lossmeter.report.CampaignBuilder;
 import org.lossmeter.report.CampaignResult;
 import org.lossmeter.report.rules.AttemptSummary;
@@ -29,14 +27,12 @@ final class TrialQueue {
 
   private static final class Entry {
     final CampaignTrial trial;
-    final Resources demand;
     final Set<AttemptKey> running = new HashSet<>();
     final NavigableMap<AttemptKey, AttemptSummary> finished = new TreeMap<>(AttemptKey.ORDER);
     boolean needsAttempt = true;
 
     Entry(CampaignTrial trial) {
       this.trial = trial;
-      this.demand = ResourceModel.sumResources(trial.listProcesses());
     }
   }
 
@@ -74,12 +70,6 @@ final class TrialQueue {
 
   int countQueuedTrials() {
     return (int) entries.values().stream().filter(TrialQueue::isQueued).count();
-  }
-
-  Resources sumDemand(List<CampaignTrial> trials) {
-    return trials.stream()
-        .map(trial -> getEntry(trial.id()).demand)
-        .reduce(Resources.NONE, Resources::plus);
   }
 
   int countPlannedTrials() {
