@@ -89,6 +89,7 @@ class ReconcilerTest {
   void findsNoAnomalyInUnansweredCommitThatIsOnlyLogged() {
     RecordingBuilder builder = new RecordingBuilder().addAbsent(1, 1, 4, Outcome.UNANSWERED);
     builder.log.add(1, 1, 4);
+    builder.formatVersion = TrialRecord.FORMAT_VERSION;
 
     TrialResult result = builder.reconcile();
 

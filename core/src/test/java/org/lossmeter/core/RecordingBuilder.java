@@ -7,13 +7,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
-/** Builds recordings for tests. The default evidence is that of a complete failover under load. */
+/**
+ * Builds recordings for tests. The default evidence is that of a complete failover under load, in
+ * format 1.
+ */
 public final class RecordingBuilder {
   public final Outcomes outcomes = new Outcomes();
   public final IdentitySet state = new IdentitySet();
   public final IdentitySet log = new IdentitySet();
   public final List<Marker> markers = new ArrayList<>();
   public final List<Event> events = new ArrayList<>();
+  public int formatVersion = Format1Migration.FORMAT_VERSION;
   public String attemptId = "00000000000000a1";
   public String buildVersion = BuildInfo.getVersion();
   public String fault = "kill-9";
@@ -51,7 +55,7 @@ public final class RecordingBuilder {
   public Recording build() {
     TrialRecord trial =
         new TrialRecord(
-            TrialRecord.FORMAT_VERSION,
+            formatVersion,
             buildVersion,
             attemptId,
             Map.of(),

@@ -164,9 +164,7 @@ class RecordingTest {
   @Test
   void refusesNewerFormatVersion() throws IOException {
     replaceWithChecksum(
-        "trial.json",
-        "\"format_version\": " + TrialRecord.FORMAT_VERSION,
-        "\"format_version\": 99");
+        "trial.json", "\"format_version\": " + builder.formatVersion, "\"format_version\": 99");
 
     assertThatThrownBy(() -> TrialAnalyzer.analyze(directory))
         .isInstanceOf(UsageException.class)

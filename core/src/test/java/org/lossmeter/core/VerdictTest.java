@@ -61,6 +61,15 @@ class VerdictTest {
   }
 
   @Test
+  void requiresObservationsAfterFormat1() {
+    assertThat(builder.reconcile().verdict()).isEqualTo(Verdict.ZERO_LOSS);
+
+    builder.formatVersion = TrialRecord.FORMAT_VERSION;
+
+    assertThat(builder.reconcile().verdict()).isEqualTo(Verdict.INCONCLUSIVE);
+  }
+
+  @Test
   void allowsTimeoutsPresentUncoveredWritesAndMinimumLoadInZeroLoss() {
     builder
         .addAbsent(1, 101, 110, Outcome.UNANSWERED)

@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.lossmeter.core.Anomaly;
 import org.lossmeter.core.Counts;
+import org.lossmeter.core.Format1Migration;
 import org.lossmeter.core.Invalidity;
 import org.lossmeter.core.Numbers;
 import org.lossmeter.core.Reason;
@@ -51,7 +52,7 @@ public final class VerdictRules {
   public static SortedMap<Reason, String> findReasons(
       Recording recording, Counts counts, List<Anomaly> anomalies) {
     SortedMap<Reason, String> reasons = findCountReasons(counts, anomalies);
-    if (recording.trial().observations() == null) {
+    if (Format1Migration.isFormat1(recording.trial())) {
       Format1Rules.checkEvidence(recording.trial(), counts, reasons);
     } else {
       EvidenceRules.checkEvidence(recording, reasons);
