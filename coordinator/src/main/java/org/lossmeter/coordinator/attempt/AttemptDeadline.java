@@ -20,7 +20,7 @@ final class AttemptDeadline {
   /** Covers set-up, seal and recording. */
   private static final Duration FIXED_ALLOWANCE = Duration.ofMinutes(10);
 
-  private static final Duration RATE_SEARCH_ALLOWANCE = Duration.ofMinutes(10);
+  private static final Duration RATE_SEARCH_ALLOWANCE = Duration.ofMinutes(2);
 
   /** Covers a step that waits for an operator, a hook or a server's start. */
   private static final Duration BLOCKING_STEP_ALLOWANCE = Duration.ofMinutes(5);

@@ -37,6 +37,7 @@ class AttachedInventoryTest {
                     "database.type=redis",
                     "database.cluster=staging",
                     "replication.mode=async",
+                    "replication.ack_point=receive",
                     "failover.detection_timeout=1s",
                     "fault.type=none"));
         if (configureCoordinator) {
