@@ -95,7 +95,7 @@ public final class TrialChecker {
   }
 
   private void checkFault(Optional<FaultObservation> primaryFault) throws IOException {
-    String firstStep = settings.at("/fault/steps/0/name").asText();
+    String firstStep = FaultStart.findFirstStep(settings);
     String haltingStep = findFirstHaltingStep();
     if (primaryFault.isPresent() && REFERENCE_STEP.equals(haltingStep)) {
       primaryFault.get().checkMarkers(files.readMarkers(REFERENCE_STEP), wire.sent, report);

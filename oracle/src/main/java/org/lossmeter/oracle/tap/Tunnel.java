@@ -62,7 +62,8 @@ final class Tunnel {
       decodeReplies(
           receivedFin ? counters.readAcknowledgedBytes() : counters.readTransmittedBytes());
     }
-    upstream.close();
+    // Deferred, so that no new socket reuses the descriptor while its events are still pending.
+    upstream.eventLoop().execute(upstream::close);
     replyDecoder.close();
     List<WriteRange> ranges = recorder.finishRanges();
     if (!ranges.isEmpty()) {
