@@ -36,6 +36,12 @@ public final class EvidenceSummaries {
         .skip(1)
         .forEach(
             promotion -> unplannedFaults.add(promotion.node() + " was promoted before the fault"));
+    observations.finalServers().stream()
+        .filter(server -> !observations.servers().contains(server))
+        .forEach(
+            server ->
+                unplannedFaults.add(
+                    "the version or settings of " + server.node() + " changed after set-up"));
     return new FaultEvidence(
         observations.rounds().stream().allMatch(RoundObservation::completed),
         observations.rounds().stream()

@@ -84,6 +84,13 @@ public final class FailoverRules {
           Reason.UNREAD_PRIMARY,
           "a former primary returned before its successor was read; the primaries were "
               + String.join(", ", succession));
+    } else if (history.mayHidePrimary(
+        faultMillis,
+        read.endMillis(),
+        Durations.parse(settings.at("/failover/detection_timeout").asText("0")).toMillis())) {
+      reasons.put(
+          Reason.UNREAD_PRIMARY,
+          "another primary may have come and gone while no controller observed the cluster");
     }
   }
 

@@ -151,6 +151,41 @@ public final class RoleHistory {
     return false;
   }
 
+  /**
+   * Returns whether a primary may have come and gone unobserved between the two times: the term
+   * rose by more than one across a gap or, without terms, a gap lasted longer than {@code
+   * maxGapMillis}.
+   */
+  public boolean mayHidePrimary(long fromMillis, long untilMillis, long maxGapMillis) {
+    long term = 0;
+    Long gapStartMillis = null;
+    long longestGapMillis = -1;
+    for (State state : states) {
+      if (state.millis() > untilMillis) {
+        break;
+      }
+      if (state.unobserved()) {
+        gapStartMillis = Objects.requireNonNullElse(gapStartMillis, state.millis());
+        continue;
+      }
+      if (gapStartMillis != null && state.millis() > fromMillis) {
+        longestGapMillis = Math.max(longestGapMillis, state.millis() - gapStartMillis);
+      }
+      gapStartMillis = null;
+      for (RoleObservation primary : state.primaries()) {
+        if (longestGapMillis >= 0
+            && (primary.term() == 0
+                ? longestGapMillis > maxGapMillis
+                : primary.term() > term + 1)) {
+          return true;
+        }
+        term = Math.max(term, primary.term());
+        longestGapMillis = -1;
+      }
+    }
+    return false;
+  }
+
   private Optional<State> findLastState(long millis, Predicate<State> condition) {
     return states.stream()
         .filter(state -> state.millis() <= millis && condition.test(state))
