@@ -17,6 +17,7 @@ import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.port.AgentPort;
 import org.lossmeter.core.Event;
 import org.lossmeter.core.observation.StepEffect;
+import org.lossmeter.settings.Action;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.Role;
@@ -33,6 +34,10 @@ final class FakeAgent implements AgentPort {
   final Set<String> exitedProcesses = new TreeSet<>();
   boolean reachable = true;
   boolean faultBegan;
+
+  /** Requests for this action never arrive. */
+  @Nullable Action droppedAction;
+
   @Nullable AttemptProgress progress;
   private final AttemptPlan plan;
   private final FakeScheduler scheduler;
@@ -68,6 +73,9 @@ final class FakeAgent implements AgentPort {
 
   @Override
   public CompletableFuture<Void> applyFault(BoundStep bound) {
+    if (bound.step().action() == droppedAction) {
+      return new CompletableFuture<>();
+    }
     return handleRequest(
         () -> {
           steps.add(bound);

@@ -16,6 +16,7 @@ import org.lossmeter.core.observation.RoleObservation;
 import org.lossmeter.core.observation.RoundObservation;
 import org.lossmeter.core.observation.StepEffect;
 import org.lossmeter.core.observation.StepObservation;
+import org.lossmeter.settings.Action;
 
 class TakeoverTest {
   private static final String STEPS =
@@ -97,6 +98,26 @@ class TakeoverTest {
     assertThat(rate).isBetween(1_000L, 4_000L);
     assertThat(trial.getObservations().rounds().get(0).faultStart().sent())
         .isBetween(rate * 99 / 10, rate * 101 / 10);
+  }
+
+  @Test
+  void successorObservesAFullWindowBeforeAnEarlyFault() {
+    FakeTrial trial = new FakeTrial("fault.at=2s");
+    trial.runAt(1_500, trial::startController);
+
+    RoundObservation round = trial.runRound();
+
+    assertThat(round.faultStart().millis() - round.windowStart().millis()).isEqualTo(5_000);
+  }
+
+  @Test
+  void successorReconnectsANodeThatAnInterruptedPowerCutLeftRunning() {
+    FakeTrial trial = new FakeTrial("fault.type=power-cut");
+    trial.agent.droppedAction = Action.POWER_CUT;
+    trial.runAt(10_500, trial::startController);
+
+    assertThat(trial.runRound().completed()).isFalse();
+    assertThat(trial.agent.revertedMillis).containsOnlyKeys("signal", "link-stall");
   }
 
   @Test

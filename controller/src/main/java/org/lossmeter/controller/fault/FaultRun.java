@@ -173,15 +173,20 @@ public final class FaultRun {
    * ledger, and restarts the dead targets of the steps that {@code restored} selects.
    */
   CompletableFuture<Void> revertSteps(Predicate<StepRun> restored) {
-    List<String> targets =
-        steps.stream()
-            .filter(restored)
-            .flatMap(step -> step.getBoundStep().targets().stream())
-            .distinct()
-            .toList();
-    CompletableFuture<Void> lifted = liftEffects(StepRun::hasLastingEffect);
+    StepInjector injector = new StepInjector(context);
     return CompletableFuture.allOf(
-        lifted, new StepInjector(context).restoreProcesses(idPrefix, targets));
+        liftEffects(StepRun::hasLastingEffect),
+        injector.cancelPowerCuts(
+            idPrefix, listTargets(step -> step.getStep().action() == Action.POWER_CUT)),
+        injector.restoreProcesses(idPrefix + "restore/", listTargets(restored)));
+  }
+
+  private List<String> listTargets(Predicate<StepRun> selected) {
+    return steps.stream()
+        .filter(selected)
+        .flatMap(step -> step.getBoundStep().targets().stream())
+        .distinct()
+        .toList();
   }
 
   /**

@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.lossmeter.agent.BoundStep;
 import org.lossmeter.agent.ProcessStatus;
@@ -85,23 +86,33 @@ final class StepInjector {
   }
 
   /**
-   * Ends the freeze of an interrupted power cut under {@code idPrefix}, restores the links of
-   * {@code processes}, and restarts those that are not running.
+   * Ends the freeze and the silence of those of {@code targets} that an interrupted power cut under
+   * {@code idPrefix} did not kill.
    */
-  CompletableFuture<Void> restoreProcesses(String idPrefix, List<String> processes) {
-    return CompletableFuture.allOf(revertEffects(idPrefix), restoreLinks(processes))
-        .thenCompose(unused -> agents.listProcesses())
+  CompletableFuture<Void> cancelPowerCuts(String idPrefix, List<String> targets) {
+    return revertEffects(idPrefix)
+        .thenCompose(unused -> filterProcesses(targets, ProcessStatus::running))
+        .thenCompose(this::restoreLinks);
+  }
+
+  /** Restarts those of {@code processes} that are not running. */
+  CompletableFuture<Void> restoreProcesses(String id, List<String> processes) {
+    return filterProcesses(processes, process -> !process.running())
         .thenCompose(
-            statuses -> {
-              List<String> stopped =
-                  statuses.values().stream()
-                      .filter(process -> !process.running() && processes.contains(process.name()))
-                      .map(ProcessStatus::name)
-                      .toList();
-              return sendStep(
-                  new BoundStep(
-                      idPrefix + "restore/", FaultStep.of(Action.RESTART), stopped, List.of()));
-            });
+            dead -> applyStep(new BoundStep(id, FaultStep.of(Action.RESTART), dead, List.of())));
+  }
+
+  private CompletableFuture<List<String>> filterProcesses(
+      List<String> names, Predicate<ProcessStatus> condition) {
+    return agents
+        .listProcesses()
+        .thenApply(
+            statuses ->
+                statuses.values().stream()
+                    .filter(condition)
+                    .map(ProcessStatus::name)
+                    .filter(names::contains)
+                    .toList());
   }
 
   private CompletableFuture<Set<AgentPort>> revertEffects(String idPrefix) {

@@ -11,7 +11,9 @@ final class LoadWindow {
   private static final long LENGTH_MILLIS = 5_000;
 
   /** A longer window could hide an idle primary just before the fault, so it is marked again. */
-  private static final long MAX_LENGTH_MILLIS = 7_500;
+  private static final long MAX_LENGTH_MILLIS = 5_500;
+
+  private static final long MAX_START_DELAY_MILLIS = 100;
 
   private final TrialContext context;
   private long startMillis;
@@ -24,14 +26,23 @@ final class LoadWindow {
 
   /**
    * Marks the window of an injection at {@code injectionMillis}, but not before {@code
-   * earliestMillis}, and completes at its end. A window that starts late keeps its length.
+   * earliestMillis}, and completes at its end. A window that starts late gets the full length,
+   * because it no longer covers all of the load.
    */
   CompletableFuture<Void> runWindow(long earliestMillis, long injectionMillis) {
     long lengthMillis = Math.min(LENGTH_MILLIS, injectionMillis - earliestMillis);
     return context
         .clock()
         .awaitTime(injectionMillis - lengthMillis)
-        .thenCompose(unused -> cancelled ? Futures.createCompleted() : markAndWait(lengthMillis));
+        .thenCompose(
+            unused -> {
+              boolean late =
+                  context.clock().getMillis()
+                      > injectionMillis - lengthMillis + MAX_START_DELAY_MILLIS;
+              return cancelled
+                  ? Futures.createCompleted()
+                  : markAndWait(late ? LENGTH_MILLIS : lengthMillis);
+            });
   }
 
   /**

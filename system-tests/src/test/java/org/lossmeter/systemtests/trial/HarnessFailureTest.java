@@ -71,6 +71,23 @@ class HarnessFailureTest {
   }
 
   @Test
+  void takeoverDuringTheFaultKeepsItsStepsAndCountsItsLoss() throws Exception {
+    try (RunningTrial trial =
+        new RunningTrial(
+            directory,
+            "replication.mode=async",
+            "fault.type=split-brain",
+            "harness_faults=[{steps: [{action: wait, duration: 1s}, {action: signal, signal: kill, target: controller}]}]")) {
+      assertThat(trial.awaitResult(3).get("reasons").toString())
+          .contains("fault_interrupted")
+          .doesNotContain("fault_missed");
+      assertThat(
+              trial.readJson("recording/trial.json").at("/fault_evidence/steps/0/action").asText())
+          .isEqualTo("link-stall");
+    }
+  }
+
+  @Test
   void interruptLeavesNoProcess() throws Exception {
     try (RunningTrial trial =
         new RunningTrial(directory, "fault.type=pause", "load.duration=10m")) {
