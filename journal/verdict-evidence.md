@@ -17,7 +17,7 @@ by reasoning on the failing inputs; only the chosen ones were built.
 | Question | Rejected | Chosen |
 |---|---|---|
 | What is a failover? | A higher term. A restart raises it, and an external tool has none | The node that was read is not the one that was primary at the step `fault` |
-| When has a former primary returned? | Whenever it is writable again. A resumed or restarted primary is writable for a moment in `pause` and under Sentinel, although its successor stays and is read | When it is the only writable node |
+| When has a former primary returned? | Whenever it is writable again. A resumed or restarted primary is writable for a moment in `pause` and under Sentinel, although its successor stays and is read | When it is the only writable node or has the highest term |
 | Does silence undo settling? | Always. A status request that times out during a read of 200 million rows would discard the trial | Only before the settle time has passed. An election or a second primary always does |
 | Which peers must a link step affect? | Bytes held on every pair. An async MySQL replica sends nothing to its primary, so an inbound stall could never pass | A connection under the rule on every pair that carries traffic, both ends running, and bytes held for the target |
 | How are pairs counted? | One rule per pair: 80,000 rules for `split-brain` with 400 workers | One counter per rule and direction, created when a connection first matches |
@@ -30,6 +30,10 @@ was alive. The agent reports that separately.
 The 90% rule alone passes a primary whose clients were cut off for the last 400 ms, which is all that an async
 primary needs to lose nothing. A harness fault that stalls or resets client links inside the window therefore
 gives `under_load`.
+
+The first version of the rule on returning primaries was wrong twice, and 30,000 simulated trials found both. A
+former primary took over while its isolated successor stayed writable (273 acks hidden), and another held the role
+for 41 ms between two probes (31 hidden). The highest term and skipped terms now count.
 
 ## Unknown failover tools
 

@@ -111,20 +111,23 @@ public final class RoleHistory {
 
   /**
    * Returns the nodes that held the primary's role in turn, from the one at {@code fromMillis}. A
-   * former primary that is writable again counts only once it is the only writable node.
+   * former primary that is writable again counts only once it is the only writable node or has the
+   * highest term.
    */
   public List<String> listSuccession(long fromMillis, long untilMillis) {
     List<String> succession = new ArrayList<>();
     findLastPrimary(fromMillis).ifPresent(primary -> succession.add(primary.node()));
+    long highestTerm = 0;
     for (State state : states) {
-      if (state.millis() > fromMillis && state.millis() <= untilMillis) {
-        for (RoleObservation primary : state.primaries()) {
-          int lastIndex = succession.lastIndexOf(primary.node());
-          if (lastIndex < 0
-              || (state.primaries().size() == 1 && lastIndex < succession.size() - 1)) {
-            succession.add(primary.node());
-          }
+      for (RoleObservation primary : state.primaries()) {
+        int lastIndex = succession.lastIndexOf(primary.node());
+        boolean tookOver = state.primaries().size() == 1 || primary.term() > highestTerm;
+        if (state.millis() > fromMillis
+            && state.millis() <= untilMillis
+            && (lastIndex < 0 || (tookOver && lastIndex < succession.size() - 1))) {
+          succession.add(primary.node());
         }
+        highestTerm = Math.max(highestTerm, primary.term());
       }
     }
     return succession;
@@ -152,38 +155,36 @@ public final class RoleHistory {
   }
 
   /**
-   * Returns whether a primary may have come and gone unobserved between the two times: the term
-   * rose by more than one across a gap or, without terms, a gap lasted longer than {@code
-   * maxGapMillis}.
+   * Returns whether a former primary may have returned unobserved between the two times: terms were
+   * skipped or, without terms, a gap in the observations lasted longer than {@code maxGapMillis}.
    */
   public boolean mayHidePrimary(long fromMillis, long untilMillis, long maxGapMillis) {
-    long term = 0;
-    Long gapStartMillis = null;
-    long longestGapMillis = -1;
-    for (State state : states) {
-      if (state.millis() > untilMillis) {
-        break;
-      }
-      if (state.unobserved()) {
-        gapStartMillis = Objects.requireNonNullElse(gapStartMillis, state.millis());
-        continue;
-      }
-      if (gapStartMillis != null && state.millis() > fromMillis) {
-        longestGapMillis = Math.max(longestGapMillis, state.millis() - gapStartMillis);
-      }
-      gapStartMillis = null;
-      for (RoleObservation primary : state.primaries()) {
-        if (longestGapMillis >= 0
-            && (primary.term() == 0
-                ? longestGapMillis > maxGapMillis
-                : primary.term() > term + 1)) {
-          return true;
-        }
-        term = Math.max(term, primary.term());
-        longestGapMillis = -1;
-      }
+    RoleObservation first = findLastPrimary(fromMillis).orElse(null);
+    if (first == null || first.term() == 0) {
+      return measureLongestGap(fromMillis, untilMillis) > maxGapMillis;
     }
-    return false;
+    TreeMap<Long, String> nodeByTerm = new TreeMap<>(Map.of(first.term(), first.node()));
+    listPromotions(fromMillis, untilMillis).stream()
+        .filter(promotion -> promotion.term() > first.term())
+        .forEach(promotion -> nodeByTerm.put(promotion.term(), promotion.node()));
+    long termCount = nodeByTerm.lastKey() - first.term() + 1;
+    // One unseen term between two different nodes cannot be a return.
+    boolean singleFailover =
+        termCount == 3 && !nodeByTerm.lastEntry().getValue().equals(first.node());
+    return termCount > nodeByTerm.size() && !singleFailover;
+  }
+
+  private long measureLongestGap(long fromMillis, long untilMillis) {
+    long longestMillis = 0;
+    Long startMillis = null;
+    for (State state : states) {
+      if (startMillis != null && state.millis() > fromMillis && startMillis <= untilMillis) {
+        longestMillis = Math.max(longestMillis, state.millis() - startMillis);
+      }
+      startMillis =
+          state.unobserved() ? Objects.requireNonNullElse(startMillis, state.millis()) : null;
+    }
+    return longestMillis;
   }
 
   private Optional<State> findLastState(long millis, Predicate<State> condition) {

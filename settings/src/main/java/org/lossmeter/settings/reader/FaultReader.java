@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.lossmeter.core.Durations;
 import org.lossmeter.core.Marker;
@@ -92,9 +93,11 @@ public final class FaultReader {
     return new FaultSettings(label, presetSteps, direction, duration, offset, requiresFailover);
   }
 
-  /** Returns the default of {@code fault.requires_failover}. */
+  /**
+   * Returns the default of {@code fault.requires_failover}: false if the primary may return first.
+   */
   static boolean requiresFailover(String faultType) {
-    return !faultType.equals("crash-restart");
+    return !Set.of("crash-restart", "double-failure", "cluster-power-cut").contains(faultType);
   }
 
   HarnessFault readHarnessFault(Value value) {
