@@ -2,6 +2,7 @@ package org.lossmeter.adapters.builtin;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.io.InputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,7 +14,6 @@ import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.lossmeter.adapter.LogCoverage;
 import org.lossmeter.adapter.RowReader;
-import org.lossmeter.adapters.resp.RespClient;
 import org.lossmeter.core.RowSink;
 import org.lossmeter.database.format.ByteReader;
 import org.lossmeter.database.format.Frames;
@@ -94,7 +94,7 @@ final class BuiltinRowReader implements RowReader {
   }
 
   private Snapshot requestSnapshot(String node, String fileName) throws IOException {
-    try (RespClient client = openConnection(node)) {
+    try (NodeConnection client = openConnection(node)) {
       return Snapshot.readFrom(
           new ByteReader(
               client.executeCommand(List.of(Command.SNAPSHOT.name(), fileName), TIMEOUT)));
@@ -152,14 +152,14 @@ final class BuiltinRowReader implements RowReader {
    */
   private long readRange(String node, List<String> request, FrameDecoder decoder, RowSink sink)
       throws IOException {
-    try (RespClient client = openConnection(node)) {
+    try (NodeConnection client = openConnection(node)) {
       client.executeCommand(request, TIMEOUT);
+      InputStream export = client.openRemainingStream();
       byte[] buffer = new byte[INITIAL_BUFFER_BYTES];
       int bufferedBytes = 0;
       long rowCount = 0;
       while (!Thread.currentThread().isInterrupted()) {
-        int readBytes =
-            client.getInputStream().read(buffer, bufferedBytes, buffer.length - bufferedBytes);
+        int readBytes = export.read(buffer, bufferedBytes, buffer.length - bufferedBytes);
         if (readBytes < 0) {
           break;
         }
@@ -206,7 +206,7 @@ final class BuiltinRowReader implements RowReader {
     return rowCount;
   }
 
-  private RespClient openConnection(String node) throws IOException {
-    return RespClient.connect(plan.getProcess(node).address(), plan.token(), TIMEOUT);
+  private NodeConnection openConnection(String node) throws IOException {
+    return NodeConnection.connect(plan.getProcess(node).address(), plan.token(), TIMEOUT);
   }
 }

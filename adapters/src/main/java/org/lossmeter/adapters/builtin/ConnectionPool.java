@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.agrona.CloseHelper;
 import org.lossmeter.adapter.AdapterContext;
-import org.lossmeter.adapters.resp.RespClient;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,7 +17,7 @@ final class ConnectionPool implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionPool.class);
 
   private final AdapterContext context;
-  private final Map<String, RespClient> idleClients = new ConcurrentHashMap<>();
+  private final Map<String, NodeConnection> idleClients = new ConcurrentHashMap<>();
 
   ConnectionPool(AdapterContext context) {
     this.context = context;
@@ -29,7 +28,7 @@ final class ConnectionPool implements AutoCloseable {
    * of the node, the command is sent again on a new one, so it must be safe to repeat.
    */
   byte[] executeCommand(String node, List<String> arguments, Duration timeout) throws IOException {
-    RespClient idleClient = idleClients.remove(node);
+    NodeConnection idleClient = idleClients.remove(node);
     if (idleClient != null) {
       try {
         return executeAndRelease(node, idleClient, arguments, timeout);
@@ -37,8 +36,8 @@ final class ConnectionPool implements AutoCloseable {
         LOGGER.debug("Reconnecting to {}", node, e);
       }
     }
-    RespClient client =
-        RespClient.connect(context.resolveEndpoint(node), context.plan().token(), timeout);
+    NodeConnection client =
+        NodeConnection.connect(context.resolveEndpoint(node), context.plan().token(), timeout);
     return executeAndRelease(node, client, arguments, timeout);
   }
 
@@ -48,7 +47,8 @@ final class ConnectionPool implements AutoCloseable {
   }
 
   private byte[] executeAndRelease(
-      String node, RespClient client, List<String> arguments, Duration timeout) throws IOException {
+      String node, NodeConnection client, List<String> arguments, Duration timeout)
+      throws IOException {
     boolean pooled = false;
     try {
       byte[] reply = client.executeCommand(arguments, timeout);
