@@ -6,6 +6,7 @@ import java.util.List;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapter.ObservingClusterAdmin;
+import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapters.SettingConflict;
 import org.lossmeter.core.ProbeCodec;
 import org.lossmeter.core.observation.ServerObservation;
@@ -35,6 +36,10 @@ class RedisObserver implements ObservingClusterAdmin {
     if (hasSentinel()) {
       confirmPrimary(nodes.get(0));
       new Sentinel(plan, connector).startMonitoring(nodes.get(0));
+    } else if (plan.settings().database().cluster() != null) {
+      for (String node : nodes) {
+        confirmPlainConnection(node);
+      }
     }
   }
 
@@ -98,6 +103,20 @@ class RedisObserver implements ObservingClusterAdmin {
                         "SKIPME",
                         "yes"))
             .toList());
+  }
+
+  private void confirmPlainConnection(String node) throws IOException {
+    try {
+      connector.queryInfo(node);
+    } catch (IOException e) {
+      if (!(e instanceof PermanentSetupException)
+          && TlsDetection.isTlsPort(
+              plan.getProcess(node).address(), RedisConnector.STATUS_TIMEOUT)) {
+        throw new PermanentSetupException(
+            node + " requires TLS, which this adapter does not support", e);
+      }
+      throw e;
+    }
   }
 
   private RedisConfiguration queryConfiguration(String node) throws IOException {

@@ -2,6 +2,7 @@ package org.lossmeter.adapters.redis;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThatCode;
 import static org.awaitility.Awaitility.await;
 import static org.lossmeter.adapters.server.ServerCluster.NODE_1;
 import static org.lossmeter.adapters.server.ServerCluster.NODE_2;
@@ -26,7 +27,9 @@ import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapter.Position;
 import org.lossmeter.adapters.resp.RecordingListener;
 import org.lossmeter.adapters.server.ServerCluster;
+import org.lossmeter.adapters.server.ServerPrograms;
 import org.lossmeter.core.UsageException;
+import org.lossmeter.settings.Endpoint;
 import org.lossmeter.settings.SettingsLoader;
 import org.lossmeter.settings.TrialSettings;
 
@@ -176,6 +179,34 @@ class RedisReplicationTest {
     cluster.assertAttachRefused("database-3 has appendonly=no", login);
     connector.runQuery(NODE_2, TIMEOUT, jedis -> jedis.aclSetUser("default", "-config"));
     cluster.assertAttachRefused("database-2 has appendfsync=unknown", login);
+  }
+
+  @Test
+  void shouldRefuseToAttachToATlsPort() throws IOException {
+    cluster.startCluster(directory, "redis");
+    Path file = directory.resolve(NODE_3 + "-data/server/tls.pem");
+    assumeThatCode(
+            () ->
+                ServerPrograms.runProgram(
+                    List.of(
+                        "sh",
+                        "-c",
+                        "redis-cli --help 2>&1 | grep -q -e --tls && openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=test -keyout - >\"$0\"",
+                        file.toString())))
+        .doesNotThrowAnyException();
+    Endpoint address = cluster.getContext().plan().getProcess(NODE_3).address();
+    cluster.killNode(NODE_3);
+    String options =
+        "--port 0 --tls-auth-clients no --tls-cert-file tls.pem --tls-key-file tls.pem --tls-port ";
+    cluster.startProcess(NODE_3, (options + address.port()).split(" ", -1));
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () -> assertThat(cluster.getLogFile(NODE_3)).content().contains("Ready to accept"));
+
+    cluster.assertAttachRefused(
+        "database-3 requires TLS",
+        new DatabaseLogin("default", cluster.getContext().plan().token()));
   }
 
   private RecordingListener sendUnreplicatedWrite() throws IOException {

@@ -174,7 +174,7 @@ public final class ServerCluster implements AfterEachCallback {
         .untilAsserted(() -> admin.getStatus(node));
   }
 
-  private Process startProcess(String node, String... extraArguments) throws IOException {
+  public Process startProcess(String node, String... extraArguments) throws IOException {
     int incarnation =
         configurations.containsKey(node) ? configurations.get(node).incarnation() + 1 : 1;
     Path runtimeDirectory = Files.createDirectories(directory.resolve(node));

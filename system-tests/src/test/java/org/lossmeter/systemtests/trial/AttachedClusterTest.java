@@ -113,6 +113,15 @@ class AttachedClusterTest {
     }
   }
 
+  @Test
+  void refusesToCertifyFsyncOnServersWithoutAnAppendOnlyFile() throws IOException {
+    try (RunningTrial trial = startTrial("fault.type=none", "replication.ack_point=fsync")) {
+      assertThat(trial.awaitResult(4).get("reasons").toString())
+          .contains("has appendonly=no")
+          .doesNotContain("timed out");
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({
     "fault.type=kill-9, only external",
@@ -136,7 +145,8 @@ class AttachedClusterTest {
                     "--local-config=local.yaml",
                     "database.type=redis",
                     "database.cluster=staging",
-                    "replication.ack_point=receive"),
+                    "replication.ack_point=receive",
+                    "failover.detection_timeout=3s"),
                 Stream.of(settings))
             .toArray(String[]::new));
   }
