@@ -25,8 +25,8 @@ public interface ClusterAdmin extends AutoCloseable {
 
   /**
    * Returns the version and the durability and replication settings that {@code node} reports.
-   * Equal configurations give equal settings in every trial: they hold no port, path, node name or
-   * secret.
+   * Equal configurations give equal settings in every trial and role: they hold no port, path, node
+   * name or secret.
    */
   default ServerObservation describeServer(String node) throws IOException {
     throw new PermanentSetupException("the adapter cannot read the settings of " + node);

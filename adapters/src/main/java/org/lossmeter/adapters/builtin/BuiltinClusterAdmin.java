@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.lossmeter.adapter.AdapterContext;
@@ -103,12 +102,10 @@ final class BuiltinClusterAdmin implements ClusterAdmin {
     requestReport(node, Command.STALLAPPLY, List.of(stalled));
   }
 
-  /** A node runs this build and takes its other settings from the attempt's plan. */
+  /** A node runs this build and takes its settings from the attempt's plan, so it reports none. */
   @Override
-  public ServerObservation describeServer(String node) throws IOException {
-    String mode = requestReport(node, Command.STATUS, List.of()).effectiveMode().getLabel();
-    return new ServerObservation(
-        node, DatabaseSettings.BUILTIN_TYPE, new TreeMap<>(Map.of("mode", mode)));
+  public ServerObservation describeServer(String node) {
+    return new ServerObservation(node, DatabaseSettings.BUILTIN_TYPE, new TreeMap<>());
   }
 
   @Override

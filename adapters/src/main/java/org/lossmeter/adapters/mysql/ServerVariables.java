@@ -43,7 +43,6 @@ record ServerVariables(Map<String, String> values, Map<String, String> serverNam
       List.of(
           TIMEOUT,
           WAIT_NO_REPLICA,
-          WAIT_COUNT,
           SYNC_RELAY_LOG,
           "binlog_format",
           "gtid_mode",

@@ -111,7 +111,8 @@ class PostgresqlObserver implements ObservingClusterAdmin {
             new ServerObservation(
                 node,
                 session.queryText("SHOW server_version"),
-                ServerConfiguration.queryConfiguration(session).listSettings()));
+                ServerConfiguration.queryConfiguration(session)
+                    .listSettings(plan.settings().replication().mode())));
   }
 
   /** A commit that waits for a standby is invisible until its session ends. */

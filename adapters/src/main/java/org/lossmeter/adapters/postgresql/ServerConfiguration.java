@@ -13,6 +13,7 @@ import org.lossmeter.adapters.SettingConflict;
 import org.lossmeter.adapters.sql.SqlRow;
 import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.settings.AckPoint;
+import org.lossmeter.settings.ReplicationMode;
 import org.lossmeter.settings.TrialSettings;
 
 /**
@@ -57,12 +58,14 @@ record ServerConfiguration(
         parameters, awaitedCount, PatroniSettings.querySettings(session));
   }
 
-  /** Returns the parameters together with Patroni's settings. */
-  SortedMap<String, String> listSettings() {
+  /** Returns the parameters that a failover does not change, together with Patroni's settings. */
+  SortedMap<String, String> listSettings(ReplicationMode mode) {
     SortedMap<String, String> settings = new TreeMap<>(parameters);
     if (patroni != null) {
       settings.putAll(patroni.values());
-      // It differs by role, and follows from Patroni's settings.
+    }
+    // Patroni sets it by role, and in sync mode its count follows the surviving standbys.
+    if (patroni != null || mode == ReplicationMode.SYNC) {
       settings.remove(ServerParameters.STANDBY_NAMES);
     }
     return settings;

@@ -48,6 +48,8 @@ record RedisConfiguration(SortedMap<String, String> parameters) {
         ServerInfo.parseReply(jedis.info()).getText("aof_enabled").equals("1") ? "yes" : "no");
     REPORTED_NAMES.forEach(name -> parameters.put(name, ClusterAdmin.UNKNOWN_VALUE));
     try {
+      // INFO shows the file as off during a full resynchronization.
+      parameters.putAll(jedis.configGet(APPEND_ONLY));
       REPORTED_NAMES.forEach(name -> parameters.putAll(jedis.configGet(name)));
     } catch (JedisDataException e) {
       if (!RedisConnector.isPermanent(e)) {

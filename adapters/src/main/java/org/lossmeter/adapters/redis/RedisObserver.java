@@ -23,6 +23,7 @@ class RedisObserver implements ObservingClusterAdmin {
   final AttemptPlan plan;
   final RedisConnector connector;
   final List<String> nodes;
+  private volatile boolean propagationConfirmed;
 
   RedisObserver(AdapterContext context) {
     plan = context.plan();
@@ -161,7 +162,17 @@ class RedisObserver implements ObservingClusterAdmin {
         throw new IOException(node + " is not replicating from " + primary);
       }
     }
-    // After a full resynchronization, a replica is "online" up to a second before it gets commands.
+    if (!propagationConfirmed) {
+      confirmPropagation(primary);
+      propagationConfirmed = true;
+    }
+  }
+
+  /**
+   * After a full resynchronization, a replica is "online" up to a second before it gets commands.
+   * Not repeated under load, where waiting for the replicas would hide their lag from a fault.
+   */
+  private void confirmPropagation(String primary) throws IOException {
     long confirmationCount =
         connector.runQuery(
             primary,

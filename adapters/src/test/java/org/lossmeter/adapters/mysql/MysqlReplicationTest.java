@@ -27,6 +27,7 @@ import org.lossmeter.adapter.Position;
 import org.lossmeter.adapters.resp.RecordingListener;
 import org.lossmeter.adapters.server.ServerCluster;
 import org.lossmeter.core.RowSink;
+import org.lossmeter.core.observation.ServerObservation;
 
 /**
  * Takes one real cluster through three failovers, because starting a cluster takes many seconds.
@@ -38,7 +39,9 @@ class MysqlReplicationTest {
   @ValueSource(strings = {"mysql", "mariadb"})
   void onlyDiscardedBacklogIsLost(String type, @TempDir Path directory) throws IOException {
     cluster.startCluster(directory, type);
+    ServerObservation asReplica = cluster.getAdmin().describeServer(NODE_2);
     checkPromotionWaitsForAStalledApplier();
+    assertThat(cluster.getAdmin().describeServer(NODE_2)).isEqualTo(asReplica);
     checkPromotionDiscardsBacklog();
     checkIncompleteLogReadFails();
     checkDemotionNeverAcknowledgesWaitingCommit();

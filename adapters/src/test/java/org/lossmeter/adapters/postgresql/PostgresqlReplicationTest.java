@@ -28,6 +28,7 @@ import org.lossmeter.adapters.resp.RecordingListener;
 import org.lossmeter.adapters.server.ServerCluster;
 import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.sql.SqlSessionPool;
+import org.lossmeter.core.observation.ServerObservation;
 import org.lossmeter.settings.AttemptPlan;
 
 class PostgresqlReplicationTest {
@@ -50,7 +51,10 @@ class PostgresqlReplicationTest {
     cluster.killNode(NODE_1);
 
     admin.setApplyStalled(NODE_2, false);
+    ServerObservation asStandby = admin.describeServer(NODE_2);
     promoteSecondNode();
+
+    assertThat(admin.describeServer(NODE_2)).isEqualTo(asStandby);
 
     assertThat(cluster.readValues(NODE_2)).containsExactly("unapplied");
   }
