@@ -23,10 +23,10 @@ import org.lossmeter.database.log.LogRecords;
 import org.lossmeter.database.log.WriteAheadLog;
 import org.lossmeter.database.protocol.Command;
 import org.lossmeter.database.protocol.Snapshot;
-import org.lossmeter.database.runtime.IoFutures;
 import org.lossmeter.database.state.StateDecoder;
 import org.lossmeter.database.state.StateStore;
 import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.transport.IoFutures;
 
 /**
  * Reads a node's state or log over several connections at once. The work is divided by file range,

@@ -3,7 +3,7 @@ package org.lossmeter.adapters.resp;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.util.List;
-import org.lossmeter.database.protocol.Resp;
+import org.lossmeter.transport.Resp;
 
 /** Parses the replies to a dialect's setup commands and to {@code INFO replication}. */
 final class RespHandshake {

@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.WriteConnection;
 import org.lossmeter.adapter.WriteListener;
 import org.lossmeter.core.Outcome;
-import org.lossmeter.database.protocol.Resp;
 import org.lossmeter.transport.ReplyDelivery;
+import org.lossmeter.transport.Resp;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

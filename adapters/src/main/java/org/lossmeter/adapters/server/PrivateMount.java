@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
-import org.lossmeter.database.runtime.IoFutures;
+import org.lossmeter.transport.IoFutures;
 
 /**
  * A mount in a namespace of its own. A child process holds the namespace until its standard input

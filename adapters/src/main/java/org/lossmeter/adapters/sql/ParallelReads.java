@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import org.lossmeter.database.runtime.IoFutures;
+import org.lossmeter.transport.IoFutures;
 
 /** Runs the partitions of a final read concurrently. */
 public final class ParallelReads {

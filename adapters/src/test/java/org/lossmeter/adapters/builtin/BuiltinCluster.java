@@ -16,7 +16,6 @@ import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.ClusterAdmin;
 import org.lossmeter.core.Event;
 import org.lossmeter.database.DatabaseServer;
-import org.lossmeter.database.protocol.Resp;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.Endpoint;
 import org.lossmeter.settings.LocalConfiguration;
@@ -29,6 +28,7 @@ import org.lossmeter.transport.Dialer;
 import org.lossmeter.transport.EventLog;
 import org.lossmeter.transport.LinkTable;
 import org.lossmeter.transport.ProcessContext;
+import org.lossmeter.transport.Resp;
 import redis.clients.jedis.DefaultJedisClientConfig;
 import redis.clients.jedis.Jedis;
 

@@ -21,7 +21,7 @@ import org.lossmeter.adapter.ClusterAdmin;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapter.Position;
 import org.lossmeter.core.EventKinds;
-import org.lossmeter.database.protocol.Resp;
+import org.lossmeter.transport.Resp;
 
 /** Role changes through {@link ClusterAdmin}, on real sockets. */
 class BuiltinReplicationTest {

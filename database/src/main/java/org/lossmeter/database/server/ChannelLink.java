@@ -18,10 +18,10 @@ import org.lossmeter.database.format.ByteWriter;
 import org.lossmeter.database.format.Frames;
 import org.lossmeter.database.format.MalformedDataException;
 import org.lossmeter.database.protocol.Command;
-import org.lossmeter.database.protocol.Resp;
 import org.lossmeter.database.replication.PrimaryRole;
 import org.lossmeter.database.runtime.Link;
 import org.lossmeter.transport.ProcessContext;
+import org.lossmeter.transport.Resp;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

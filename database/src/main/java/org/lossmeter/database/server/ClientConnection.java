@@ -16,11 +16,11 @@ import org.lossmeter.database.format.ByteReader;
 import org.lossmeter.database.format.ByteWriter;
 import org.lossmeter.database.format.MalformedDataException;
 import org.lossmeter.database.protocol.RequestParser;
-import org.lossmeter.database.protocol.Resp;
 import org.lossmeter.database.replication.WriteSession;
-import org.lossmeter.database.runtime.IoFutures;
 import org.lossmeter.database.runtime.IoTask;
 import org.lossmeter.database.state.ListRange;
+import org.lossmeter.transport.IoFutures;
+import org.lossmeter.transport.Resp;
 
 /**
  * One client's requests and replies, in order. Writes are pipelined. Any other request waits until

@@ -10,11 +10,11 @@ import java.util.List;
 import java.util.Set;
 import org.lossmeter.database.format.ByteSlices;
 import org.lossmeter.database.protocol.Command;
-import org.lossmeter.database.protocol.Resp;
 import org.lossmeter.database.replication.DatabaseNode;
 import org.lossmeter.database.replication.PrimaryRole;
 import org.lossmeter.database.runtime.RefusedCommandException;
 import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.transport.Resp;
 
 /** Authenticates connections and routes their requests. Confined to the event loop. */
 public final class CommandDispatcher {

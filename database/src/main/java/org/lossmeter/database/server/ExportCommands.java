@@ -10,11 +10,11 @@ import org.lossmeter.database.format.ByteSlices;
 import org.lossmeter.database.format.ByteWriter;
 import org.lossmeter.database.log.LogPosition;
 import org.lossmeter.database.log.WriteAheadLog;
-import org.lossmeter.database.protocol.Resp;
 import org.lossmeter.database.protocol.Snapshot;
 import org.lossmeter.database.replication.DatabaseNode;
 import org.lossmeter.database.state.StateStore;
 import org.lossmeter.storage.StorageFile;
+import org.lossmeter.transport.Resp;
 
 /**
  * Bulk reads. {@code SNAPSHOT} divides a file into parts of similar size, whatever the key skew,

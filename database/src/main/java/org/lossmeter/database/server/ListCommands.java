@@ -9,11 +9,11 @@ import java.util.Arrays;
 import java.util.List;
 import org.lossmeter.database.format.ByteSlices;
 import org.lossmeter.database.protocol.RequestParser;
-import org.lossmeter.database.protocol.Resp;
 import org.lossmeter.database.replication.PrimaryRole;
 import org.lossmeter.database.runtime.RefusedCommandException;
 import org.lossmeter.database.state.ListRange;
 import org.lossmeter.database.state.StateStore;
+import org.lossmeter.transport.Resp;
 
 /** {@code RPUSH}, {@code LRANGE} and {@code SCAN}. */
 final class ListCommands {

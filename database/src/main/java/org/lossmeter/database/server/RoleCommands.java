@@ -8,13 +8,13 @@ import java.util.stream.IntStream;
 import org.lossmeter.core.Json;
 import org.lossmeter.database.format.ByteSlices;
 import org.lossmeter.database.protocol.Command;
-import org.lossmeter.database.protocol.Resp;
 import org.lossmeter.database.replication.DatabaseNode;
 import org.lossmeter.database.replication.NodeReport;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.Endpoint;
 import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.Role;
+import org.lossmeter.transport.Resp;
 
 /** The commands that report or change a node's role. */
 final class RoleCommands {

@@ -16,10 +16,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.database.runtime.BackgroundWorker;
-import org.lossmeter.database.runtime.IoFutures;
 import org.lossmeter.database.runtime.IoTask;
 import org.lossmeter.database.runtime.Scheduler;
 import org.lossmeter.transport.EventLoops;
+import org.lossmeter.transport.IoFutures;
 
 /**
  * The threads of a database process: one event loop that owns the node and its connections,

@@ -6,9 +6,9 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.database.runtime.BackgroundWorker;
-import org.lossmeter.database.runtime.IoFutures;
 import org.lossmeter.database.runtime.IoTask;
 import org.lossmeter.database.runtime.Scheduler;
+import org.lossmeter.transport.IoFutures;
 
 /** A {@link BackgroundWorker} on a real thread. */
 final class ThreadWorker implements BackgroundWorker {

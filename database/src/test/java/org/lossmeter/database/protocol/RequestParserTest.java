@@ -19,6 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.database.format.ByteSlices;
 import org.lossmeter.database.format.MalformedDataException;
+import org.lossmeter.transport.Resp;
 
 class RequestParserTest {
   private static final int MAX_BYTES = 1000;

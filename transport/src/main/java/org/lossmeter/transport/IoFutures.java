@@ -1,4 +1,4 @@
-package org.lossmeter.database.runtime;
+package org.lossmeter.transport;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;

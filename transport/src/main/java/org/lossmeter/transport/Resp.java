@@ -1,4 +1,4 @@
-package org.lossmeter.database.protocol;
+package org.lossmeter.transport;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
