@@ -25,6 +25,12 @@ public final class IdentitySet {
     rangesByClient.putIfAbsent(clientId, ranges);
   }
 
+  /** Adds the members of {@code other}, and shares its range set for each client that is new. */
+  void addAll(IdentitySet other) {
+    other.rangesByClient.forEach(
+        (clientId, ranges) -> rangesByClient.merge(clientId, ranges, RangeSet::union));
+  }
+
   /**
    * Returns the client's sequence numbers, empty for an unknown client. Callers must not modify
    * them.

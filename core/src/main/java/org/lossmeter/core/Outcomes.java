@@ -50,18 +50,23 @@ public final class Outcomes {
         .add(clientId, first, last);
   }
 
-  /** Adds each range of {@code other} as {@link #add} does. */
+  /**
+   * Adds the outcomes of {@code other} without copying them. Neither may be extended with {@link
+   * #add} afterwards.
+   *
+   * @throws IllegalArgumentException if one of its writes already has an outcome
+   */
   public void addAll(Outcomes other) {
-    other
-        .streamRanges()
-        .forEachOrdered(
-            range ->
-                add(
-                    range.clientId(),
-                    range.firstSequence(),
-                    range.lastSequence(),
-                    range.outcome(),
-                    range.node()));
+    for (int clientId : other.issued.getClientIds()) {
+      if (!issued.getRanges(clientId).intersect(other.issued.getRanges(clientId)).isEmpty()) {
+        throw new IllegalArgumentException(
+            "a range overlaps a recorded outcome: clientId=" + clientId);
+      }
+    }
+    issued.addAll(other.issued);
+    other.groups.forEach(
+        (group, identities) ->
+            groups.computeIfAbsent(group, unused -> new IdentitySet()).addAll(identities));
   }
 
   /** Returns every write that has an outcome. Callers must not modify the set. */

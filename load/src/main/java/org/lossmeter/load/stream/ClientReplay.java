@@ -89,18 +89,16 @@ final class ClientReplay {
     return requireReserved(sentThrough) >= Math.max(resolvedThrough, markedThrough);
   }
 
-  /**
-   * Adds the issued writes without an outcome to {@code target}. Released numbers were never
-   * issued.
-   */
-  void exportUncovered(Outcomes target) {
+  /** Adds the remaining issued writes. Released numbers were never issued. */
+  void completeOutcomes() {
+    closeRun();
     long issuedThrough = Math.min(reservedThrough, releasedAbove);
     if (resolvedThrough < issuedThrough) {
-      target.add(clientId, resolvedThrough + 1, issuedThrough, Outcome.UNCOVERED, "");
+      outcomes.add(clientId, resolvedThrough + 1, issuedThrough, Outcome.UNCOVERED, "");
     }
   }
 
-  void closeRun() {
+  private void closeRun() {
     if (openRunFirstSequence <= resolvedThrough) {
       outcomes.add(clientId, openRunFirstSequence, resolvedThrough, openRunOutcome, node);
       openRunFirstSequence = resolvedThrough + 1;

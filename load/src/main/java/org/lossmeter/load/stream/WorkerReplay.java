@@ -23,6 +23,8 @@ public final class WorkerReplay {
 
   private record MarkerKey(int clientId, String step) {}
 
+  private boolean completed;
+
   /** Takes the next entry of the worker's own stream. */
   public synchronized void acceptWorkerEntry(byte[] entry) {
     EntryReader reader = new EntryReader(entry);
@@ -62,6 +64,15 @@ public final class WorkerReplay {
 
   /** Adds every issued write to {@code outcomes}, and returns the IDs of this process's clients. */
   public synchronized Set<Integer> exportOutcomes(Outcomes outcomes) {
+    if (!completed) {
+      completeOutcomes();
+      completed = true;
+    }
+    outcomes.addAll(recordedOutcomes);
+    return new TreeSet<>(clients.keySet());
+  }
+
+  private void completeOutcomes() {
     // The marks come from one file, so one that the worker's stream contradicts voids them all.
     boolean marksValid = true;
     for (Map.Entry<Integer, Long> mark : markByClientId.entrySet()) {
@@ -70,10 +81,7 @@ public final class WorkerReplay {
     if (marksValid) {
       markByClientId.forEach((clientId, mark) -> getClient(clientId).releaseAbove(mark));
     }
-    clients.values().forEach(ClientReplay::closeRun);
-    outcomes.addAll(recordedOutcomes);
-    clients.values().forEach(client -> client.exportUncovered(outcomes));
-    return new TreeSet<>(clients.keySet());
+    clients.values().forEach(ClientReplay::completeOutcomes);
   }
 
   public synchronized List<Marker> getMarkers() {
