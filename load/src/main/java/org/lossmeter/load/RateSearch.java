@@ -15,7 +15,7 @@ public final class RateSearch {
   public static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   private static final double HEADROOM_FACTOR = 1.5;
-  private static final int MAX_DOUBLING_COUNT = 7;
+  private static final int MAX_DOUBLING_COUNT = 8;
   private static final long MIN_RATE = 50;
   private static final long WINDOW_MILLIS = 500;
   private static final long MIN_STEP_MILLIS = 900;

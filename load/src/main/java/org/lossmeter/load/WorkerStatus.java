@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param ledgerStallMillis how long some client could not send because its reservation was
  *     uncommitted
  * @param ackToCommit per ledger entry, the time from its oldest outcome to its commit
+ * @param writeLatency of the acks since the last rate change
  * @param inFlight the writes that await a reply, except those that {@code conditions} stall
  * @param setupFailure why a load connection failed, if no retry can cure it
  */

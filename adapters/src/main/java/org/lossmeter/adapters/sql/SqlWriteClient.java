@@ -3,12 +3,13 @@ package org.lossmeter.adapters.sql;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.util.concurrent.ThreadPerTaskExecutor;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
 import org.lossmeter.adapter.WriteClient;
 import org.lossmeter.adapter.WriteConnection;
 import org.lossmeter.adapter.WriteListener;
@@ -19,8 +20,11 @@ import org.lossmeter.transport.EventLoops;
 public final class SqlWriteClient implements WriteClient {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
 
-  private final Executor driverThreads =
-      new ThreadPerTaskExecutor(new DefaultThreadFactory("sql-writer", true));
+  private final ThreadFactory threadFactory = new DefaultThreadFactory("sql-writer", true);
+
+  /** Starting a thread waits for the scheduler, which would make the worker's event loop late. */
+  private final ExecutorService threadStarter = Executors.newSingleThreadExecutor(threadFactory);
+
   private final EventLoopGroup socketLoops = EventLoops.createGroup(1, "sql-sockets");
   private final Set<SqlWriteConnection> openConnections = ConcurrentHashMap.newKeySet();
   private final Dialer dialer;
@@ -45,7 +49,7 @@ public final class SqlWriteClient implements WriteClient {
             table,
             () -> connector.openConnection(node, CONNECT_TIMEOUT),
             () -> createSocket(node),
-            driverThreads,
+            this::startThread,
             loop,
             listener);
     CompletableFuture<WriteConnection> connected = new CompletableFuture<>();
@@ -56,12 +60,16 @@ public final class SqlWriteClient implements WriteClient {
           }
         });
     openConnections.add(connection);
-    driverThreads.execute(
+    startThread(
         () -> {
           connection.runSession(node, dialer.getPlan().settings(), connected);
           openConnections.remove(connection);
         });
     return connected;
+  }
+
+  private void startThread(Runnable task) {
+    threadStarter.execute(() -> threadFactory.newThread(task).start());
   }
 
   private DriverSocket createSocket(String node) {
@@ -72,6 +80,7 @@ public final class SqlWriteClient implements WriteClient {
   @Override
   public void close() {
     openConnections.forEach(SqlWriteConnection::close);
+    threadStarter.shutdown();
     EventLoops.shutDownGroup(socketLoops);
   }
 }

@@ -78,6 +78,10 @@ final class OutcomeRecorder {
     return counts;
   }
 
+  void resetWriteLatency() {
+    writeMicros.reset();
+  }
+
   @Nullable LatencySummary summarizeWriteLatency() {
     return LatencySummary.of(writeMicros);
   }

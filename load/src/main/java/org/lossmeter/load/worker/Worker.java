@@ -159,9 +159,11 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
 
   @Override
   public CompletableFuture<Void> setRateSchedule(RateSchedule schedule) {
-    if (schedule.changes().size() >= generator.getSchedule().changes().size()) {
+    if (schedule.changes().size() >= generator.getSchedule().changes().size()
+        && !schedule.equals(generator.getSchedule())) {
       sendDueWrites(readClockMicros());
       generator.setSchedule(schedule);
+      recorder.resetWriteLatency();
     }
     return CompletableFuture.completedFuture(null);
   }

@@ -80,6 +80,7 @@ class SlotCountersTest {
 
     SlotCounters slots = simulated.getStatus().slots();
     assertThat(slots.sent()).isEqualTo(slots.scheduled()).isCloseTo(1_500, within(2L));
+    assertThat(simulated.getStatus().writeLatency().count()).isCloseTo(500, within(2L));
   }
 
   @Test
