@@ -20,7 +20,7 @@
         <div class="${CampaignPage.getStyle(profile, row.totals())}">
           <a href="${CampaignPage.findWorstUrl(profile, row)}">${Phrases.describeLoss(row.totals())}</a>
           @if(row.lossProbabilityBound() != null && row.totals().countWithLoss() == 0)
-            <small>bound ${Phrases.formatPercent(row.lossProbabilityBound())}</small>
+            <small>risk up to ${Phrases.formatPercent(row.lossProbabilityBound())}</small>
           @endif
         </div>
       @else
@@ -32,5 +32,5 @@
 @endfor
 </tbody>
 </table></div>
-<p class="note">A bound is the exact one-sided 95% upper limit on the probability that the fault loses writes.
+<p class="note">The risk is the exact one-sided 95% upper limit on the probability that the fault loses writes.
   Each cell links to its worst trial.</p>

@@ -29,7 +29,7 @@ import picocli.CommandLine.Parameters;
     name = "report",
     description = {
       "Reports on one or more campaigns.",
-      "Verifies each campaign, then pools attempts that have identical settings and builds."
+      "Verifies each campaign, then pools attempts that have identical settings, servers and builds."
     })
 final class ReportCommand implements Callable<Integer> {
   private static final Pattern PERCENTAGE = Pattern.compile("([0-9]*\\.?[0-9]+)%");

@@ -25,6 +25,16 @@ public final class CampaignText {
     List<ProfileView> views = result.describeProfiles();
     text.addLine(Phrases.QUESTION);
     CampaignTables.listAnswers(views).forEach(line -> text.addLine("  " + line));
+    for (ProfileView view : views) {
+      if (!view.getProfile().isUnderTest()) {
+        text.addLine(
+            "  Profile %s (%s, expected to lose writes): %s."
+                .formatted(
+                    view.getName(),
+                    view.formatAnswer(),
+                    Phrases.describeLoss(view.getProfile().totals())));
+      }
+    }
     text.addHeading("Verdict: " + result.verdict().getLabel());
     text.addLine(result.headline());
     text.addLine(CampaignTables.describeTotals(result));
