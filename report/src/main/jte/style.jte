@@ -63,6 +63,9 @@ figure > svg { display: block; width: 100%; font-size: 12px; fill: var(--muted);
 @media screen and (max-width: 700px) {
   body { padding: 12px; }
   th, td { padding: 4px; }
+  .attempt { padding: 10px 8px; }
+  .columns table { font-size: 10px; }
+  .columns th, .columns td { padding: 4px 2px; }
   .matrix { table-layout: fixed; font-size: 11px; overflow-wrap: anywhere; }
   .matrix td div { padding: 3px; }
   .matrix td small, .matrix th small { display: block; float: none; margin: 0; font-size: inherit; }

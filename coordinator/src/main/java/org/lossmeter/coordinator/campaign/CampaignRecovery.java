@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.agent.AgentApi;
 import org.lossmeter.coordinator.attempt.AttemptAgents;
 import org.lossmeter.coordinator.attempt.AttemptInfo;
@@ -66,7 +67,7 @@ final class CampaignRecovery {
       for (Path directory : directories) {
         Optional<AttemptInfo> info = AttemptInfo.readFrom(directory);
         if (info.isPresent()) {
-          restoreAttempt(directory, info.get(), stored.containsKey(AttemptKey.of(info.get())));
+          restoreAttempt(directory, info.get(), stored.get(AttemptKey.of(info.get())));
         } else if (ResumeCheck.hasRecording(directory)) {
           throw ResumeCheck.createRefusal(directory, "has a recording but no attempt.json");
         }
@@ -122,10 +123,13 @@ final class CampaignRecovery {
     return deletion;
   }
 
-  private void restoreAttempt(Path directory, AttemptInfo info, boolean storedOnAgents)
+  private void restoreAttempt(Path directory, AttemptInfo info, @Nullable StoredAttempt stored)
       throws IOException {
     boolean finished = Files.exists(directory.resolve(TrialFiles.RESULT));
-    if (!finished && storedOnAgents) {
+    // Adoption replaces a fetched recording with an invalid one if no agent can deliver it again.
+    if (!finished
+        && stored != null
+        && (stored.committedDigest() != null || !ResumeCheck.hasRecording(directory))) {
       return;
     }
     Path recordingDirectory = directory.resolve(TrialFiles.RECORDING);
