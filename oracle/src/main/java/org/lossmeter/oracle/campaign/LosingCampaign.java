@@ -97,29 +97,11 @@ public enum LosingCampaign {
     Map<String, Object> profile =
         switch (this) {
           case CLEAN_RERUN -> {
-            settings.putAll(
-                Map.of(
-                    "replication.mode",
-                    "async",
-                    "conditions.link_latency",
-                    "200ms",
-                    "ledger.reservation",
-                    "3s"));
-            // The planned fault loses nothing, because replication catches up before the kill.
+            settings.putAll(Map.of("replication.mode", "async", "ledger.reservation", "3s"));
             yield Map.of(
                 "faults",
                 List.of(
-                    Map.of(
-                        "type",
-                        "drained-kill",
-                        "at",
-                        "9s",
-                        "steps",
-                        List.of(
-                            Steps.createStep(
-                                "link-reset", List.of("clients"), Map.of("peers", "primary")),
-                            Steps.createWait("1s"),
-                            Steps.markAsFault(Steps.createSignal(List.of("primary"), "kill"))))));
+                    Map.of("type", "drained-kill", "at", "2s", "steps", listDrainedKillSteps())));
           }
           case CONTROL_ONLY ->
               Map.of(
@@ -139,6 +121,19 @@ public enum LosingCampaign {
         file.toFile(),
         Map.of("max_reruns", 1, "settings", settings, "profiles", Map.of("only", profile)));
     return file;
+  }
+
+  /** Replication lags for 4 s and catches up before the kill, so these steps lose nothing. */
+  private static List<Map<String, Object>> listDrainedKillSteps() {
+    return List.of(
+        Steps.createStep(
+            "link-delay",
+            List.of("primary"),
+            Map.of("peers", "replicas", "direction", "outbound", "delay", "1s", "duration", "4s")),
+        Steps.createWait("5s"),
+        Steps.createStep("link-reset", List.of("clients"), Map.of("peers", "primary")),
+        Steps.createWait("1s"),
+        Steps.markAsFault(Steps.createSignal(List.of("primary"), "kill")));
   }
 
   private static Optional<Path> findAttempt(Path output) throws IOException {
@@ -166,9 +161,10 @@ public enum LosingCampaign {
     }
   }
 
+  /** Kills the primary and the workers while replication lags and the ledger is stopped. */
   private static void loseUnrecordedAcks(RunningTrial attempt)
       throws IOException, InterruptedException {
-    Thread.sleep(2000);
+    Thread.sleep(3000);
     List<ProcessHandle> ledgers = attempt.findProcesses("ledger");
     List<ProcessHandle> targets = new ArrayList<>(attempt.findProcesses("database-1"));
     targets.addAll(attempt.findProcesses("worker"));
