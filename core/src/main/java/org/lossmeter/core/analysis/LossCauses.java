@@ -112,7 +112,7 @@ public final class LossCauses {
     describeAmounts(
         findEvents(EventKinds.LOG_TRUNCATED),
         "records",
-        "%s truncated %,d records that the new primary does not have.");
+        "%s truncated %,d records, acknowledged or not, that the new primary does not have.");
   }
 
   private void describeAmounts(List<Event> selectedEvents, String key, String format) {
