@@ -121,7 +121,8 @@ class AttachedMysqlTest {
   private void checkMysqlVariants() throws IOException {
     executeStatements(NODE_1, "DROP TABLE lossmeter_0123456789abcdef");
     assertVariableRefused(NODE_1, "sql_require_primary_key", 1, "without a primary key");
-    if (!cluster.getAdmin().describeServer(NODE_1).version().startsWith("8.0.")) {
+    String version = cluster.getAdmin().describeServer(NODE_1).version();
+    if (!version.startsWith("8.0.")) {
       executeStatements(
           NODE_1, "SET gtid_next = 'AUTOMATIC:admin'", "CREATE TABLE tagged (id INT)");
     }
@@ -149,8 +150,32 @@ class AttachedMysqlTest {
                     .attachCluster(getLogin(), "replication.mode=async")
                     .prepareFinalRead(NODE_1, TIMEOUT));
 
+    if (version.startsWith("8.")) {
+      checkOlderPlugins();
+    }
+
     executeStatements(NODE_1, "SET GLOBAL require_secure_transport = ON");
     cluster.assertAttachRefused("insecure transport", getLogin(), "replication.mode=async");
+  }
+
+  /** MySQL 9.6 no longer ships them. */
+  private void checkOlderPlugins() throws IOException {
+    for (String node : List.of(NODE_1, NODE_2, NODE_3)) {
+      executeStatements(
+          node,
+          "SET sql_log_bin = 0",
+          "INSTALL PLUGIN rpl_semi_sync_master SONAME 'semisync_master.so'",
+          "INSTALL PLUGIN rpl_semi_sync_slave SONAME 'semisync_slave.so'",
+          "SET GLOBAL rpl_semi_sync_master_enabled = 1, GLOBAL rpl_semi_sync_slave_enabled = 1");
+    }
+    executeStatements(NODE_2, "STOP REPLICA", "START REPLICA");
+    executeStatements(NODE_3, "STOP REPLICA", "START REPLICA");
+
+    await()
+        .atMost(TIMEOUT)
+        .ignoreException(IOException.class)
+        .untilAsserted(() -> cluster.attachCluster(getLogin(), "replication.fallback_timeout=10s"));
+    cluster.assertAttachRefused("rpl_semi_sync_master_timeout=10000", getLogin());
   }
 
   /** Sets a variable to {@code value}, 0 or 1, and afterwards to the other of the two. */
