@@ -105,7 +105,10 @@ class AttachedClusterTest {
   @Test
   void reportsNoCountIfTheHookLeavesTwoPrimaries() throws IOException {
     try (RunningTrial trial =
-        startTrial("fault.steps=[" + PROMOTE_STEP + "]", "failover.deadline=2s")) {
+        startTrial(
+            "fault.steps=[" + PROMOTE_STEP + "]",
+            "failover.detection_timeout=1s",
+            "failover.deadline=2s")) {
       JsonNode result = trial.awaitResult(4);
 
       assertThat(result.get("reasons").toString()).contains("multiple_primaries");
@@ -116,7 +119,9 @@ class AttachedClusterTest {
   @Test
   void refusesToCertifyFsyncOnServersWithoutAnAppendOnlyFile() throws IOException {
     try (RunningTrial trial = startTrial("fault.type=none", "replication.ack_point=fsync")) {
-      assertThat(trial.awaitResult(4).get("reasons").toString())
+      trial.awaitResult(4);
+
+      assertThat(trial.process.readStdout())
           .contains("has appendonly=no")
           .doesNotContain("timed out");
     }
