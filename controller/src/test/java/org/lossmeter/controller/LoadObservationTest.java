@@ -56,6 +56,16 @@ class LoadObservationTest {
   }
 
   @Test
+  void windowIsUnobservedIfTheControllerStopsBetweenTheMarkerAndTheInjection() {
+    FakeTrial trial = new FakeTrial();
+    stopWorker(trial, 9_990, 10_010);
+    trial.runAt(10_010, () -> trial.scheduler.stopController(60_000));
+
+    assertThat(trial.runRound().windowStart()).isNull();
+    assertThat(trial.agent.appliedMillis).containsEntry("fault", 60_000L);
+  }
+
+  @Test
   void silentWorkerGetsNoSecondMarkerAndLeavesTheWindowUnobserved() {
     FakeTrial trial = new FakeTrial();
     stopWorker(trial, 4_000, 12_000);

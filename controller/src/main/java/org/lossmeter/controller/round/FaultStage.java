@@ -188,7 +188,7 @@ final class FaultStage {
             marked -> {
               if (counters.end() == null
                   && StepObservation.injectsFault(step.action().getLabel())) {
-                counters = new WindowCounters(window.getStartCounters(), marked);
+                counters = new WindowCounters(window.getStartCounters(marked.millis()), marked);
                 context.timers().superviseTask(context.log().decideValue(windowKey, counters));
                 injectionListener.accept(marked.millis());
               }

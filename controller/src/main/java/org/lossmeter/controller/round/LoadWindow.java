@@ -15,6 +15,9 @@ final class LoadWindow {
 
   private static final long MAX_START_DELAY_MILLIS = 100;
 
+  /** Exceeds the time for which a step waits for its first marker. */
+  private static final long MAX_INJECTION_DELAY_MILLIS = 2_500;
+
   private final TrialContext context;
   private long startMillis;
   private @Nullable LoadObservation startCounters;
@@ -58,9 +61,14 @@ final class LoadWindow {
     cancelled = true;
   }
 
-  /** Returns null unless every worker took the marker. */
-  @Nullable LoadObservation getStartCounters() {
-    return startCounters;
+  /**
+   * Returns null unless every worker took the marker and the window, which ended at {@code
+   * endMillis}, still describes the current load.
+   */
+  @Nullable LoadObservation getStartCounters(long endMillis) {
+    return context.clock().getMillis() - endMillis <= MAX_INJECTION_DELAY_MILLIS
+        ? startCounters
+        : null;
   }
 
   private CompletableFuture<Void> markAndWait(long lengthMillis) {
