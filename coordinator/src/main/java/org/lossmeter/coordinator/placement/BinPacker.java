@@ -48,7 +48,7 @@ final class BinPacker {
                 current.computePenalty(group),
                 loaded.computeUtilization());
         boolean fits =
-            undersized && machine.isIdle()
+            (undersized && machine.isIdle())
                 ? loaded.hasEnoughMemoryAndDisk()
                 : loaded.isWithinLimits(machine.isIdle());
         if (fits && (best == null || preference.compare(candidate, best) < 0)) {
