@@ -31,6 +31,11 @@ These were compared by reasoning; only the chosen ones were built.
   repeated the short window later, so only 2.2 s of the last 5 s were checked. A late window now has the
   full length, and one older than 5.5 s (first 7.5 s) is marked again.
 - They also found that a takeover between a power cut's freeze and its kill left the node isolated for ever.
+- 100,000 simulated trials found two more. A worker that took the window's marker 2 s late cut its own
+  outage out of the window, and the end of a timed apply stall also ended an overlapping one.
+- On a saturated network, 22 of 31 attempts were degraded and still got their fault, because the check looked
+  only at offered writes and one good second reset it. A campaign now also checks acks, and the window
+  itself. A single trial does not: nothing would run it again, and its fault can still find a loss.
 
 ## Results
 

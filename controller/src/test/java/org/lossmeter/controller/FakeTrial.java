@@ -58,6 +58,11 @@ final class FakeTrial implements LedgerPort, RecordingPort, ProgressPort {
   private @Nullable TrialRecord stagedRecord;
 
   FakeTrial(String... overrides) {
+    this(Map.of(), overrides);
+  }
+
+  /** {@code labels} is not empty for a trial of a campaign. */
+  FakeTrial(Map<String, String> labels, String... overrides) {
     TrialSettings settings =
         SettingsLoader.load(
             null,
@@ -89,7 +94,7 @@ final class FakeTrial implements LedgerPort, RecordingPort, ProgressPort {
                                     unusedAddress,
                                     unusedAddress)))
             .toList();
-    plan = new AttemptPlan("attempt", "token", Map.of(), settings, processes, List.of(), 0);
+    plan = new AttemptPlan("attempt", "token", labels, settings, processes, List.of(), 0);
     worker = new FakeWorker(scheduler, cluster, settings.load());
     agent = new FakeAgent(plan, scheduler, cluster);
   }

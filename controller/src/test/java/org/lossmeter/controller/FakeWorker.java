@@ -29,6 +29,7 @@ final class FakeWorker implements WorkerApi {
   /** The highest rate that the cluster acknowledges, in writes/s. */
   long capacity = 1_000_000;
 
+  long markerDelayMillis;
   @Nullable String setupFailure;
   private final FakeScheduler scheduler;
   private final FakeCluster cluster;
@@ -91,8 +92,11 @@ final class FakeWorker implements WorkerApi {
 
   @Override
   public CompletableFuture<WorkerStatus> markBefore(String step) {
-    markerMillis.put(step, scheduler.getMillis());
-    return getStatus();
+    CompletableFuture<Void> arrival = new CompletableFuture<>();
+    scheduler.runAt(scheduler.getMillis() + markerDelayMillis, () -> arrival.complete(null));
+    return arrival
+        .thenRun(() -> markerMillis.put(step, scheduler.getMillis()))
+        .thenCompose(unused -> getStatus());
   }
 
   @Override

@@ -90,6 +90,20 @@ class FaultStepsTest {
   }
 
   @Test
+  void timedApplyStallDoesNotEndAnOverlappingOne() {
+    FakeTrial trial =
+        createTrial(
+            "{action: apply-stall, target: replicas, duration: 1s}",
+            "{action: apply-stall, target: database-2}",
+            KILL);
+    trial.runAt(12_000, () -> assertThat(trial.cluster.stalledNodes).containsExactly("database-2"));
+
+    trial.runToRecording();
+
+    assertThat(trial.cluster.stalledNodes).isEmpty();
+  }
+
+  @Test
   void timedEffectOutlastsThePromotion() {
     FakeTrial trial =
         createTrial("{name: fault, action: link-stall, target: primary, duration: 1m}");

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.core.LoadEvidence;
 import org.lossmeter.core.Marker;
 import org.lossmeter.core.TrialRecord;
@@ -96,6 +98,49 @@ class LoadObservationTest {
     LoadEvidence load = runDegradedTrial(trial).load();
 
     assertThat(load.windowOfferedSlots()).isLessThan(load.windowScheduledSlots() / 2);
+  }
+
+  @Test
+  void windowLastsFiveSecondsAfterALateMarker() {
+    FakeTrial trial = new FakeTrial();
+    trial.worker.markerDelayMillis = 1_500;
+    trial.runAt(7_000, () -> trial.worker.markerDelayMillis = 0);
+
+    trial.runToRecording();
+
+    assertThat(trial.worker.markerMillis)
+        .containsEntry(Marker.WINDOW_STEP, 6_500L)
+        .containsEntry("fault", 11_500L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"5s", "20m"})
+  void campaignWithholdsTheFaultFromAnOverloadedPrimary(String faultOffset) {
+    FakeTrial trial =
+        new FakeTrial(Map.of("profile", "safe"), "load.duration=30m", "fault.at=" + faultOffset);
+    trial.worker.capacity = 500;
+
+    runDegradedTrial(trial);
+  }
+
+  @Test
+  void campaignRepeatsAWindowWhoseLoadFellShort() {
+    FakeTrial trial = new FakeTrial(Map.of("profile", "safe"));
+    stopWorker(trial, 7_000, 8_000);
+
+    trial.runToRecording();
+
+    assertThat(trial.agent.appliedMillis).containsEntry("fault", 15_000L);
+  }
+
+  @Test
+  void singleTrialInjectsItsFaultOnAnOverloadedPrimary() {
+    FakeTrial trial = new FakeTrial("load.duration=1m", "fault.at=1m");
+    trial.worker.capacity = 500;
+
+    trial.runToRecording();
+
+    assertThat(trial.agent.appliedMillis).containsEntry("fault", 60_000L);
   }
 
   @Test

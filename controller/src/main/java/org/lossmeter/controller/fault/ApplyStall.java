@@ -1,6 +1,7 @@
 package org.lossmeter.controller.fault;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.NodeStatus;
@@ -16,17 +17,24 @@ final class ApplyStall {
 
   private final TrialContext context;
   private final String node;
+  private final List<ApplyStall> activeStalls;
   private @Nullable NodeStatus previousStatus;
   private boolean backlogObserved;
   private boolean watching;
   private boolean resumed;
 
-  ApplyStall(TrialContext context, String node) {
+  /**
+   * All stalls of one fault share {@code activeStalls}, because an applier resumes only when its
+   * last stall ends.
+   */
+  ApplyStall(TrialContext context, String node, List<ApplyStall> activeStalls) {
+    this.activeStalls = activeStalls;
     this.context = context;
     this.node = node;
   }
 
   CompletableFuture<Void> startStall() {
+    activeStalls.add(this);
     return setStalled(true)
         .thenRun(
             () -> {
@@ -42,7 +50,8 @@ final class ApplyStall {
    */
   CompletableFuture<Void> endStall() {
     watching = false;
-    if (resumed) {
+    activeStalls.remove(this);
+    if (resumed || activeStalls.stream().anyMatch(other -> other.node.equals(node))) {
       return Futures.createCompleted();
     }
     return context

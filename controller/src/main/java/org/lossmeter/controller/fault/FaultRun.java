@@ -55,6 +55,7 @@ public final class FaultRun {
     this.wrapper = wrapper;
     this.reaction = new ReactionWatch(context);
     TargetBinding binding = new TargetBinding(context.plan().settings(), primary);
+    List<ApplyStall> activeStalls = new ArrayList<>();
     for (FaultStep step : faultSteps) {
       steps.add(
           new StepRun(
@@ -63,7 +64,8 @@ public final class FaultRun {
                   idPrefix + steps.size() + "/",
                   step,
                   binding.resolveTargets(step),
-                  binding.resolvePeers(step))));
+                  binding.resolvePeers(step)),
+              activeStalls));
     }
     this.leadingStepCount = (int) steps.stream().takeWhile(step -> !step.injectsFault()).count();
   }

@@ -41,14 +41,16 @@ final class StepRun {
   private @Nullable Long endMillis;
   private CompletableFuture<Void> expiry = Futures.createCompleted();
 
-  StepRun(TrialContext context, BoundStep bound) {
+  StepRun(TrialContext context, BoundStep bound, List<ApplyStall> activeStalls) {
     this.context = context;
     this.injector = new StepInjector(context);
     this.bound = bound;
     this.step = bound.step();
     this.applyStalls =
         step.action() == Action.APPLY_STALL
-            ? bound.targets().stream().map(node -> new ApplyStall(context, node)).toList()
+            ? bound.targets().stream()
+                .map(node -> new ApplyStall(context, node, activeStalls))
+                .toList()
             : List.of();
   }
 

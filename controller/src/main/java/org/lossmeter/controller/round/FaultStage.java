@@ -23,6 +23,8 @@ import org.lossmeter.settings.FaultStep;
  * effects.
  */
 final class FaultStage {
+  private static final int MAX_WINDOW_REPEAT_COUNT = 2;
+
   private final TrialContext context;
   private final HarnessFaults harnessFaults;
   private final FaultRun run;
@@ -97,8 +99,29 @@ final class FaultStage {
                   ? degradation.thenApply(Optional::of)
                   : run.runLeadingSteps()
                       .thenCompose(unused -> windowEnd)
-                      .thenCompose(unused -> health.checkCluster());
+                      .thenCompose(unused -> checkHealth(MAX_WINDOW_REPEAT_COUNT));
             });
+  }
+
+  /** Repeats a window whose load fell short, up to {@code repeatCount} times. */
+  private CompletableFuture<Optional<List<UnplannedFault>>> checkHealth(int repeatCount) {
+    return health
+        .checkWindow(window.getStartCounters(context.clock().getMillis()))
+        .thenCompose(
+            loadFit ->
+                health
+                    .checkCluster()
+                    .thenCompose(
+                        degradation -> {
+                          if (loadFit || degradation.isPresent()) {
+                            return CompletableFuture.completedFuture(degradation);
+                          }
+                          return repeatCount == 0
+                              ? CompletableFuture.completedFuture(Optional.of(List.of()))
+                              : window
+                                  .repeatWindow()
+                                  .thenCompose(unused -> checkHealth(repeatCount - 1));
+                        }));
   }
 
   private CompletableFuture<RoundReport> withholdFault(Optional<List<UnplannedFault>> degradation) {
@@ -107,7 +130,7 @@ final class FaultStage {
     if (degraded) {
       harnessFaults.cancelPendingFaults();
     }
-    LoadObservation start = health.getShortfallStart();
+    LoadObservation start = health.getIntervalStart();
     return run.collectObservations()
         .thenCombine(
             context.workers().observeLoad(),

@@ -1,11 +1,12 @@
 package org.lossmeter.controller.round;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.controller.TrialContext;
 import org.lossmeter.controller.async.Timers;
@@ -19,17 +20,23 @@ final class HealthWatch {
   private static final Duration CLUSTER_CHECK_INTERVAL = Duration.ofSeconds(10);
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(10);
 
-  /** The share that the verdict requires around the fault. */
+  /** The shares of the scheduled writes that the verdict requires around the fault. */
   private static final int MIN_OFFERED_PERCENT = 97;
 
-  /** A shorter shortfall is only recorded, because the load may recover before the fault. */
-  private static final long SUSTAINED_SHORTFALL_MILLIS = 15_000;
+  private static final int MIN_ACKNOWLEDGED_PERCENT = 90;
+
+  private static final long HISTORY_MILLIS = 20_000;
+
+  /**
+   * Less shortfall within the history is only recorded, because the load may recover before the
+   * fault.
+   */
+  private static final long SUSTAINED_SHORTFALL_MILLIS = 12_000;
 
   private final TrialContext context;
   private final String primary;
   private final CompletableFuture<List<UnplannedFault>> degradation = new CompletableFuture<>();
-  private @Nullable LoadObservation previousCounters;
-  private @Nullable LoadObservation shortfallStart;
+  private final List<LoadObservation> history = new ArrayList<>();
   private boolean stopped;
 
   HealthWatch(TrialContext context, String primary) {
@@ -64,9 +71,28 @@ final class HealthWatch {
     stopped = true;
   }
 
-  /** Returns the counters at which the harness began to fall behind, or else those of the start. */
-  LoadObservation getShortfallStart() {
-    return Objects.requireNonNullElse(shortfallStart, LoadObservation.ZERO);
+  /** Returns the counters at the start of the interval that the last load check covered. */
+  LoadObservation getIntervalStart() {
+    return history.isEmpty() ? LoadObservation.ZERO : history.get(0);
+  }
+
+  /**
+   * Returns whether the load since {@code windowStart}, which is null if it was not observed, is
+   * fit for the fault.
+   */
+  CompletableFuture<Boolean> checkWindow(@Nullable LoadObservation windowStart) {
+    if (!canQueueAgain() || windowStart == null) {
+      return CompletableFuture.completedFuture(!canQueueAgain());
+    }
+    return context
+        .workers()
+        .observeLoad()
+        .thenApply(
+            counters -> {
+              history.clear();
+              history.add(windowStart);
+              return !hasShortfall(windowStart, counters);
+            });
   }
 
   /**
@@ -123,20 +149,33 @@ final class HealthWatch {
     return context.monitor().getHistory().listPromotions(Long.MIN_VALUE, Long.MAX_VALUE).size() > 1;
   }
 
-  /** Returns whether the harness has been behind for a sustained time without a planned cause. */
+  /** Returns whether the load has fallen short for a sustained time without a planned cause. */
   private boolean recordCounters(LoadObservation counters) {
-    LoadObservation previous = previousCounters;
-    previousCounters = counters;
-    if (previous == null
-        || (counters.countOffered() - previous.countOffered()) * 100
-            >= (counters.scheduled() - previous.scheduled()) * MIN_OFFERED_PERCENT) {
-      shortfallStart = null;
-      return false;
-    }
-    if (shortfallStart == null) {
-      shortfallStart = previous;
-    }
-    return counters.millis() - shortfallStart.millis() >= SUSTAINED_SHORTFALL_MILLIS
+    history.removeIf(old -> counters.millis() - old.millis() > HISTORY_MILLIS);
+    history.add(counters);
+    long shortfallMillis =
+        IntStream.range(1, history.size())
+            .filter(index -> hasShortfall(history.get(index - 1), history.get(index)))
+            .mapToLong(index -> history.get(index).millis() - history.get(index - 1).millis())
+            .sum();
+    return shortfallMillis >= SUSTAINED_SHORTFALL_MILLIS
+        && context.plan().settings().harnessFaults().isEmpty();
+  }
+
+  private boolean hasShortfall(LoadObservation start, LoadObservation end) {
+    long scheduled = end.scheduled() - start.scheduled();
+    long expectedAcks = scheduled - (end.stalled() - start.stalled());
+    long acknowledged = end.countAcknowledgedBy(primary) - start.countAcknowledgedBy(primary);
+    return (end.countOffered() - start.countOffered()) * 100 < scheduled * MIN_OFFERED_PERCENT
+        || (canQueueAgain() && acknowledged * 100 < expectedAcks * MIN_ACKNOWLEDGED_PERCENT);
+  }
+
+  /**
+   * Only a campaign runs a trial again, and a planned harness fault would recur. Any other trial
+   * gets its fault on an overloaded database too, since it can still find a loss.
+   */
+  private boolean canQueueAgain() {
+    return !context.plan().labels().isEmpty()
         && context.plan().settings().harnessFaults().isEmpty();
   }
 }

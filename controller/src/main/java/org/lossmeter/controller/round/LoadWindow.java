@@ -14,6 +14,7 @@ final class LoadWindow {
   private static final long MAX_LENGTH_MILLIS = 5_500;
 
   private static final long MAX_START_DELAY_MILLIS = 100;
+  private static final long MAX_MARKER_DELAY_MILLIS = 250;
 
   /** Exceeds the time for which a step waits for its first marker. */
   private static final long MAX_INJECTION_DELAY_MILLIS = 2_500;
@@ -54,7 +55,11 @@ final class LoadWindow {
   CompletableFuture<Void> renewIfTooLong() {
     return context.clock().getMillis() - startMillis <= MAX_LENGTH_MILLIS
         ? Futures.createCompleted()
-        : markAndWait(LENGTH_MILLIS).thenCompose(unused -> renewIfTooLong());
+        : repeatWindow().thenCompose(unused -> renewIfTooLong());
+  }
+
+  CompletableFuture<Void> repeatWindow() {
+    return markAndWait(LENGTH_MILLIS);
   }
 
   void cancelMarker() {
@@ -77,6 +82,16 @@ final class LoadWindow {
         .workers()
         .markWindowStart()
         .thenAccept(counters -> startCounters = counters.orElse(null))
-        .thenCompose(unused -> context.clock().awaitTime(startMillis + lengthMillis));
+        .thenCompose(
+            unused -> {
+              if (startCounters != null
+                  && context.clock().getMillis() - startMillis > MAX_MARKER_DELAY_MILLIS) {
+                // The outage of a worker that took the marker late would otherwise lie outside its
+                // window.
+                startMillis = context.clock().getMillis();
+                return context.clock().awaitTime(startMillis + LENGTH_MILLIS);
+              }
+              return context.clock().awaitTime(startMillis + lengthMillis);
+            });
   }
 }
