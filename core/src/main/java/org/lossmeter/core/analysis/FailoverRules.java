@@ -5,9 +5,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.lossmeter.core.Durations;
+import org.lossmeter.core.IdentitySet;
 import org.lossmeter.core.Marker;
 import org.lossmeter.core.Outcome;
+import org.lossmeter.core.RangeSet;
 import org.lossmeter.core.Reason;
 import org.lossmeter.core.Recording;
 import org.lossmeter.core.observation.LoadObservation;
@@ -67,6 +70,9 @@ public final class FailoverRules {
             .getIdentitiesByNode(Outcome.ACKNOWLEDGED)
             .containsKey(read.node())) {
       reasons.put(Reason.NO_FAILOVER, read.node() + " was promoted but acknowledged no write");
+    } else if (isRecovery(round, history) && !hasAckAfterLastMarker(recording, read.node())) {
+      reasons.put(
+          Reason.NO_FAILOVER, read.node() + " acknowledged no write that was sent after the fault");
     }
     String settleTime = settings.at("/failover/settle_time").textValue();
     Long effectsEndMillis = round.effectsEndMillis();
@@ -92,6 +98,25 @@ public final class FailoverRules {
           Reason.UNREAD_PRIMARY,
           "another primary may have come and gone while no controller observed the cluster");
     }
+  }
+
+  /** A late ack of a write from before the fault does not show that {@code node} recovered. */
+  private static boolean hasAckAfterLastMarker(Recording recording, String node) {
+    IdentitySet acknowledged =
+        recording
+            .outcomes()
+            .getIdentitiesByNode(Outcome.ACKNOWLEDGED)
+            .getOrDefault(node, new IdentitySet());
+    Map<Integer, Long> lastMarkers =
+        recording.markers().stream()
+            .filter(marker -> !marker.step().equals(Marker.WINDOW_STEP))
+            .collect(Collectors.toMap(Marker::clientId, Marker::after, Math::max));
+    return lastMarkers.entrySet().stream()
+        .anyMatch(
+            marker ->
+                acknowledged
+                    .getRanges(marker.getKey())
+                    .overlaps(marker.getValue() + 1, RangeSet.MAX_VALUE));
   }
 
   private static boolean hasSettled(

@@ -13,6 +13,7 @@ import org.lossmeter.core.Json;
 import org.lossmeter.core.Marker;
 import org.lossmeter.core.Outcome;
 import org.lossmeter.core.Outcomes;
+import org.lossmeter.core.RangeSet;
 import org.lossmeter.core.Reason;
 import org.lossmeter.core.Recording;
 import org.lossmeter.core.RowScan;
@@ -39,6 +40,7 @@ class EvidenceRulesTest {
   private long stalledCount;
   private long sentAtPromotion = 9_000;
   private long effectsEndMillis = 9_000;
+  private RangeSet.Range acksAfterFault = new RangeSet.Range(9_001, 20_000);
   private String readNode = NEW;
   private boolean requiresFailover = true;
 
@@ -137,6 +139,16 @@ class EvidenceRulesTest {
     assertThat(findReasons()).containsOnlyKeys(Reason.NO_FAILOVER);
     requiresFailover = false;
     assertThat(findReasons()).isEmpty();
+  }
+
+  @Test
+  void lateAckOfAWriteFromBeforeTheFaultIsNoRecovery() {
+    roles.remove(roles.size() - 1);
+    observeRole(9_000, OLD, NodeRole.PRIMARY, 2);
+    readNode = OLD;
+    requiresFailover = false;
+    acksAfterFault = new RangeSet.Range(6_001, 6_001);
+    assertThat(findReasons()).containsOnlyKeys(Reason.NO_FAILOVER);
   }
 
   @Test
@@ -253,7 +265,7 @@ class EvidenceRulesTest {
                     end));
     Outcomes outcomes = new Outcomes();
     outcomes.add(1, 1, lastAckBeforeFault, Outcome.ACKNOWLEDGED, OLD);
-    outcomes.add(1, 9_001, 20_000, Outcome.ACKNOWLEDGED, readNode);
+    outcomes.add(1, acksAfterFault.first(), acksAfterFault.last(), Outcome.ACKNOWLEDGED, readNode);
     List<Marker> markers =
         List.of(
             new Marker(1, Marker.WINDOW_STEP, 1_000, 1_000),
