@@ -14,7 +14,7 @@ snapshots (`DiskRollbacks`).
   always end in `no_primary`.
 - **Store the process's incarnation on the disk.** Reasoned, not built. It misses the usual case, a
   snapshot of the process that just died.
-- **Compare with the manager's last probe.** Chosen. A node that is behind it, or of which the manager
+- **Compare with the manager's last probe.** Chosen first, and replaced (see below). A node that is behind it, or of which the manager
   has no record, has no vote until it has caught up. A restarted replica waits to be repointed.
 
 A snapshot newer than the last probe (200 ms while the manager runs) stays undetectable while the primary is
@@ -38,5 +38,29 @@ down: the surviving processes are in the same state as after a plain crash.
 - A manager that was cut off from that one replica saw no gap, and 1,816 writes were lost. Peers that
   advance while a node is silent now count as a gap too.
 
-The result passes 100,000 seeds with 349,273 restored snapshots. The simulated manager always loses
-its file; unit tests cover the restart with one.
+That design passed 100,000 seeds with 349,273 restored snapshots, but only because the simulation
+restored no snapshot that the manager could not detect.
+
+## Second decision: trust no restarted node
+
+A real trial under safe settings then lost 15,606 writes: a replica that the manager could not reach
+returned with an old disk. Each earlier repair had narrowed that window, and none could close it.
+
+The first option was rejected for the sake of two presets, so the presets changed instead: their old
+primary returns if no promotion comes. Under the safe settings a restarted node has no vote until it has
+caught up or every node has reported. `DiskMonitor` and `StatusFile` (167 lines) are gone. Settings that
+promise nothing still trust a restarted node, because a wait would hide the loss that they are meant to show.
+
+Three things followed:
+
+- A node with an empty disk refused `FENCE`, so "every node has reported" could never hold. It now
+  reports without a vote.
+- The returned old primary can be strictly ahead, by a batch that it logged and never sent. That
+  cannot be told from replicas with old disks, so it wins. In the first 20,000 simulated trials, 29
+  undisturbed safe runs of the two presets ended so, and they now have `requires_failover: false`.
+- With more than three nodes, a majority that holds the old primary's replica set can still miss a write
+  of an earlier term, or a later primary. This was found by reasoning. `QuorumRule` now lets more than
+  one node be missing only directly after a term of which a voter has a record.
+
+The simulation now copies and restores a disk at arbitrary instants. 20,000 three-node seeds with 146,337
+rollbacks pass, as do 4,000 seeds for each of 2, 4, 5, 6 and 7 nodes (`-Ddatabase.seeds=20000`).
