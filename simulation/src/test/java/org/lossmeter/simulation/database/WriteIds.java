@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.lossmeter.database.format.ByteReader;
 import org.lossmeter.database.format.ByteSlices;
 import org.lossmeter.database.format.FrameReader;
@@ -51,7 +53,11 @@ public final class WriteIds {
     return writeIds;
   }
 
-  public static Map<Byte, List<Integer>> readState(DatabaseNode database) throws IOException {
+  public static Set<Integer> readStateIds(DatabaseNode database) throws IOException {
+    return readState(database).values().stream().flatMap(List::stream).collect(Collectors.toSet());
+  }
+
+  static Map<Byte, List<Integer>> readState(DatabaseNode database) throws IOException {
     Map<Byte, List<Integer>> lists = new HashMap<>();
     for (int keyId = 0; keyId < database.getState().getKeyCount(); keyId++) {
       byte[] key = database.getState().getKey(keyId);

@@ -1,6 +1,5 @@
 package org.lossmeter.simulation.kernel;
 
-import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Random;
@@ -11,13 +10,18 @@ import java.util.concurrent.TimeUnit;
 public final class Simulator {
   public static final long MILLISECOND = 1_000_000;
 
-  private record ScheduledTask(long timeNanos, long sequence, Runnable task) {}
+  private record ScheduledTask(long timeNanos, long sequence, Runnable task)
+      implements Comparable<ScheduledTask> {
+    @Override
+    public int compareTo(ScheduledTask other) {
+      return timeNanos == other.timeNanos
+          ? Long.compare(sequence, other.sequence)
+          : Long.compare(timeNanos, other.timeNanos);
+    }
+  }
 
   private final Random random;
-  private final PriorityQueue<ScheduledTask> queue =
-      new PriorityQueue<>(
-          Comparator.comparingLong(ScheduledTask::timeNanos)
-              .thenComparingLong(ScheduledTask::sequence));
+  private final PriorityQueue<ScheduledTask> queue = new PriorityQueue<>();
   private long nowNanos;
   private long scheduledCount;
 

@@ -1,0 +1,121 @@
+package org.lossmeter.simulation.trial;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.lossmeter.simulation.kernel.Simulator;
+
+/** Draws a trial's settings, its fault, and the faults of its harness. */
+final class ScenarioGenerator {
+  private static final List<String> PRESETS =
+      List.of(
+          "kill-9",
+          "power-cut",
+          "pause",
+          "one-way-partition",
+          "full-partition",
+          "split-brain",
+          "replica-lag",
+          "apply-lag",
+          "disk-stall",
+          "crash-restart",
+          "double-failure",
+          "cluster-power-cut");
+  private static final List<String> UNSAFE_SETTINGS =
+      List.of(
+          "replication.fallback_timeout=400ms",
+          "replication.ack_point=receive",
+          "failover.promotion=most-applied",
+          "failover.promotion=first-reachable",
+          "failover.apply_backlog=false",
+          "failover.require_quorum=false",
+          "failover.restart_as_primary=true");
+
+  private final Simulator simulator;
+  private final Random random;
+  private final int detectionMillis;
+  private final int faultMillis;
+
+  ScenarioGenerator(Simulator simulator) {
+    this.simulator = simulator;
+    random = simulator.getRandom();
+    detectionMillis = simulator.drawElement(List.of(600, 1_000, 1_500, 3_000));
+    faultMillis = random.nextInt(2_000, simulator.drawBoolean(0.2) ? 8_000 : 3_000);
+  }
+
+  Scenario drawScenario() {
+    List<String> overrides = new ArrayList<>(drawTimings());
+    overrides.add("seed=" + random.nextInt(1_000));
+    overrides.add("replication.mode=" + simulator.drawElement(List.of("semi-sync", "sync")));
+    List<String> unsafeSettings = simulator.drawBoolean(0.6) ? drawUnsafeSettings() : List.of();
+    overrides.addAll(unsafeSettings);
+    boolean preset = simulator.drawBoolean(0.25);
+    if (preset) {
+      overrides.add("fault.type=" + simulator.drawElement(PRESETS));
+    } else {
+      overrides.add("fault.requires_failover=" + simulator.drawBoolean(0.7));
+      overrides.add("fault.steps=" + new StepGenerator(simulator, detectionMillis).drawSteps());
+    }
+    if (simulator.drawBoolean(0.25)) {
+      overrides.add("harness_faults=" + drawList(this::drawHarnessFault));
+    }
+    return new Scenario(
+        overrides,
+        Scenario.loadSettings(overrides),
+        simulator.drawBoolean(0.25) ? drawList(this::drawFailure) : List.of(),
+        preset && unsafeSettings.isEmpty());
+  }
+
+  private List<String> drawTimings() {
+    return List.of(
+        "load.workers=2",
+        "load.clients=2",
+        "load.rate=" + random.nextInt(30, 60),
+        "load.duration=" + (faultMillis + random.nextInt(4_000)) + "ms",
+        "load.timeout=" + random.nextInt(300, 2_000) + "ms",
+        "database.group_commit_interval=" + random.nextInt(1, 21) + "ms",
+        "failover.detection_timeout=" + detectionMillis + "ms",
+        "failover.deadline=" + (2 * detectionMillis + random.nextInt(2_000, 3_000)) + "ms",
+        "fault.at=" + faultMillis + "ms");
+  }
+
+  private List<String> drawUnsafeSettings() {
+    List<String> overrides = new ArrayList<>();
+    UNSAFE_SETTINGS.stream().filter(unused -> simulator.drawBoolean(0.25)).forEach(overrides::add);
+    if (simulator.drawBoolean(0.4)) {
+      overrides.addAll(List.of("replication.mode=async", "replication.fallback_timeout=never"));
+    }
+    return overrides;
+  }
+
+  private String drawHarnessFault() {
+    String process = simulator.drawElement(List.of("worker-1", "controller", "failover-manager"));
+    String duration = ", duration: " + random.nextInt(50, 5_000) + "ms";
+    String step =
+        simulator.drawElement(
+            List.of(
+                "signal, signal: kill, target: " + process,
+                "signal, signal: stop, target: " + process + duration,
+                "link-reset, target: clients, peers: databases" + duration,
+                "link-stall, target: worker-2, peers: databases" + duration,
+                "link-stall, target: worker-1, peers: ledgers" + duration,
+                "link-stall, target: controller, peers: "
+                    + simulator.drawElement(List.of("databases", "replica-1", "clients", "ledgers"))
+                    + duration));
+    String start = simulator.drawBoolean(0.4) ? "fault" : random.nextInt(1, faultMillis) + "ms";
+    return "{at: " + start + ", steps: [{name: harness, action: " + step + "}]}";
+  }
+
+  private Scenario.Failure drawFailure() {
+    return new Scenario.Failure(
+        simulator.drawBoolean(0.8) ? "controller" : "worker-1",
+        random.nextInt(faultMillis + 6 * detectionMillis),
+        simulator.drawBoolean(0.6) ? 0 : random.nextInt(50, 4_000));
+  }
+
+  private <T> List<T> drawList(Supplier<T> generator) {
+    return Stream.generate(generator).limit(random.nextInt(1, 3)).toList();
+  }
+}
