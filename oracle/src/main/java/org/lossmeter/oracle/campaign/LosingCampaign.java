@@ -4,13 +4,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.lossmeter.oracle.Libc;
 import org.lossmeter.oracle.OracleJson;
 import org.lossmeter.oracle.check.CheckReport;
 import org.lossmeter.oracle.check.ClusterWatcher;
@@ -60,8 +58,13 @@ public enum LosingCampaign {
       JsonNode campaign = new TrialFiles(output).readJson("campaign.json");
       report = new CheckReport(campaign.required("verdict").asText(), List.of());
       report.figures().put("campaign_loss", trueLoss);
-      report.figures().put("attempts", (long) campaign.requiredAt("/trials/0/attempts").size());
+      long attemptCount = campaign.requiredAt("/trials/0/attempts").size();
+      report.figures().put("attempts", attemptCount);
       report.expectTrue(Promise.CAMPAIGN_VERDICT, trueLoss > 0, "the scenario lost no write");
+      report.expectTrue(
+          Promise.CAMPAIGN_VERDICT,
+          this != CLEAN_RERUN || attemptCount == 2,
+          "the scenario had no rerun");
       report.expectTrue(
           Promise.CAMPAIGN_VERDICT,
           exitCode != 0 && !report.verdict().equals("zero_loss"),
@@ -97,7 +100,17 @@ public enum LosingCampaign {
     Map<String, Object> profile =
         switch (this) {
           case CLEAN_RERUN -> {
-            settings.putAll(Map.of("replication.mode", "async", "ledger.reservation", "3s"));
+            settings.putAll(Map.of("replication.mode", "async", "ledger.reservation", "10s"));
+            settings.put(
+                "harness_faults",
+                Map.of(
+                    "at",
+                    "2500ms",
+                    "steps",
+                    Steps.createStep(
+                        "link-stall",
+                        List.of("clients"),
+                        Map.of("peers", "ledgers", "duration", "3500ms"))));
             yield Map.of(
                 "faults",
                 List.of(
@@ -129,7 +142,8 @@ public enum LosingCampaign {
         Steps.createStep(
             "link-delay",
             List.of("primary"),
-            Map.of("peers", "replicas", "direction", "outbound", "delay", "1s", "duration", "4s")),
+            Map.of(
+                "peers", "replicas", "direction", "outbound", "delay", "500ms", "duration", "4s")),
         Steps.createWait("5s"),
         Steps.createStep("link-reset", List.of("clients"), Map.of("peers", "primary")),
         Steps.createWait("1s"),
@@ -161,19 +175,11 @@ public enum LosingCampaign {
     }
   }
 
-  /** Kills the primary and the workers while replication lags and the ledger is stopped. */
+  /** Kills the primary and the workers while replication lags and the ledger is cut off. */
   private static void loseUnrecordedAcks(RunningTrial attempt)
       throws IOException, InterruptedException {
-    Thread.sleep(3000);
-    List<ProcessHandle> ledgers = attempt.findProcesses("ledger");
-    List<ProcessHandle> targets = new ArrayList<>(attempt.findProcesses("database-1"));
-    targets.addAll(attempt.findProcesses("worker"));
-    OutsideFault.sendSignal(ledgers, Libc.SIGSTOP);
-    try {
-      Thread.sleep(700);
-      targets.forEach(ProcessHandle::destroyForcibly);
-    } finally {
-      OutsideFault.sendSignal(ledgers, Libc.SIGCONT);
-    }
+    Thread.sleep(4500);
+    attempt.findProcesses("database-1").forEach(ProcessHandle::destroyForcibly);
+    attempt.findProcesses("worker").forEach(ProcessHandle::destroyForcibly);
   }
 }

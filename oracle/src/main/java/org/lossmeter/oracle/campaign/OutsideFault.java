@@ -88,7 +88,7 @@ interface OutsideFault {
     };
   }
 
-  static void sendSignal(List<ProcessHandle> processes, int signal) {
+  private static void sendSignal(List<ProcessHandle> processes, int signal) {
     processes.stream()
         .filter(ProcessHandle::isAlive)
         .forEach(process -> Libc.kill(Math.toIntExact(process.pid()), signal));

@@ -1,11 +1,10 @@
 package org.lossmeter.oracle.check;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.function.Predicate;
+import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.lossmeter.oracle.tap.ConnectionRecord;
-import org.lossmeter.oracle.tap.ConnectionRecord.Reply;
 import org.lossmeter.oracle.tap.ConnectionRecord.WriteRange;
 
 /**
@@ -27,33 +26,32 @@ final class LoadCheck {
     long endMillis = fault.startMillis() - fault.startMillis() % RESOLUTION_MILLIS;
     long startMillis =
         Math.max(fault.loadStartMillis(), endMillis - WINDOW_MILLIS) + RESOLUTION_MILLIS;
-    Predicate<WriteRange> isInWindow =
-        range -> startMillis <= range.sentMillis() && range.sentMillis() < endMillis;
-    long acknowledgedCount = countWrites(wire.streamAcks(fault.primary()).filter(isInWindow));
     JsonNode load = settings.required("load");
-    long startOffset = startMillis - fault.loadStartMillis();
-    long endOffset = endMillis - fault.loadStartMillis();
-    double scheduledCount = countScheduledWrites(load, startOffset, endOffset);
-    double toleratedCount =
-        MAX_SHORTFALL_SHARE
-                * countScheduledWrites(
-                    load, startOffset - RESOLUTION_MILLIS, endOffset + RESOLUTION_MILLIS)
-            + TOLERATED_DEVIATIONS * Math.sqrt(scheduledCount);
-    if (settings.at("/conditions/timeout_share").asDouble() > 0 && acknowledgedCount > 0) {
-      // The wire does not show which unanswered writes were stalled on purpose.
-      scheduledCount -=
-          (double)
-              countWrites(
-                  wire.streamRanges()
-                      .filter(isInWindow)
-                      .filter(range -> range.reply() == Reply.NONE));
+    StalledClients stalls = new StalledClients(settings, wire);
+    List<WriteRange> acks =
+        wire.streamAcks(fault.primary())
+            .filter(range -> startMillis <= range.sentMillis() && range.sentMillis() < endMillis)
+            .toList();
+    long acknowledgedCount = countWrites(acks.stream().filter(range -> !stalls.isStalled(range)));
+    double scheduledCount = 0;
+    for (long timeMillis = startMillis; timeMillis < endMillis; timeMillis += RESOLUTION_MILLIS) {
+      scheduledCount +=
+          countScheduledWrites(load, timeMillis - fault.loadStartMillis())
+              * stalls.computeUnstalledShare(timeMillis);
     }
+    // The verdict's window also has a partial interval at each end.
+    double edgeCount = 2 * countScheduledWrites(load, endMillis - fault.loadStartMillis());
+    double toleratedCount =
+        MAX_SHORTFALL_SHARE * (scheduledCount + edgeCount)
+            + TOLERATED_DEVIATIONS * Math.sqrt(scheduledCount);
+    boolean hadLoad =
+        (startMillis >= endMillis || !acks.isEmpty())
+            && acknowledgedCount >= scheduledCount - toleratedCount;
     report.figures().put("scheduled_before_fault", Math.round(scheduledCount));
     report.figures().put("acknowledged_before_fault", acknowledgedCount);
     report.expectTrue(
         Promise.TRIAL_VERDICT,
-        !report.verdict().equals("zero_loss")
-            || acknowledgedCount >= scheduledCount - toleratedCount,
+        !report.verdict().equals("zero_loss") || hadLoad,
         "zero_loss without load: "
             + fault.primary()
             + " acknowledged "
@@ -67,8 +65,8 @@ final class LoadCheck {
     return ranges.mapToLong(range -> range.lastSequence() - range.firstSequence() + 1).sum();
   }
 
-  private static double countScheduledWrites(JsonNode load, long startOffset, long endOffset) {
-    return LongStream.range(startOffset, endOffset)
+  private static double countScheduledWrites(JsonNode load, long intervalOffsetMillis) {
+    return LongStream.range(intervalOffsetMillis, intervalOffsetMillis + RESOLUTION_MILLIS)
         .mapToDouble(offset -> findRate(load, offset) / 1000)
         .sum();
   }

@@ -55,6 +55,6 @@ final class LossWindowCheck {
       JsonNode parent, String property, @Nullable Long minuend, @Nullable Long subtrahend) {
     return minuend == null || subtrahend == null
         ? !parent.has(property)
-        : parent.has(property) && parent.get(property).asLong() == minuend - subtrahend;
+        : (parent.has(property) && parent.get(property).asLong() == minuend - subtrahend);
   }
 }

@@ -55,6 +55,31 @@ class EvidenceChecksTest {
     assertThat(report.violations()).hasSize(violationCount);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0.3, 7000, 0", "0, 7000, 1", "0.3, 5500, 1", "0.3, 2000, 1"})
+  void excludesADeliberateStallOnlyUntilTheReconnectIsDue(
+      double timeoutShare, int stallMillis, int violationCount) throws IOException {
+    JsonNode settings =
+        parseJson(
+            """
+        {'load': {'rate': 400, 'clients': 1, 'timeout': '500ms'}, 'fault': {'at': '10s'},
+          'conditions': {'timeout_share': %s}}
+        """
+                .formatted(timeoutShare));
+    ConnectionRecord stalled =
+        new ConnectionRecord(
+            "database-1",
+            "worker-1",
+            null,
+            List.of(new WriteRange(1, 9000, 9000, stallMillis, Reply.NONE, 0)));
+    WireHistory wire = new WireHistory(List.of(createAcks("database-1", 0, stallMillis), stalled));
+
+    LoadCheck.checkLoad(
+        settings, wire, FaultStart.locateFault(settings, wire, Map.of(), 0).orElseThrow(), report);
+
+    assertThat(report.violations()).hasSize(violationCount);
+  }
+
   @Test
   void detectsAPromotionAfterTheVerdict() {
     FailoverCheck.checkPrimaries(

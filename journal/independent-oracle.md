@@ -1,0 +1,59 @@
+# An oracle that cannot share the product's mistakes
+
+## Problem
+
+The released oracle passed trials whose verdicts were wrong. It took lossmeter's word for replies left
+unread at a close, dumped the primary of the highest term at the moment of the verdict, read that term
+from records that lossmeter had written, and never looked at the load or the failover.
+
+## Which replies reached the client
+
+| Option | Result |
+|---|---|
+| Sample `/proc/net/tcp` every 200 ms (released) | Shows what was read, not what arrived. The rest was `ambiguous` and never a violation. |
+| `tcpi_bytes_acked` alone | Exact after a FIN. A reset acknowledges nothing, so a delayed ACK would hide the last replies. Not built. |
+| Query the client's socket through `sock_diag` after each write | Still races with the close. Not built. |
+| `tcpi_bytes_acked` after a FIN, transmitted bytes otherwise | Chosen. A client that resets cannot rule out a discarded reply, so it must report those writes as uncovered anyway. |
+
+Netty does not expose these counters, hence JNA. The tap decodes reply bytes only up to the counter, so the
+decoders need no byte offsets. A FIN shows as one extra byte in `tcpi_bytes_received`.
+
+Reproducing the discarded replies on the release took four attempts, of three trials each:
+
+| Scenario | Flagged |
+|---|---|
+| Stop the workers after the first timed-out close | 0 |
+| Pause the primary for 4,900, 4,970 and 5,000 ms with a 5 s timeout | 0; about 100,900 writes were closed before any reply |
+| Send the stop from the tap's event loop | 0; in the trial inspected, only 7 of 200 connections were due, and closing them ended before the signal |
+| Stop them once so that all connections are due, then again at the next close | 1: bounds of 279 to 279, true loss 357 |
+
+## Load at the fault
+
+Markers alone cannot date the fault: on an idle primary, the last write before the marker is seconds old.
+The check takes the latest of `fault.at`, that write, and the moment at which the primary's process stopped.
+
+Wrong guess: that the writes which `conditions.timeout_share` stalls are the unanswered ones on the wire.
+That gave 2 false violations in 153 generated trials, both on SQL servers. Writes queued behind a stalled
+statement, and slots skipped during the reconnect, never reach the tap. In one of them the wire showed 9
+unanswered writes, while the workers counted 906 stalled slots of 1,477. The check now leaves out a client
+from an unanswered write to its next ack, for at most `load.timeout` plus 3 s. Without `timeout_share` it
+leaves out nothing.
+
+## A campaign whose rerun hides a loss
+
+The first attempt must lose acknowledged writes, all of them uncovered. With 200 ms of link latency it lost
+none, because bytes on the wire survive a kill. With the ledger nodes stopped, they read the dead workers'
+entries from their sockets on resuming, so the attempt was a plain `loss` with no rerun. A link delay to the
+replicas and a link stall to the ledger work. The check fails if the scenario loses nothing or has no rerun.
+
+## Results on the release
+
+| Scenario | The release said | The oracle found |
+|---|---|---|
+| `hidden_loss` 1, idle primary | `zero_loss` | 0 of about 2,375 writes acknowledged before the fault |
+| `hidden_loss` 2 and 5, late promotion | `zero_loss` | A second writable node after the verdict |
+| `hidden_loss` 3, log only | 0 to 0 | 865 absent acks |
+| `hidden_loss` 4, failback | `loss`, no reasons | 394 more writes lost on the intermediate primary |
+| `hidden_loss` 6, cancelled wait | `zero_loss` | Nothing, because that release's clients never cancel |
+| `old_disk` 1 and 2 | `loss` | 1,706 and 782 lost under safe settings |
+| Clean rerun; only a control; only a calibration | `zero_loss` | 228, 984 and 71 absent acks |
