@@ -15,23 +15,33 @@
   </licenses>
 
   <modules>
-    <module>core</module>
-    <module>settings</module>
-    <module>transport</module>
-    <module>storage</module>
-    <module>ledger</module>
-    <module>database</module>
-    <module>adapter-api</module>
-    <module>adapters</module>
-    <module>failover</module>
-    <module>load</module>
-    <module>agent</module>
-    <module>controller</module>
-    <module>report</module>
-    <module>coordinator</module>
-    <module>cli</module>
-    <module>simulation</module>
-    <module>system-tests</module>
+    <module>adapters/api</module>
+    <module>adapters/builtin</module>
+    <module>adapters/mysql</module>
+    <module>adapters/postgresql</module>
+    <module>adapters/redis</module>
+    <module>adapters/support</module>
+    <module>adapters/test-kit</module>
+    <module>checker/recording</module>
+    <module>checker/rules</module>
+    <module>harness/agent</module>
+    <module>harness/cli</module>
+    <module>harness/control</module>
+    <module>harness/controller</module>
+    <module>harness/coordinator</module>
+    <module>harness/ledger</module>
+    <module>harness/load</module>
+    <module>harness/report</module>
+    <module>harness/simulation</module>
+    <module>harness/system-tests</module>
+    <module>platform/common</module>
+    <module>platform/network</module>
+    <module>platform/process</module>
+    <module>platform/rpc</module>
+    <module>platform/settings</module>
+    <module>platform/storage</module>
+    <module>reference/database</module>
+    <module>reference/failover</module>
     <module>oracle</module>
     <module>benchmarks</module>
   </modules>
@@ -77,58 +87,47 @@
       </dependency>
       <dependency>
         <groupId>org.lossmeter</groupId>
-        <artifactId>lossmeter-core</artifactId>
-        <version>${project.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>org.lossmeter</groupId>
-        <artifactId>lossmeter-settings</artifactId>
-        <version>${project.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>org.lossmeter</groupId>
-        <artifactId>lossmeter-transport</artifactId>
-        <version>${project.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>org.lossmeter</groupId>
-        <artifactId>lossmeter-storage</artifactId>
-        <version>${project.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>org.lossmeter</groupId>
-        <artifactId>lossmeter-storage</artifactId>
-        <version>${project.version}</version>
-        <type>test-jar</type>
-      </dependency>
-      <dependency>
-        <groupId>org.lossmeter</groupId>
-        <artifactId>lossmeter-ledger</artifactId>
-        <version>${project.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>org.lossmeter</groupId>
-        <artifactId>lossmeter-database</artifactId>
-        <version>${project.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>org.lossmeter</groupId>
         <artifactId>lossmeter-adapter-api</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
         <groupId>org.lossmeter</groupId>
-        <artifactId>lossmeter-adapters</artifactId>
+        <artifactId>lossmeter-adapter-builtin</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
         <groupId>org.lossmeter</groupId>
-        <artifactId>lossmeter-failover</artifactId>
+        <artifactId>lossmeter-adapter-mysql</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
         <groupId>org.lossmeter</groupId>
-        <artifactId>lossmeter-load</artifactId>
+        <artifactId>lossmeter-adapter-postgresql</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.lossmeter</groupId>
+        <artifactId>lossmeter-adapter-redis</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.lossmeter</groupId>
+        <artifactId>lossmeter-adapter-support</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.lossmeter</groupId>
+        <artifactId>lossmeter-adapter-test-kit</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.lossmeter</groupId>
+        <artifactId>lossmeter-recording</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.lossmeter</groupId>
+        <artifactId>lossmeter-rules</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -138,12 +137,17 @@
       </dependency>
       <dependency>
         <groupId>org.lossmeter</groupId>
-        <artifactId>lossmeter-controller</artifactId>
+        <artifactId>lossmeter-cli</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
         <groupId>org.lossmeter</groupId>
-        <artifactId>lossmeter-report</artifactId>
+        <artifactId>lossmeter-control</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.lossmeter</groupId>
+        <artifactId>lossmeter-controller</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -153,8 +157,86 @@
       </dependency>
       <dependency>
         <groupId>org.lossmeter</groupId>
-        <artifactId>lossmeter-cli</artifactId>
+        <artifactId>lossmeter-ledger</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.lossmeter</groupId>
+        <artifactId>lossmeter-load</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.lossmeter</groupId>
+        <artifactId>lossmeter-report</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.lossmeter</groupId>
+        <artifactId>lossmeter-common</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.lossmeter</groupId>
+        <artifactId>lossmeter-network</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.lossmeter</groupId>
+        <artifactId>lossmeter-process</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.lossmeter</groupId>
+        <artifactId>lossmeter-rpc</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.lossmeter</groupId>
+        <artifactId>lossmeter-settings</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.lossmeter</groupId>
+        <artifactId>lossmeter-storage</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.lossmeter</groupId>
+        <artifactId>lossmeter-database</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.lossmeter</groupId>
+        <artifactId>lossmeter-failover</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.lossmeter</groupId>
+        <artifactId>lossmeter-network</artifactId>
+        <version>${project.version}</version>
+        <type>test-jar</type>
+      </dependency>
+      <dependency>
+        <groupId>org.lossmeter</groupId>
+        <artifactId>lossmeter-rules</artifactId>
+        <version>${project.version}</version>
+        <type>test-jar</type>
+      </dependency>
+      <dependency>
+        <groupId>org.lossmeter</groupId>
+        <artifactId>lossmeter-storage</artifactId>
+        <version>${project.version}</version>
+        <type>test-jar</type>
+      </dependency>
+      <dependency>
+        <groupId>org.assertj</groupId>
+        <artifactId>assertj-core</artifactId>
+        <version>3.27.7</version>
+      </dependency>
+      <dependency>
+        <groupId>org.awaitility</groupId>
+        <artifactId>awaitility</artifactId>
+        <version>4.4.0</version>
       </dependency>
       <dependency>
         <groupId>org.agrona</groupId>
@@ -228,7 +310,6 @@
     <dependency>
       <groupId>org.assertj</groupId>
       <artifactId>assertj-core</artifactId>
-      <version>3.27.7</version>
       <scope>test</scope>
     </dependency>
     <dependency>
@@ -240,7 +321,6 @@
     <dependency>
       <groupId>org.awaitility</groupId>
       <artifactId>awaitility</artifactId>
-      <version>4.4.0</version>
       <scope>test</scope>
     </dependency>
   </dependencies>

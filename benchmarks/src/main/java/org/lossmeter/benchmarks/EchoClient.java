@@ -17,7 +17,7 @@ import java.util.function.IntSupplier;
 import org.apache.commons.rng.sampling.distribution.DiscreteSampler;
 import org.apache.commons.rng.sampling.distribution.RejectionInversionZipfSampler;
 import org.apache.commons.rng.simple.RandomSource;
-import org.lossmeter.transport.EventLoops;
+import org.lossmeter.network.EventLoops;
 
 /**
  * The client of the bare echo pair: an open loop that flushes each connection once per tick. It

@@ -5,7 +5,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
-import org.lossmeter.transport.EventLoops;
+import org.lossmeter.network.EventLoops;
 
 /** The server of the bare echo pair: one event loop that returns every byte. Argument: port. */
 public final class EchoServer extends ChannelInboundHandlerAdapter {

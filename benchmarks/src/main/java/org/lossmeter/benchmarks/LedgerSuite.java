@@ -9,19 +9,19 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import org.lossmeter.core.Json;
+import org.lossmeter.common.Json;
 import org.lossmeter.ledger.LedgerNodeMain;
 import org.lossmeter.ledger.LedgerSession;
 import org.lossmeter.ledger.LedgerWriter;
+import org.lossmeter.network.Dialer;
+import org.lossmeter.network.EventLoops;
+import org.lossmeter.network.LinkTable;
+import org.lossmeter.process.ControlRequest;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessConfiguration;
 import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.Role;
 import org.lossmeter.settings.SettingsLoader;
-import org.lossmeter.transport.Dialer;
-import org.lossmeter.transport.EventLoops;
-import org.lossmeter.transport.LinkTable;
-import org.lossmeter.transport.process.ControlRequest;
 
 /**
  * Committed acks per second on three nodes with fsync. Both stores get the same records of 300 acks

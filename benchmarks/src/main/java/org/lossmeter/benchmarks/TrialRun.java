@@ -6,7 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import org.lossmeter.core.Json;
+import org.lossmeter.common.Json;
 
 /** One real trial through the command line: safe semi-sync with a killed primary. */
 record TrialRun(JsonNode metrics) {

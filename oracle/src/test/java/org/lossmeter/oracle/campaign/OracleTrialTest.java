@@ -25,7 +25,7 @@ import org.lossmeter.oracle.tap.TapServer;
 /** Runs real trials with the distribution that the cli module packages. */
 class OracleTrialTest {
   private static final Launcher LAUNCHER =
-      new Launcher(List.of("../cli/target/lossmeter/bin/lossmeter"));
+      new Launcher(List.of("../harness/cli/target/lossmeter/bin/lossmeter"));
 
   @TempDir Path directory;
 

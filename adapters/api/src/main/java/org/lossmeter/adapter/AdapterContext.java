@@ -1,0 +1,70 @@
+package org.lossmeter.adapter;
+
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.Endpoint;
+import org.lossmeter.network.Dialer;
+import org.lossmeter.process.EventLog;
+import org.lossmeter.process.ProcessContext;
+import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.LocalConfiguration;
+
+/**
+ * What an adapter needs to reach the nodes. Connections made through {@code dialer} obey link
+ * faults.
+ *
+ * @param eventLog null in a process that records no events
+ */
+public record AdapterContext(
+    AttemptPlan plan,
+    Dialer dialer,
+    LocalConfiguration localConfiguration,
+    @Nullable EventLog eventLog) {
+  public AdapterContext(AttemptPlan plan, Dialer dialer, LocalConfiguration localConfiguration) {
+    this(plan, dialer, localConfiguration, null);
+  }
+
+  public static AdapterContext of(ProcessContext process) {
+    String file = process.getConfiguration().localConfigurationFile();
+    return new AdapterContext(
+        process.getPlan(),
+        process.getDialer(),
+        LocalConfiguration.load(file == null ? null : Path.of(file)),
+        process.getEventLog());
+  }
+
+  /**
+   * Returns the attached cluster's account, or {@code defaultLogin} for servers that lossmeter
+   * started.
+   *
+   * @throws org.lossmeter.common.UsageException if the password file is unreadable
+   */
+  public DatabaseLogin resolveLogin(DatabaseLogin defaultLogin) {
+    return localConfiguration
+        .findCluster(plan.settings())
+        .map(
+            cluster ->
+                new DatabaseLogin(
+                    Objects.requireNonNullElse(cluster.user(), defaultLogin.user()),
+                    cluster.readPassword()))
+        .orElse(defaultLogin);
+  }
+
+  /** Records an event that may explain a loss. */
+  public void recordEvent(String kind, String node, Map<String, String> details) {
+    if (eventLog != null) {
+      eventLog.record(kind, node, details);
+    }
+  }
+
+  /**
+   * Returns the address at which a blocking driver reaches {@code node}. Link rules act in the
+   * agent's proxy if the route has one, and otherwise in the dialer.
+   */
+  public Endpoint resolveEndpoint(String node) {
+    Endpoint route = plan.resolveRoute(dialer.getSelfName(), node);
+    return route.equals(plan.getProcess(node).address()) ? dialer.openLocalEndpoint(node) : route;
+  }
+}

@@ -1,0 +1,15 @@
+package org.lossmeter.adapter;
+
+import org.lossmeter.recording.Outcome;
+
+/** Receives the replies of one connection, on its event loop. */
+public interface WriteListener {
+  /**
+   * Called once per write, in send order. An ambiguous error is {@link Outcome#UNANSWERED}. A write
+   * whose ack may have reached the socket without being read is {@link Outcome#UNCOVERED}.
+   */
+  void onReply(Outcome outcome);
+
+  /** Called once. No reply follows, so the remaining writes are unanswered. */
+  void onClosed();
+}

@@ -1,0 +1,114 @@
+package org.lossmeter.adapters.builtin;
+
+import java.util.List;
+import org.lossmeter.adapter.AdapterContext;
+import org.lossmeter.adapter.ClusterAdmin;
+import org.lossmeter.adapter.DatabaseAdapter;
+import org.lossmeter.adapter.LaunchCommand;
+import org.lossmeter.adapter.NodeLauncher;
+import org.lossmeter.adapter.ResourceEstimate;
+import org.lossmeter.adapter.RowReader;
+import org.lossmeter.adapter.WriteClient;
+import org.lossmeter.adapters.resp.RespDialect;
+import org.lossmeter.adapters.resp.RespWriteClient;
+import org.lossmeter.common.UsageException;
+import org.lossmeter.database.DatabaseNodeMain;
+import org.lossmeter.database.state.StateStore;
+import org.lossmeter.recording.ProbeCodec;
+import org.lossmeter.settings.DatabaseSettings;
+import org.lossmeter.settings.LoadSettings;
+import org.lossmeter.settings.LocalConfiguration;
+import org.lossmeter.settings.PayloadSize;
+import org.lossmeter.settings.TimeoutAction;
+import org.lossmeter.settings.TrialSettings;
+
+/** The adapter for {@code database.type: builtin}, which supports every fault. */
+public final class BuiltinAdapter implements DatabaseAdapter {
+  /** The client name of load connections, by which the final read ends them. */
+  static final String LOAD_CLIENT_NAME = "lossmeter-load";
+
+  private static final int HEAP_MIB = 512;
+  private static final int DIRECT_MIB = 256;
+  private static final long RESIDENT_BYTES = 256L << 20;
+  private static final double IDLE_CORES = 0.05;
+
+  /** The mean over one primary and two replicas. */
+  private static final double CORE_SECONDS_PER_WRITE = 7e-6;
+
+  /** The key in the log, length prefixes, frame headers and run headers. */
+  private static final int DISK_OVERHEAD_BYTES_PER_WRITE = 14;
+
+  @Override
+  public String getType() {
+    return DatabaseSettings.BUILTIN_TYPE;
+  }
+
+  @Override
+  public void validate(TrialSettings settings) {
+    if (!settings.database().settings().isEmpty()) {
+      throw new UsageException(
+          "database.settings "
+              + settings.database().settings().keySet()
+              + " is not supported: the builtin database has no server settings");
+    }
+
+    if (settings.load().onTimeout() != null && settings.load().onTimeout() != TimeoutAction.CLOSE) {
+      throw new UsageException(
+          "load.on_timeout must be close: the builtin database has no cancel request");
+    }
+    if (settings.load().keys() >= StateStore.MAX_KEY_COUNT) {
+      throw new UsageException(
+          "load.keys is "
+              + settings.load().keys()
+              + ", but the builtin database needs fewer than "
+              + StateStore.MAX_KEY_COUNT);
+    }
+  }
+
+  @Override
+  public void checkMachine(TrialSettings settings, LocalConfiguration localConfiguration) {
+    // A node needs only the JVM that runs the agent.
+  }
+
+  @Override
+  public ResourceEstimate estimateNodeResources(TrialSettings settings) {
+    LoadSettings load = settings.load();
+    double meanPayloadBytes =
+        load.payloadBytes().stream().mapToDouble(size -> size.bytes() * size.weight()).sum()
+            / load.payloadBytes().stream().mapToDouble(PayloadSize::weight).sum();
+    double bytesPerWrite =
+        2 * (ProbeCodec.HEADER_BYTES + meanPayloadBytes) + DISK_OVERHEAD_BYTES_PER_WRITE;
+    double writeCount = load.computeSlotsThrough(load.computeDuration().toNanos());
+    return new ResourceEstimate(
+        IDLE_CORES + load.getPeakRate() * CORE_SECONDS_PER_WRITE,
+        RESIDENT_BYTES,
+        (long) (writeCount * bytesPerWrite));
+  }
+
+  @Override
+  public NodeLauncher createNodeLauncher() {
+    return configuration ->
+        new LaunchCommand.JavaMain(DatabaseNodeMain.class.getName(), HEAP_MIB, DIRECT_MIB);
+  }
+
+  @Override
+  public WriteClient createWriteClient(AdapterContext context) {
+    return new RespWriteClient(
+        context.dialer(),
+        RespDialect.withoutConfirmation(
+            List.of(
+                List.of("AUTH", context.plan().token()),
+                List.of("CLIENT", "SETNAME", LOAD_CLIENT_NAME))),
+        context.plan().settings().database().groupCommitInterval());
+  }
+
+  @Override
+  public ClusterAdmin createClusterAdmin(AdapterContext context) {
+    return new BuiltinClusterAdmin(context);
+  }
+
+  @Override
+  public RowReader createRowReader(AdapterContext context) {
+    return new BuiltinRowReader(context.plan());
+  }
+}

@@ -1,0 +1,212 @@
+package org.lossmeter.adapters.builtin;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
+import org.lossmeter.adapter.LogCoverage;
+import org.lossmeter.adapter.RowReader;
+import org.lossmeter.common.IoFutures;
+import org.lossmeter.database.format.ByteReader;
+import org.lossmeter.database.format.Frames;
+import org.lossmeter.database.format.MalformedDataException;
+import org.lossmeter.database.log.LogBatch;
+import org.lossmeter.database.log.LogRecords;
+import org.lossmeter.database.log.WriteAheadLog;
+import org.lossmeter.database.protocol.Command;
+import org.lossmeter.database.protocol.Snapshot;
+import org.lossmeter.database.state.StateDecoder;
+import org.lossmeter.database.state.StateStore;
+import org.lossmeter.recording.RowSink;
+import org.lossmeter.settings.AttemptPlan;
+
+/**
+ * Reads a node's state or log over several connections at once. The work is divided by file range,
+ * so a hot key spreads over all threads.
+ */
+final class BuiltinRowReader implements RowReader {
+  private static final Duration TIMEOUT = Duration.ofSeconds(20);
+  private static final int MAX_THREADS = 8;
+
+  /**
+   * One thread reads the first parts alone. Until the optimizing compiler has run, more threads
+   * only contend for the JVM's profiling counters.
+   */
+  private static final int MAX_WARM_UP_PARTS = 4;
+
+  private static final int INITIAL_BUFFER_BYTES = 256 << 10;
+
+  /** Consumes one frame, passes its rows to the sink and returns their number. */
+  private interface FrameDecoder {
+    int decodeFrame(ByteReader frames, RowSink sink);
+  }
+
+  private final AttemptPlan plan;
+
+  BuiltinRowReader(AttemptPlan plan) {
+    this.plan = plan;
+  }
+
+  @Override
+  public boolean isLogReadable() {
+    return true;
+  }
+
+  @Override
+  public void readState(String node, Supplier<RowSink> sinks) throws IOException {
+    Snapshot snapshot = requestSnapshot(node, StateStore.FILE_NAME);
+    StateDecoder decoder = new StateDecoder(snapshot.keys());
+    readFile(node, StateStore.FILE_NAME, snapshot, () -> decoder.duplicate()::decodeBlock, sinks);
+  }
+
+  @Override
+  public LogCoverage readLog(String node, Supplier<RowSink> sinks) throws IOException {
+
+    readFile(
+        node,
+        WriteAheadLog.FILE_NAME,
+        requestSnapshot(node, WriteAheadLog.FILE_NAME),
+        BuiltinRowReader::createLogDecoder,
+        sinks);
+    return LogCoverage.COMPLETE;
+  }
+
+  @Override
+  public void close() {
+    // Connections and threads last for one read.
+  }
+
+  private static FrameDecoder createLogDecoder() {
+    LogRecords records = new LogRecords();
+    return (frames, sink) -> {
+      records.decodeBatch(LogBatch.readFrom(frames));
+      records.readRows(sink);
+      return records.getCount();
+    };
+  }
+
+  private Snapshot requestSnapshot(String node, String fileName) throws IOException {
+    try (NodeConnection client = openConnection(node)) {
+      return Snapshot.readFrom(
+          new ByteReader(
+              client.executeCommand(List.of(Command.SNAPSHOT.name(), fileName), TIMEOUT)));
+    } catch (MalformedDataException e) {
+      throw new IOException("invalid snapshot of the " + fileName + " of " + node, e);
+    }
+  }
+
+  private void readFile(
+      String node,
+      String fileName,
+      Snapshot snapshot,
+      Supplier<FrameDecoder> decoders,
+      Supplier<RowSink> sinks)
+      throws IOException {
+    List<Callable<Long>> tasks = new ArrayList<>();
+    List<Long> offsets = selectRangeOffsets(snapshot.boundaries());
+    for (int index = 1; index < offsets.size(); index++) {
+      List<String> request =
+          List.of(
+              Command.EXPORT.name(),
+              fileName,
+              offsets.get(index - 1).toString(),
+              offsets.get(index).toString());
+      tasks.add(() -> readRange(node, request, decoders.get(), sinks.get()));
+    }
+    ExecutorService executor =
+        Executors.newCachedThreadPool(new DefaultThreadFactory("row-reader", true));
+    long rowCount = 0;
+    try {
+      rowCount +=
+          runTasks(
+              executor,
+              List.of(() -> decodeFrames(snapshot.unflushedFrames(), decoders.get(), sinks.get())));
+      rowCount += runTasks(executor, tasks.subList(0, 1));
+      rowCount += runTasks(executor, tasks.subList(1, tasks.size()));
+    } finally {
+      executor.shutdownNow();
+    }
+    if (rowCount != snapshot.rowCount()) {
+      throw new IOException(
+          "read "
+              + rowCount
+              + " of "
+              + snapshot.rowCount()
+              + " rows in the "
+              + fileName
+              + " of "
+              + node);
+    }
+  }
+
+  /**
+   * Decodes an export until the node closes it. The caller detects a short one by its row count.
+   */
+  private long readRange(String node, List<String> request, FrameDecoder decoder, RowSink sink)
+      throws IOException {
+    try (NodeConnection client = openConnection(node)) {
+      client.executeCommand(request, TIMEOUT);
+      InputStream export = client.openRemainingStream();
+      byte[] buffer = new byte[INITIAL_BUFFER_BYTES];
+      int bufferedBytes = 0;
+      long rowCount = 0;
+      while (!Thread.currentThread().isInterrupted()) {
+        int readBytes = export.read(buffer, bufferedBytes, buffer.length - bufferedBytes);
+        if (readBytes < 0) {
+          break;
+        }
+        ByteReader frames = new ByteReader(buffer, 0, bufferedBytes + readBytes);
+        rowCount += decodeFrames(frames, decoder, sink);
+        bufferedBytes = frames.getRemaining();
+        System.arraycopy(buffer, frames.getOffset(), buffer, 0, bufferedBytes);
+        if (bufferedBytes == buffer.length) {
+          buffer = Arrays.copyOf(buffer, Frames.MAX_FRAME_BYTES);
+        }
+      }
+      return rowCount;
+    }
+  }
+
+  /** Returns the limits of a warm-up range, which may be empty, and of one range per thread. */
+  private static List<Long> selectRangeOffsets(List<Long> boundaries) {
+    int warmUpPartCount = Math.min(MAX_WARM_UP_PARTS, (boundaries.size() - 1) / 3);
+    int partCount = boundaries.size() - 1 - warmUpPartCount;
+    int rangeCount = Math.min(partCount, MAX_THREADS);
+    List<Long> offsets =
+        new ArrayList<>(List.of(boundaries.get(0), boundaries.get(warmUpPartCount)));
+    for (int index = 1; index <= rangeCount; index++) {
+      offsets.add(boundaries.get(warmUpPartCount + index * partCount / rangeCount));
+    }
+    return offsets;
+  }
+
+  /** Runs {@code tasks} concurrently and returns the sum of their row counts. */
+  private static long runTasks(ExecutorService executor, List<Callable<Long>> tasks)
+      throws IOException {
+    long rowCount = 0;
+    for (Future<Long> result : tasks.stream().map(executor::submit).toList()) {
+      rowCount += IoFutures.awaitResult(result);
+    }
+    return rowCount;
+  }
+
+  private static long decodeFrames(ByteReader frames, FrameDecoder decoder, RowSink sink) {
+    long rowCount = 0;
+    while (Frames.hasCompleteFrame(frames)) {
+      rowCount += decoder.decodeFrame(frames, sink);
+    }
+    return rowCount;
+  }
+
+  private NodeConnection openConnection(String node) throws IOException {
+    return NodeConnection.connect(plan.getProcess(node).address(), plan.token(), TIMEOUT);
+  }
+}

@@ -1,0 +1,41 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+    xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.lossmeter</groupId>
+    <artifactId>lossmeter</artifactId>
+    <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>lossmeter-adapter-mysql</artifactId>
+  <description>The adapters of MySQL and MariaDB.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.lossmeter</groupId>
+      <artifactId>lossmeter-adapter-support</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.mariadb.jdbc</groupId>
+      <artifactId>mariadb-java-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.debezium</groupId>
+      <artifactId>mysql-binlog-connector-java</artifactId>
+      <version>0.40.2</version>
+      <exclusions>
+        <!-- Only the logs of started servers are read, and they never compress transactions. -->
+        <exclusion>
+          <groupId>com.github.luben</groupId>
+          <artifactId>zstd-jni</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>org.lossmeter</groupId>
+      <artifactId>lossmeter-adapter-test-kit</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

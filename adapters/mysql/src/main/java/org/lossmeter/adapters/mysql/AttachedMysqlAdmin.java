@@ -1,0 +1,103 @@
+package org.lossmeter.adapters.mysql;
+
+import static org.lossmeter.adapters.mysql.ClusterChecks.STATUS_TIMEOUT;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.lossmeter.adapter.AdapterContext;
+import org.lossmeter.adapter.NodeStatus;
+import org.lossmeter.adapter.ObservingClusterAdmin;
+import org.lossmeter.adapter.PermanentSetupException;
+import org.lossmeter.adapters.sql.ProbeTable;
+import org.lossmeter.adapters.sql.SqlConnector;
+import org.lossmeter.adapters.sql.SqlSessionPool;
+import org.lossmeter.recording.observation.ServerObservation;
+import org.lossmeter.settings.AttemptPlan;
+
+/**
+ * Observes an existing cluster, whose primary is the node without {@code read_only}. Thread-safe.
+ */
+final class AttachedMysqlAdmin implements ObservingClusterAdmin {
+  private static final Duration CREATE_TIMEOUT = Duration.ofSeconds(30);
+
+  private final AttemptPlan plan;
+  private final Flavor flavor;
+  private final SqlSessionPool pool;
+  private final ClusterChecks checks;
+
+  AttachedMysqlAdmin(AdapterContext context, Flavor flavor) {
+    this.flavor = flavor;
+    plan = context.plan();
+    SqlConnector connector =
+        new MysqlConnector(context, context::resolveEndpoint, NodeSchema.ADMIN_USER);
+    pool = new SqlSessionPool(connector, MysqlErrors::isPermanent);
+    checks = new ClusterChecks(context, flavor, connector);
+  }
+
+  /** Creates the attempt's table, which reaches the replicas by replication. */
+  @Override
+  public void initializeCluster() throws IOException {
+    List<String> primaries = new ArrayList<>();
+    for (String node : checks.listNodes()) {
+      if (getStatus(node).primary()) {
+        primaries.add(node);
+      }
+    }
+    if (primaries.size() != 1) {
+      for (String node : primaries) {
+        if (pool.runQuery(
+                node, STATUS_TIMEOUT, session -> ReplicationState.queryState(session, flavor))
+            .applying()) {
+          throw new PermanentSetupException(node + " is a replica with read_only=OFF; expected ON");
+        }
+      }
+      throw new IOException("expected one node without read_only, found " + primaries);
+    }
+    pool.runUpdate(
+        primaries.get(0),
+        CREATE_TIMEOUT,
+        session -> {
+          session.executeStatement(NodeSchema.formatProbeTable(plan));
+          session.executeStatement(
+              "EXPLAIN " + ProbeTable.forAttempt(plan.attemptId()).formatPrivilegeCheck());
+        });
+  }
+
+  @Override
+  public void confirmReplication(String primary) throws IOException {
+    checks.confirmReplication(primary);
+  }
+
+  @Override
+  public NodeStatus getStatus(String node) throws IOException {
+    // The server derives both operands from the statement's start time, so the result is stable.
+    String startTimeQuery =
+        "SELECT UNIX_TIMESTAMP() - variable_value FROM "
+            + flavor.getStatusTable()
+            + " WHERE variable_name = 'Uptime'";
+    return pool.runQuery(
+        node,
+        STATUS_TIMEOUT,
+        session ->
+            NodeStatus.ofRole(
+                node, session.queryText(startTimeQuery), NodeControl.isWritable(session)));
+  }
+
+  @Override
+  public ServerObservation describeServer(String node) throws IOException {
+    return checks.describeServer(node);
+  }
+
+  @Override
+  public void prepareFinalRead(String node, Duration timeout) throws IOException {
+    checks.prepareFinalRead(node, timeout);
+  }
+
+  @Override
+  public void close() {
+    checks.close();
+    pool.close();
+  }
+}

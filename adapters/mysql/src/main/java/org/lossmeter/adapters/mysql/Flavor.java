@@ -1,0 +1,64 @@
+package org.lossmeter.adapters.mysql;
+
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import org.lossmeter.adapters.sql.SqlRow;
+import org.lossmeter.adapters.sql.SqlSession;
+import org.lossmeter.common.Endpoint;
+
+/** What differs between MySQL and MariaDB. Implementations are stateless. */
+interface Flavor {
+  /** Returns the {@code database.type}. */
+  String getType();
+
+  String getServerProgram();
+
+  String getInstallProgram();
+
+  /** Returns the install program's options, apart from the data directory. */
+  List<String> listInstallOptions(String scriptPath);
+
+  /** Returns the table of global status variables. */
+  String getStatusTable();
+
+  /** Returns whether a replica positions itself by GTID, given {@code SHOW REPLICA STATUS}. */
+  boolean usesGtids(SqlRow replicaStatus) throws SQLException;
+
+  /** Returns the server options that only this flavor needs. */
+  Map<String, String> getServerOptions();
+
+  /** Translates a variable or column name from MySQL's spelling into this flavor's. */
+  String translateName(String mysqlName);
+
+  /** Returns the transactions that the node has committed. */
+  GtidPosition queryApplied(SqlSession session) throws SQLException;
+
+  /** Returns the complete transactions in the relay log, given {@code SHOW REPLICA STATUS}. */
+  GtidPosition parseReceived(SqlRow replicaStatus) throws SQLException;
+
+  /**
+   * Returns whether the node has applied its whole relay log, given {@code SHOW REPLICA STATUS}.
+   */
+  boolean isRelayLogApplied(SqlSession session, SqlRow replicaStatus) throws SQLException;
+
+  /** Starts the applier without discarding the relay log. */
+  void startApplier(SqlSession session) throws SQLException;
+
+  /** Asks the applier to stop, even if the relay log ends inside a transaction. */
+  void abortApplier(SqlSession session) throws SQLException;
+
+  /**
+   * Prepares the node to wait for {@code ackCount} replicas per commit, and returns the GTID source
+   * of the transactions that it will log in {@code term}.
+   */
+  String preparePrimary(SqlSession session, long term, int ackCount) throws SQLException;
+
+  /** Points a stopped replica at a primary that has committed {@code primaryPosition}. */
+  void changeSource(
+      SqlSession session, Endpoint source, String password, GtidPosition primaryPosition)
+      throws SQLException;
+
+  /** Returns false for a session that would log under an earlier term's GTID source. */
+  boolean usesCurrentGtidSource(SqlSession session) throws SQLException;
+}

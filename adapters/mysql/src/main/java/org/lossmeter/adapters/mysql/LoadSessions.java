@@ -1,0 +1,85 @@
+package org.lossmeter.adapters.mysql;
+
+import java.sql.SQLException;
+import java.sql.SQLTimeoutException;
+import java.time.Duration;
+import java.util.List;
+import org.lossmeter.adapters.sql.ProbeTable;
+import org.lossmeter.adapters.sql.SqlRow;
+import org.lossmeter.adapters.sql.SqlSession;
+import org.lossmeter.common.Polling;
+
+/**
+ * Identifies an attempt's load sessions by named locks, so that no other session is ever killed.
+ */
+final class LoadSessions {
+  /** How long a killed commit may wait for a replica before the read goes on without it. */
+  private static final Duration REPLICA_TIMEOUT = Duration.ofSeconds(2);
+
+  private LoadSessions() {}
+
+  static void registerSession(SqlSession session, ProbeTable table) throws SQLException {
+    if (!session
+        .queryText("SELECT GET_LOCK(CONCAT(?, '.', CONNECTION_ID()), 0)", table.name())
+        .equals("1")) {
+      throw new SQLException("cannot take the load session's lock for " + table.name());
+    }
+  }
+
+  /**
+   * Returns once every load session has ended or is blocked behind a commit that waits for a
+   * replica. MySQL does not interrupt that wait. Such a commit is in the binary log only, and was
+   * never acknowledged.
+   */
+  static void endSessions(SqlSession session, ProbeTable table, Duration timeout)
+      throws SQLException {
+    Polling.awaitCondition(
+        "the end of the load sessions",
+        timeout,
+        SQLTimeoutException::new,
+        () ->
+            Polling.waitUntil(
+                    REPLICA_TIMEOUT,
+                    () ->
+                        killSessions(session, "IS_USED_LOCK(CONCAT(?, '.', id)) = id", table.name())
+                            == 0)
+                || SemiSyncStatus.queryStatus(session).waitingSessionCount() > 0);
+  }
+
+  /** Closes every connection of a started server's load account, registered or not. */
+  static void closeAccountConnections(SqlSession session) throws SQLException {
+    killSessions(session, "user = ?", NodeSchema.LOAD_USER);
+  }
+
+  static boolean hasAccountConnections(SqlSession session) throws SQLException {
+    return !querySessions(session, "user = ? AND command <> 'Killed'", NodeSchema.LOAD_USER)
+        .isEmpty();
+  }
+
+  private static List<SqlRow> querySessions(SqlSession session, String condition, String parameter)
+      throws SQLException {
+    return session.queryRows(
+        "SELECT id AS session_id FROM information_schema.processlist WHERE " + condition,
+        parameter);
+  }
+
+  /** Returns the number of sessions that met {@code condition}. */
+  private static int killSessions(SqlSession session, String condition, String parameter)
+      throws SQLException {
+    List<SqlRow> loadSessions = querySessions(session, condition, parameter);
+    for (SqlRow loadSession : loadSessions) {
+      killSession(session, loadSession.getLong("session_id"));
+    }
+    return loadSessions.size();
+  }
+
+  private static void killSession(SqlSession session, long sessionId) throws SQLException {
+    try {
+      session.executeStatement("KILL CONNECTION ?", sessionId);
+    } catch (SQLException e) {
+      if (e.getErrorCode() != MysqlErrors.NO_SUCH_THREAD) {
+        throw e;
+      }
+    }
+  }
+}

@@ -1,0 +1,128 @@
+package org.lossmeter.adapters.mysql;
+
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import org.lossmeter.adapters.sql.SqlRow;
+import org.lossmeter.adapters.sql.SqlSession;
+import org.lossmeter.common.Endpoint;
+
+/** MariaDB. A GTID's source is its replication domain, and each term has its own. */
+final class MariadbFlavor implements Flavor {
+  @Override
+  public String getType() {
+    return "mariadb";
+  }
+
+  @Override
+  public String getServerProgram() {
+    return "mariadbd";
+  }
+
+  @Override
+  public String getInstallProgram() {
+    return "mariadb-install-db";
+  }
+
+  @Override
+  public List<String> listInstallOptions(String scriptPath) {
+    return List.of("--skip-test-db", "--skip-name-resolve", "--extra-file=" + scriptPath);
+  }
+
+  @Override
+  public String getStatusTable() {
+    return "information_schema.global_status";
+  }
+
+  @Override
+  public boolean usesGtids(SqlRow replicaStatus) throws SQLException {
+    return !replicaStatus.getText("Using_Gtid").equals("No");
+  }
+
+  @Override
+  public Map<String, String> getServerOptions() {
+    // A stopping receiver contacts its primary, which delays a fence by this many seconds.
+    return Map.of("rpl_semi_sync_slave_kill_conn_timeout", "1");
+  }
+
+  @Override
+  public String translateName(String mysqlName) {
+    return mysqlName
+        .replace("source", "master")
+        .replace("replica", "slave")
+        .replace("Replica", "Slave");
+  }
+
+  @Override
+  public GtidPosition queryApplied(SqlSession session) throws SQLException {
+    return GtidPosition.parseMariadbList(session.queryText("SELECT @@gtid_binlog_pos"));
+  }
+
+  @Override
+  public GtidPosition parseReceived(SqlRow replicaStatus) throws SQLException {
+    return GtidPosition.parseMariadbList(replicaStatus.getText("Gtid_IO_Pos"));
+  }
+
+  /** Without {@code log_slave_updates}, only {@code gtid_slave_pos} follows the applier. */
+  @Override
+  public boolean isRelayLogApplied(SqlSession session, SqlRow replicaStatus) throws SQLException {
+    GtidPosition replicated =
+        GtidPosition.parseMariadbList(session.queryText("SELECT @@gtid_slave_pos"));
+    return parseReceived(replicaStatus).countMissingFrom(queryApplied(session).extendTo(replicated))
+        == 0;
+  }
+
+  /**
+   * In GTID mode, starting a thread while both are stopped deletes the relay log. Switching to the
+   * applier's file position keeps it.
+   */
+  @Override
+  public void startApplier(SqlSession session) throws SQLException {
+    SqlRow status = session.queryRow("SHOW REPLICA STATUS");
+    if (status.getText("Slave_IO_Running").equals("No")
+        && status.getText("Slave_SQL_Running").equals("No")) {
+      session.executeStatement(
+          "CHANGE MASTER TO MASTER_USE_GTID = no, RELAY_LOG_FILE = ?, RELAY_LOG_POS = ?",
+          status.getText("Relay_Log_File"),
+          status.getLong("Relay_Log_Pos"));
+    }
+    session.executeStatement("START REPLICA SQL_THREAD");
+  }
+
+  @Override
+  public void abortApplier(SqlSession session) throws SQLException {
+    session.executeStatement("STOP REPLICA SQL_THREAD");
+  }
+
+  @Override
+  public String preparePrimary(SqlSession session, long term, int ackCount) throws SQLException {
+    session.executeStatement("SET GLOBAL gtid_domain_id = ?", term);
+    return Long.toString(term);
+  }
+
+  /**
+   * A primary refuses a replica that is ahead in a domain, so that domain starts at its own end.
+   */
+  @Override
+  public void changeSource(
+      SqlSession session, Endpoint source, String password, GtidPosition primaryPosition)
+      throws SQLException {
+    session.executeStatement(
+        "SET GLOBAL gtid_slave_pos = ?",
+        queryApplied(session).limitTo(primaryPosition).formatList());
+    session.executeStatement(
+        "CHANGE MASTER TO MASTER_HOST = ?, MASTER_PORT = ?, MASTER_USER = ?, MASTER_PASSWORD = ?,"
+            + " MASTER_CONNECT_RETRY = 1, MASTER_USE_GTID = slave_pos",
+        source.host(),
+        source.port(),
+        NodeSchema.ADMIN_USER,
+        password);
+  }
+
+  @Override
+  public boolean usesCurrentGtidSource(SqlSession session) throws SQLException {
+    return session
+        .queryText("SELECT @@SESSION.gtid_domain_id = @@GLOBAL.gtid_domain_id")
+        .equals("1");
+  }
+}

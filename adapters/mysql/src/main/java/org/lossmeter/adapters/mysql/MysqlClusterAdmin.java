@@ -1,0 +1,193 @@
+package org.lossmeter.adapters.mysql;
+
+import static org.lossmeter.adapters.mysql.ClusterChecks.STATUS_TIMEOUT;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.lossmeter.adapter.AdapterContext;
+import org.lossmeter.adapter.ClusterAdmin;
+import org.lossmeter.adapter.NodeStatus;
+import org.lossmeter.adapters.ClusterBootstrap;
+import org.lossmeter.adapters.sql.SqlConnector;
+import org.lossmeter.adapters.sql.SqlSessionPool;
+import org.lossmeter.adapters.sql.TermRecord;
+import org.lossmeter.common.EventKinds;
+import org.lossmeter.recording.observation.ServerObservation;
+import org.lossmeter.settings.ReplicationMode;
+
+/**
+ * Administers a GTID-replicated MySQL or MariaDB cluster. Neither can truncate its log, so a
+ * repointed node keeps the transactions that its new primary lacks. Thread-safe.
+ */
+final class MysqlClusterAdmin implements ClusterAdmin {
+  private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(10);
+
+  private final AdapterContext context;
+  private final Flavor flavor;
+  private final SqlSessionPool pool;
+  private final ClusterChecks checks;
+  private final ReplicationMode mode;
+  private final Map<String, String> fencedProcessIdentities = new ConcurrentHashMap<>();
+
+  MysqlClusterAdmin(AdapterContext context, Flavor flavor) {
+    this.context = context;
+    this.flavor = flavor;
+    SqlConnector connector =
+        new MysqlConnector(context, context::resolveEndpoint, NodeSchema.ADMIN_USER);
+    pool = new SqlSessionPool(connector);
+    checks = new ClusterChecks(context, flavor, connector);
+    mode = context.plan().settings().replication().mode();
+  }
+
+  @Override
+  public void initializeCluster() throws IOException {
+    ClusterBootstrap.startFirstTerm(this, checks.listNodes());
+  }
+
+  @Override
+  public void confirmReplication(String primary) throws IOException {
+    checks.confirmReplication(primary);
+  }
+
+  @Override
+  public NodeStatus getStatus(String node) throws IOException {
+    return pool.runQuery(
+        node, STATUS_TIMEOUT, session -> new NodeSession(node, session, flavor).queryStatus());
+  }
+
+  @Override
+  public NodeStatus fence(String node, long term) throws IOException {
+    return pool.runQuery(
+        node,
+        COMMAND_TIMEOUT,
+        session -> {
+          NodeSession server = new NodeSession(node, session, flavor);
+          NodeControl control = NodeControl.queryControl(session);
+          TermRecord role = control.role().adoptTerm(term);
+          // In this order, a node that still accepts writes never reports the new term.
+          server.stopAcknowledging();
+          control.storeRole(session, role, control.history());
+          fencedProcessIdentities.put(node, control.processIdentity());
+          return server.queryStatus();
+        });
+  }
+
+  @Override
+  public void promote(String node, long term, List<String> replicas, boolean applyBacklog)
+      throws IOException {
+    pool.runUpdate(
+        node,
+        COMMAND_TIMEOUT,
+        session -> {
+          NodeSession server = new NodeSession(node, session, flavor);
+          NodeControl control = NodeControl.queryControl(session);
+          TermRecord role = control.role().adoptPrimary(term, node, replicas);
+          if (control.isPrimary() && role.equals(control.role())) {
+            return;
+          }
+          // A restart may drop the relay log, and with it the position that won the election.
+          if (!control
+              .processIdentity()
+              .equals(fencedProcessIdentities.getOrDefault(node, control.processIdentity()))) {
+            throw new IOException(node + " restarted after its fence");
+          }
+          server.stopAcknowledging();
+          if (applyBacklog) {
+            server.applyBacklog(context.plan().settings().failover().deadline());
+          }
+          long discardedCount = server.resetReplication(COMMAND_TIMEOUT);
+          if (discardedCount > 0) {
+            context.recordEvent(
+                EventKinds.BACKLOG_DISCARDED,
+                node,
+                Map.of("records", Long.toString(discardedCount)));
+          }
+          String source =
+              flavor.preparePrimary(
+                  session, term, mode == ReplicationMode.SYNC ? replicas.size() : 1);
+          server.setFlag(ServerVariables.SOURCE_ENABLED, mode != ReplicationMode.ASYNC);
+          long baseSequence = flavor.queryApplied(session).getSequence(source);
+          control.storeRole(
+              session, role, control.history().appendTerm(term, source, baseSequence));
+          NodeControl.storeDraining(session, false);
+          session.executeStatement("SET GLOBAL read_only = OFF");
+        });
+  }
+
+  @Override
+  public void repoint(String node, long term, String primary) throws IOException {
+    NodeControl source = pool.runQuery(primary, STATUS_TIMEOUT, NodeControl::queryControl);
+    GtidPosition sourcePosition = pool.runQuery(primary, STATUS_TIMEOUT, flavor::queryApplied);
+    pool.runUpdate(
+        node,
+        COMMAND_TIMEOUT,
+        session -> {
+          NodeSession server = new NodeSession(node, session, flavor);
+          NodeControl control = NodeControl.queryControl(session);
+          TermRecord role = control.role().adoptPrimary(term, primary, List.of());
+          boolean sameSource = role.equals(control.role());
+          if (sameSource && server.queryReplication().receiving()) {
+            return;
+          }
+          server.stopAcknowledging();
+          control.storeRole(session, role, source.history());
+          if (context.plan().settings().failover().applyBacklog()) {
+            // The relay log may hold the only replicated copy of a write.
+            server.applyBacklog(context.plan().settings().failover().deadline());
+          }
+          server.resetReplication(COMMAND_TIMEOUT);
+          server.setFlag(ServerVariables.SOURCE_ENABLED, false);
+          server.setFlag(
+              ServerVariables.REPLICA_ENABLED,
+              mode != ReplicationMode.ASYNC && source.role().replicaSet().contains(node));
+          flavor.changeSource(
+              session,
+              context.plan().resolveRoute(node, primary),
+              NodeSchema.derivePassword(context.plan()),
+              sourcePosition);
+          session.executeStatement("START REPLICA IO_THREAD");
+          server.startApplierUnlessStalled();
+        });
+  }
+
+  /** A fenced node's applier is not resumed: its promotion or repoint decides about the backlog. */
+  @Override
+  public void setApplyStalled(String node, boolean stalled) throws IOException {
+    pool.runUpdate(
+        node,
+        COMMAND_TIMEOUT,
+        session -> {
+          NodeSession server = new NodeSession(node, session, flavor);
+          NodeControl.storeApplyStalled(session, stalled);
+          if (stalled) {
+            server.stopApplier();
+          } else if (server.queryReplication().receiving()) {
+            flavor.startApplier(session);
+          }
+        });
+  }
+
+  @Override
+  public ServerObservation describeServer(String node) throws IOException {
+    return checks.describeServer(node);
+  }
+
+  @Override
+  public void prepareFinalRead(String node, Duration timeout) throws IOException {
+    checks.prepareFinalRead(node, timeout);
+  }
+
+  @Override
+  public String getPositionUnit() {
+    return "transactions";
+  }
+
+  @Override
+  public void close() {
+    checks.close();
+    pool.close();
+  }
+}

@@ -1,0 +1,134 @@
+package org.lossmeter.adapters.mysql;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import org.lossmeter.adapter.AdapterContext;
+import org.lossmeter.adapter.Capability;
+import org.lossmeter.adapter.ClusterAdmin;
+import org.lossmeter.adapter.DatabaseAdapter;
+import org.lossmeter.adapter.NodeLauncher;
+import org.lossmeter.adapter.ResourceEstimate;
+import org.lossmeter.adapter.RowReader;
+import org.lossmeter.adapter.WriteClient;
+import org.lossmeter.adapters.server.ServerFaults;
+import org.lossmeter.adapters.server.ServerLauncher;
+import org.lossmeter.adapters.server.ServerPrograms;
+import org.lossmeter.adapters.sql.ProbeTable;
+import org.lossmeter.adapters.sql.SqlWriteClient;
+import org.lossmeter.common.UsageException;
+import org.lossmeter.settings.LoadSettings;
+import org.lossmeter.settings.LocalConfiguration;
+import org.lossmeter.settings.ManagerKind;
+import org.lossmeter.settings.TrialSettings;
+
+/** What the adapters for MySQL and MariaDB share. */
+abstract class MysqlFamilyAdapter implements DatabaseAdapter {
+  private static final long RESIDENT_BYTES = 768L << 20;
+  private static final long INSTALLED_BYTES = 256L << 20;
+  private static final double IDLE_CORES = 0.1;
+  private static final double CORE_SECONDS_PER_WRITE = 200e-6;
+
+  /** The row in the table, and a transaction of its own in the binary log and the relay log. */
+  private static final int DISK_OVERHEAD_BYTES_PER_WRITE = 800;
+
+  private static final int PAYLOAD_COPIES = 3;
+
+  private final Flavor flavor;
+
+  MysqlFamilyAdapter(Flavor flavor) {
+    this.flavor = flavor;
+  }
+
+  @Override
+  public String getType() {
+    return flavor.getType();
+  }
+
+  @Override
+  public Set<Capability> getCapabilities() {
+    return Set.of(Capability.ATTACHED_CLUSTER);
+  }
+
+  @Override
+  public void validate(TrialSettings settings) {
+    ServerFaults.validateFaults(settings);
+    ServerOptions.deriveOptions(settings, flavor);
+    if (settings.failover().restartAsPrimary()) {
+      throw createRefusal("failover.restart_as_primary", "every node restarts read-only");
+    }
+    if (settings.failover().manager() == ManagerKind.EXTERNAL
+        && settings.database().cluster() == null) {
+      throw createRefusal(
+          "failover.manager external without database.cluster",
+          "only the builtin manager stores terms on the nodes");
+    }
+  }
+
+  @Override
+  public void checkMachine(TrialSettings settings, LocalConfiguration localConfiguration) {
+    ServerPrograms.findProgram(getType(), localConfiguration, flavor.getInstallProgram());
+    Path server =
+        ServerPrograms.findProgram(getType(), localConfiguration, flavor.getServerProgram());
+    String version;
+    try {
+      version = ServerPrograms.runProgram(List.of(server.toString(), "--no-defaults", "--version"));
+    } catch (IOException e) {
+      throw new UsageException("cannot run " + server + ": " + e.getMessage(), e);
+    }
+    // MariaDB's packages install their server as mysqld too.
+    if (version.contains("-MariaDB") != (flavor instanceof MariadbFlavor)) {
+      throw new UsageException(
+          "database.type is %s, but the server is \"%s\"; set binary_directories.%s in the local configuration"
+              .formatted(getType(), version, getType()));
+    }
+    ServerFaults.checkMachine(settings);
+  }
+
+  @Override
+  public ResourceEstimate estimateNodeResources(TrialSettings settings) {
+    LoadSettings load = settings.load();
+    int bytesPerWrite =
+        DISK_OVERHEAD_BYTES_PER_WRITE + PAYLOAD_COPIES * load.computeMaxPayloadBytes();
+    return new ResourceEstimate(
+        IDLE_CORES + load.getPeakRate() * CORE_SECONDS_PER_WRITE,
+        RESIDENT_BYTES,
+        INSTALLED_BYTES + load.computeWriteCount() * bytesPerWrite);
+  }
+
+  @Override
+  public NodeLauncher createNodeLauncher() {
+    return new ServerLauncher(this, new MysqlServerSetup(flavor));
+  }
+
+  @Override
+  public WriteClient createWriteClient(AdapterContext context) {
+    String user =
+        context.plan().settings().database().cluster() == null
+            ? NodeSchema.LOAD_USER
+            : NodeSchema.ADMIN_USER;
+    return new SqlWriteClient(
+        context.dialer(),
+        new MysqlConnector(context, context::resolveEndpoint, user),
+        new MysqlDialect(flavor, context.plan()),
+        ProbeTable.forAttempt(context.plan().attemptId()));
+  }
+
+  @Override
+  public ClusterAdmin createClusterAdmin(AdapterContext context) {
+    return context.plan().settings().database().cluster() == null
+        ? new MysqlClusterAdmin(context, flavor)
+        : new AttachedMysqlAdmin(context, flavor);
+  }
+
+  @Override
+  public RowReader createRowReader(AdapterContext context) {
+    return new MysqlRowReader(context);
+  }
+
+  UsageException createRefusal(String setting, String reason) {
+    return new UsageException(
+        setting + " is not supported for database.type " + getType() + ": " + reason);
+  }
+}

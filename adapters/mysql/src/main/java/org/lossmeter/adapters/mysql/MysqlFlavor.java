@@ -1,0 +1,118 @@
+package org.lossmeter.adapters.mysql;
+
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import org.lossmeter.adapters.sql.SqlRow;
+import org.lossmeter.adapters.sql.SqlSession;
+import org.lossmeter.common.Endpoint;
+
+/** MySQL. A GTID's source is the UUID of the server that logged it. */
+final class MysqlFlavor implements Flavor {
+  @Override
+  public String getType() {
+    return "mysql";
+  }
+
+  @Override
+  public String getServerProgram() {
+    return "mysqld";
+  }
+
+  @Override
+  public String getInstallProgram() {
+    return "mysqld";
+  }
+
+  @Override
+  public List<String> listInstallOptions(String scriptPath) {
+    return List.of("--initialize-insecure", "--init-file=" + scriptPath);
+  }
+
+  @Override
+  public String getStatusTable() {
+    return "performance_schema.global_status";
+  }
+
+  @Override
+  public boolean usesGtids(SqlRow replicaStatus) throws SQLException {
+    return replicaStatus.getText("Auto_Position").equals("1");
+  }
+
+  @Override
+  public Map<String, String> getServerOptions() {
+    return Map.of(
+        "plugin_load", "semisync_source.so;semisync_replica.so",
+        "gtid_mode", "ON",
+        "enforce_gtid_consistency", "ON",
+        "loose_mysqlx", "OFF");
+  }
+
+  @Override
+  public String translateName(String mysqlName) {
+    return mysqlName;
+  }
+
+  @Override
+  public GtidPosition queryApplied(SqlSession session) throws SQLException {
+    return GtidPosition.parseMysqlSet(
+        session.queryText("SELECT @@GLOBAL.gtid_executed"), Math::min);
+  }
+
+  @Override
+  public GtidPosition parseReceived(SqlRow replicaStatus) throws SQLException {
+    return GtidPosition.parseMysqlSet(replicaStatus.getText("Retrieved_Gtid_Set"), Math::max);
+  }
+
+  /** Compares whole sets, because an attached server's executed set may have permanent gaps. */
+  @Override
+  public boolean isRelayLogApplied(SqlSession session, SqlRow replicaStatus) throws SQLException {
+    return session
+        .queryText(
+            "SELECT GTID_SUBSET(?, @@GLOBAL.gtid_executed)",
+            replicaStatus.getText("Retrieved_Gtid_Set"))
+        .equals("1");
+  }
+
+  @Override
+  public void startApplier(SqlSession session) throws SQLException {
+    session.executeStatement("START REPLICA SQL_THREAD");
+  }
+
+  /** STOP REPLICA would wait 60 seconds for the rest of a partly received transaction. */
+  @Override
+  public void abortApplier(SqlSession session) throws SQLException {
+    for (SqlRow thread :
+        session.queryRows(
+            "SELECT processlist_id AS id FROM performance_schema.threads WHERE name = ?",
+            "thread/sql/replica_sql")) {
+      session.executeStatement("KILL CONNECTION ?", thread.getLong("id"));
+    }
+  }
+
+  @Override
+  public String preparePrimary(SqlSession session, long term, int ackCount) throws SQLException {
+    session.executeStatement(
+        "SET GLOBAL rpl_semi_sync_source_wait_for_replica_count = ?", ackCount);
+    return session.queryText("SELECT @@server_uuid");
+  }
+
+  @Override
+  public void changeSource(
+      SqlSession session, Endpoint source, String password, GtidPosition primaryPosition)
+      throws SQLException {
+    session.executeStatement(
+        "CHANGE REPLICATION SOURCE TO SOURCE_HOST = ?, SOURCE_PORT = ?, SOURCE_USER = ?,"
+            + " SOURCE_PASSWORD = ?, SOURCE_CONNECT_RETRY = 1, SOURCE_AUTO_POSITION = 1,"
+            + " GET_SOURCE_PUBLIC_KEY = 1",
+        source.host(),
+        source.port(),
+        NodeSchema.ADMIN_USER,
+        password);
+  }
+
+  @Override
+  public boolean usesCurrentGtidSource(SqlSession session) {
+    return true;
+  }
+}

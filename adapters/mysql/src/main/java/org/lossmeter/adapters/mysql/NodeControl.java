@@ -1,0 +1,85 @@
+package org.lossmeter.adapters.mysql;
+
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.Set;
+import org.lossmeter.adapters.sql.SqlRow;
+import org.lossmeter.adapters.sql.SqlSession;
+import org.lossmeter.adapters.sql.TermRecord;
+import org.lossmeter.common.Json;
+
+/**
+ * A node's {@code read_only} flag and the single row of its unreplicated control table.
+ *
+ * @param applyStalled whether a fault holds the applier, which no role change may then start
+ * @param draining whether a demotion has withdrawn the node from new clients
+ */
+record NodeControl(
+    String processIdentity,
+    TermRecord role,
+    TermHistory history,
+    boolean applyStalled,
+    boolean draining,
+    boolean readOnly) {
+  static NodeControl queryControl(SqlSession session) throws SQLException {
+    SqlRow row = session.queryRow("SELECT *, @@read_only AS read_only_flag FROM node_control");
+    String history = row.getText("term_history");
+    try {
+      return new NodeControl(
+          row.getText("process_identity"),
+          TermRecord.parseJson(row.getText("term_record")),
+          history.isEmpty()
+              ? TermHistory.EMPTY
+              : Json.getMapper().readValue(history, TermHistory.class),
+          row.getLong("apply_stalled") == 1,
+          row.getLong("draining") == 1,
+          !isOff(row.getText("read_only_flag")));
+    } catch (IOException e) {
+      throw new SQLException("node_control holds invalid JSON", e);
+    }
+  }
+
+  static boolean isWritable(SqlSession session) throws SQLException {
+    return isOff(session.queryText("SELECT @@read_only"));
+  }
+
+  static void storeApplyStalled(SqlSession session, boolean stalled) throws SQLException {
+    storeFlag(session, "apply_stalled", stalled);
+  }
+
+  static void storeDraining(SqlSession session, boolean draining) throws SQLException {
+    storeFlag(session, "draining", draining);
+  }
+
+  /** Returns whether a new client may write to the node. */
+  boolean isPrimary() {
+    return !readOnly && !draining;
+  }
+
+  /** Replaces this row durably. Throws if another session changed the role since it was read. */
+  void storeRole(SqlSession session, TermRecord newRole, TermHistory newHistory)
+      throws SQLException, IOException {
+    session.executeStatement("SET SESSION sql_log_bin = 0");
+    session.executeStatement(
+        "UPDATE node_control SET term_record = ?, term_history = ?"
+            + " WHERE term_record IS NULL OR term_record = ?",
+        newRole.formatJson(),
+        Json.getMapper().writeValueAsString(newHistory),
+        role.formatJson());
+    if (!session.queryText("SELECT ROW_COUNT()").equals("1")) {
+      throw new SQLException("the role changed while " + newRole + " was being stored");
+    }
+    // The commit alone is not durable if database.settings lowers innodb_flush_log_at_trx_commit.
+    session.executeStatement("FLUSH LOCAL ENGINE LOGS");
+  }
+
+  private static boolean isOff(String value) {
+    return Set.of("0", "OFF").contains(value);
+  }
+
+  private static void storeFlag(SqlSession session, String column, boolean value)
+      throws SQLException {
+    session.executeStatement("SET SESSION sql_log_bin = 0");
+    session.executeStatement("UPDATE node_control SET " + column + " = ?", value ? 1 : 0);
+  }
+}

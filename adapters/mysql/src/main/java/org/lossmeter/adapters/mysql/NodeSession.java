@@ -1,0 +1,146 @@
+package org.lossmeter.adapters.mysql;
+
+import java.sql.SQLException;
+import java.sql.SQLTimeoutException;
+import java.time.Duration;
+import org.lossmeter.adapter.NodeStatus;
+import org.lossmeter.adapter.Position;
+import org.lossmeter.adapters.sql.SqlRow;
+import org.lossmeter.adapters.sql.SqlSession;
+import org.lossmeter.common.Polling;
+
+/** The administrative steps on one node, over one connection. Not thread-safe. */
+record NodeSession(String node, SqlSession session, Flavor flavor) {
+
+  NodeStatus queryStatus() throws SQLException {
+    NodeControl control = NodeControl.queryControl(session);
+    ReplicationState replication = queryReplication();
+    Position synced = control.history().computePosition(replication.received());
+    boolean primary =
+        control.isPrimary() || (!control.readOnly() && LoadSessions.hasAccountConnections(session));
+    long pendingCount = primary ? countPendingCommits() : 0;
+    return new NodeStatus(
+        node,
+        control.processIdentity(),
+        primary,
+        control.role().term(),
+        replication.receiving() ? control.role().primary() : null,
+        control.role().replicaSet(),
+        new Position(synced.term(), synced.offset() + pendingCount),
+        synced,
+        control.history().computePosition(replication.applied()));
+  }
+
+  ReplicationState queryReplication() throws SQLException {
+    return ReplicationState.queryState(session, flavor);
+  }
+
+  /**
+   * Stops the node from acknowledging to a primary or to clients. A commit that waits for a replica
+   * blocks {@code read_only}, and reports success once semi-sync is disabled. So its connection is
+   * closed first.
+   */
+  void stopAcknowledging() throws SQLException {
+    stopReceiver();
+    if (NodeControl.isWritable(session)) {
+      NodeControl.storeDraining(session, true);
+      LoadSessions.closeAccountConnections(session);
+      setFlag(ServerVariables.SOURCE_ENABLED, false);
+      session.executeStatement("SET SESSION lock_wait_timeout = 1");
+      session.executeStatement("SET GLOBAL read_only = ON");
+      session.executeStatement("SET SESSION lock_wait_timeout = DEFAULT");
+    }
+  }
+
+  void stopReceiver() throws SQLException {
+    if (queryReplication().receiving()) {
+      session.executeStatement("STOP REPLICA IO_THREAD");
+    }
+  }
+
+  /** Starts the applier unless a fault holds it, and returns whether it did. */
+  boolean startApplierUnlessStalled() throws SQLException {
+    if (isApplyStalled()) {
+      return false;
+    }
+    flavor.startApplier(session);
+    // A stall that began since the first check may have found the applier still stopped.
+    if (isApplyStalled()) {
+      stopApplier();
+      return false;
+    }
+    return true;
+  }
+
+  void stopApplier() throws SQLException {
+    session.executeStatement("STOP REPLICA SQL_THREAD");
+  }
+
+  /** Applies the relay log of a stopped receiver, after waiting for the end of any stall. */
+  void applyBacklog(Duration timeout) throws SQLException {
+    Polling.awaitCondition(
+        "the end of the apply-stall of " + node,
+        timeout,
+        SQLTimeoutException::new,
+        () -> queryReplication().countBacklog() == 0 || startApplierUnlessStalled());
+    awaitIdleApplier(timeout);
+    ReplicationState current = queryReplication();
+    if (current.countBacklog() > 0) {
+      throw new SQLException("the applier stopped with a backlog: " + current.lastError());
+    }
+  }
+
+  /** Waits until the applier has stopped or has no backlog. */
+  void awaitIdleApplier(Duration timeout) throws SQLException {
+    Polling.awaitCondition(
+        "the applier of " + node,
+        timeout,
+        SQLTimeoutException::new,
+        () -> {
+          for (SqlRow channel : session.queryRows("SHOW REPLICA STATUS")) {
+            if (ReplicationState.isApplying(channel, flavor)
+                && !flavor.isRelayLogApplied(session, channel)) {
+              return false;
+            }
+          }
+          return true;
+        });
+  }
+
+  /** Deletes the relay log and returns the number of unapplied transactions that it held. */
+  long resetReplication(Duration timeout) throws SQLException {
+    flavor.abortApplier(session);
+    Polling.awaitCondition(
+        "the exit of the applier of " + node,
+        timeout,
+        SQLTimeoutException::new,
+        () -> !queryReplication().applying());
+    long discardedCount = queryReplication().countBacklog();
+    session.executeStatement("RESET REPLICA ALL");
+    return discardedCount;
+  }
+
+  /** Sets a global variable, given by its MySQL name. */
+  void setFlag(String variable, boolean enabled) throws SQLException {
+    session.executeStatement(
+        "SET GLOBAL " + flavor.translateName(variable) + " = ?", enabled ? 1 : 0);
+  }
+
+  private boolean isApplyStalled() throws SQLException {
+    return NodeControl.queryControl(session).applyStalled();
+  }
+
+  /** The server has no fsync position, so inserts that wait for no replica count as unsynced. */
+  private long countPendingCommits() throws SQLException {
+    if (SemiSyncStatus.queryStatus(session).waitingSessionCount() > 0) {
+      return 0;
+    }
+    long insertCount = 0;
+    for (SqlRow row : session.queryRows("SHOW PROCESSLIST")) {
+      if (row.getText("Info").startsWith("INSERT")) {
+        insertCount++;
+      }
+    }
+    return insertCount;
+  }
+}

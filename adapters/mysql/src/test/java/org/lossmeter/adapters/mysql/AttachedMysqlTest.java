@@ -1,0 +1,245 @@
+package org.lossmeter.adapters.mysql;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+import static org.lossmeter.adapters.testkit.ServerCluster.NODE_1;
+import static org.lossmeter.adapters.testkit.ServerCluster.NODE_2;
+import static org.lossmeter.adapters.testkit.ServerCluster.NODE_3;
+import static org.lossmeter.adapters.testkit.ServerCluster.TIMEOUT;
+import static org.lossmeter.adapters.testkit.ServerCluster.awaitReply;
+
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.adapter.AdapterContext;
+import org.lossmeter.adapter.Adapters;
+import org.lossmeter.adapter.ClusterAdmin;
+import org.lossmeter.adapter.DatabaseAdapter;
+import org.lossmeter.adapter.DatabaseLogin;
+import org.lossmeter.adapter.NodeStatus;
+import org.lossmeter.adapter.RowReader;
+import org.lossmeter.adapter.WriteClient;
+import org.lossmeter.adapter.WriteConnection;
+import org.lossmeter.adapter.WriteListener;
+import org.lossmeter.adapters.sql.SqlSessionPool;
+import org.lossmeter.adapters.testkit.RecordingListener;
+import org.lossmeter.adapters.testkit.ServerCluster;
+import org.lossmeter.network.EventLoops;
+
+/** Attaches a second attempt to a cluster that the test started. */
+class AttachedMysqlTest {
+  private static final String ACKNOWLEDGED = "ACKNOWLEDGED";
+
+  @RegisterExtension final ServerCluster cluster = new ServerCluster();
+  private final EventLoopGroup eventLoops = EventLoops.createGroup(1, "test-attached");
+
+  @AfterEach
+  void stopEventLoops() {
+    EventLoops.shutDownGroup(eventLoops);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"mysql", "mariadb"})
+  void attemptUsesOnlyItsOwnTableAndSessions(String type, @TempDir Path directory)
+      throws Exception {
+    cluster.startCluster(directory, type, "replication.fallback_timeout=90s");
+    RecordingListener otherClient = cluster.sendWrite(NODE_1, "other");
+    assertThat(awaitReply(otherClient)).isEqualTo(ACKNOWLEDGED);
+    AdapterContext context = cluster.createAttachedContext(getLogin());
+    DatabaseAdapter adapter = Adapters.find(type);
+    try (ClusterAdmin admin = adapter.createClusterAdmin(context);
+        WriteClient client = adapter.createWriteClient(context);
+        RowReader reader = adapter.createRowReader(context)) {
+      admin.initializeCluster();
+      NodeStatus initialStatus = admin.getStatus(NODE_1);
+      assertThatThrownBy(() -> admin.confirmReplication(NODE_1))
+          .hasMessageContaining("replication.fallback_timeout must be");
+      assertThatThrownBy(() -> sendEqualRows(client, NODE_2, 1))
+          .hasMessageContaining("not a primary");
+
+      RecordingListener listener = sendEqualRows(client, NODE_1, 3);
+      await().atMost(TIMEOUT).until(() -> listener.getCalls().size() == 3);
+      admin.prepareFinalRead(NODE_1, TIMEOUT);
+      AtomicInteger rowCount = new AtomicInteger();
+      reader.readState(
+          NODE_1,
+          () ->
+              (key, keyOffset, keyLength, value, valueOffset, valueLength) ->
+                  rowCount.incrementAndGet());
+
+      assertThat(listener.getCalls()).containsOnly(ACKNOWLEDGED);
+      assertThat(rowCount).hasValue(3);
+      assertThat(admin.getStatus(NODE_1)).isEqualTo(initialStatus);
+      assertThat(countOtherLoadSessions(context)).isEqualTo("1");
+    }
+    // The attached account may write despite read_only, but the load account may not.
+    try (WriteClient client = adapter.createWriteClient(cluster.getContext())) {
+      checkReadOnlyNodeRejects(client);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"mysql", "mariadb"})
+  void setupAcceptsOnlyServersThatMatchTheSettings(String type, @TempDir Path directory)
+      throws IOException {
+    cluster.startCluster(directory, type);
+    Flavor flavor = type.equals("mysql") ? new MysqlFlavor() : new MariadbFlavor();
+    ClusterAdmin admin = cluster.attachCluster(getLogin());
+    assertThat(admin.describeServer(NODE_1).version()).matches("\\d+\\.\\d+\\..*");
+    assertThat(admin.describeServer(NODE_1).settings())
+        .containsEntry("sync_binlog", "1")
+        .containsEntry(flavor.translateName("rpl_semi_sync_source_wait_no_replica"), "ON")
+        .isEqualTo(admin.describeServer(NODE_2).settings());
+
+    cluster.assertAttachRefused("Access denied", new DatabaseLogin(NodeSchema.ADMIN_USER, "wrong"));
+    cluster.assertAttachRefused(
+        "CREATE command denied", new DatabaseLogin(NodeSchema.LOAD_USER, getLogin().password()));
+    cluster.assertAttachRefused("mode must be semi-sync", getLogin(), "replication.mode=async");
+    cluster.assertAttachRefused(
+        "ack_point must be fsync", getLogin(), "replication.ack_point=receive");
+    assertVariableRefused(
+        NODE_3, flavor.translateName("rpl_semi_sync_source_wait_no_replica"), 0, "cannot be never");
+    assertVariableRefused(NODE_3, "sync_relay_log", 0, "database-3 has sync_relay_log=0");
+    assertVariableRefused(NODE_3, "read_only", 0, "database-3 is a replica with read_only=OFF");
+    if (flavor instanceof MariadbFlavor) {
+      executeStatements(NODE_1, "DROP TABLE lossmeter_0123456789abcdef");
+      assertVariableRefused(NODE_1, "innodb_force_primary_key", 1, "requires a primary key");
+    } else {
+      checkMysqlVariants();
+    }
+  }
+
+  private void checkMysqlVariants() throws IOException {
+    executeStatements(NODE_1, "DROP TABLE lossmeter_0123456789abcdef");
+    assertVariableRefused(NODE_1, "sql_require_primary_key", 1, "without a primary key");
+    String version = cluster.getAdmin().describeServer(NODE_1).version();
+    if (!version.startsWith("8.0.")) {
+      executeStatements(
+          NODE_1, "SET gtid_next = 'AUTOMATIC:admin'", "CREATE TABLE tagged (id INT)");
+    }
+    for (String node : List.of(NODE_3, NODE_2, NODE_1)) {
+      executeStatements(node, "STOP REPLICA", "UNINSTALL PLUGIN rpl_semi_sync_replica");
+      // The primary refuses until it has noticed that its replicas are gone.
+      await()
+          .atMost(TIMEOUT)
+          .ignoreException(IOException.class)
+          .untilAsserted(
+              () ->
+                  executeStatements(
+                      node, "FLUSH LOCAL BINARY LOGS", "UNINSTALL PLUGIN rpl_semi_sync_source"));
+    }
+    executeStatements(NODE_2, "START REPLICA");
+    executeStatements(NODE_3, "START REPLICA");
+
+    cluster.assertAttachRefused("replication.mode must be async", getLogin());
+    await()
+        .atMost(TIMEOUT)
+        .ignoreException(IOException.class)
+        .untilAsserted(
+            () ->
+                cluster
+                    .attachCluster(getLogin(), "replication.mode=async")
+                    .prepareFinalRead(NODE_1, TIMEOUT));
+
+    if (version.startsWith("8.")) {
+      checkOlderPlugins();
+    }
+
+    executeStatements(NODE_1, "SET GLOBAL require_secure_transport = ON");
+    cluster.assertAttachRefused("insecure transport", getLogin(), "replication.mode=async");
+  }
+
+  /** MySQL 9.6 no longer ships them. */
+  private void checkOlderPlugins() throws IOException {
+    for (String node : List.of(NODE_1, NODE_2, NODE_3)) {
+      executeStatements(
+          node,
+          "SET sql_log_bin = 0",
+          "INSTALL PLUGIN rpl_semi_sync_master SONAME 'semisync_master.so'",
+          "INSTALL PLUGIN rpl_semi_sync_slave SONAME 'semisync_slave.so'",
+          "SET GLOBAL rpl_semi_sync_master_enabled = 1, GLOBAL rpl_semi_sync_slave_enabled = 1");
+    }
+    executeStatements(NODE_2, "STOP REPLICA", "START REPLICA");
+    executeStatements(NODE_3, "STOP REPLICA", "START REPLICA");
+
+    await()
+        .atMost(TIMEOUT)
+        .ignoreException(IOException.class)
+        .untilAsserted(() -> cluster.attachCluster(getLogin(), "replication.fallback_timeout=10s"));
+    cluster.assertAttachRefused("rpl_semi_sync_master_timeout=10000", getLogin());
+  }
+
+  /** Sets a variable to {@code value}, 0 or 1, and afterwards to the other of the two. */
+  private void assertVariableRefused(String node, String name, int value, String expectedMessage)
+      throws IOException {
+    executeStatements(node, "SET GLOBAL " + name + " = " + value);
+    cluster.assertAttachRefused(expectedMessage, getLogin());
+    executeStatements(node, "SET GLOBAL " + name + " = " + (1 - value));
+  }
+
+  private void checkReadOnlyNodeRejects(WriteClient client) throws Exception {
+    RecordingListener listener = new RecordingListener();
+    WriteConnection connection = openConnection(client, NODE_1, listener);
+    executeStatements(NODE_1, "SET GLOBAL read_only = ON");
+    sendRows(connection, 2);
+
+    await()
+        .atMost(TIMEOUT)
+        .until(listener::getCalls, List.of("REJECTED", "REJECTED", "closed")::equals);
+  }
+
+  private RecordingListener sendEqualRows(WriteClient client, String node, int rowCount)
+      throws Exception {
+    RecordingListener listener = new RecordingListener();
+    sendRows(openConnection(client, node, listener), rowCount);
+    return listener;
+  }
+
+  private WriteConnection openConnection(WriteClient client, String node, WriteListener listener)
+      throws Exception {
+    return eventLoops.submit(() -> client.connect(node, eventLoops.next(), listener)).get().get();
+  }
+
+  private void sendRows(WriteConnection connection, int rowCount) {
+    byte[] bytes = "row".getBytes(UTF_8);
+    eventLoops.execute(
+        () -> {
+          for (int index = 0; index < rowCount; index++) {
+            connection.send(bytes, bytes.length, bytes, bytes.length);
+          }
+          connection.flush();
+        });
+  }
+
+  private static String countOtherLoadSessions(AdapterContext context) throws IOException {
+    try (SqlSessionPool pool =
+        new SqlSessionPool(
+            new MysqlConnector(context, context::resolveEndpoint, NodeSchema.ADMIN_USER))) {
+      return pool.runQuery(
+          NODE_1,
+          TIMEOUT,
+          session ->
+              session.queryText(
+                  "SELECT COUNT(*) FROM information_schema.processlist WHERE user = ?",
+                  NodeSchema.LOAD_USER));
+    }
+  }
+
+  private DatabaseLogin getLogin() {
+    return new DatabaseLogin(
+        NodeSchema.ADMIN_USER, NodeSchema.derivePassword(cluster.getContext().plan()));
+  }
+
+  private void executeStatements(String node, String... statements) throws IOException {
+    MysqlStatements.executeStatements(cluster, node, statements);
+  }
+}

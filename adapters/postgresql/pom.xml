@@ -1,0 +1,36 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+    xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.lossmeter</groupId>
+    <artifactId>lossmeter</artifactId>
+    <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>lossmeter-adapter-postgresql</artifactId>
+  <description>The adapter of PostgreSQL.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.lossmeter</groupId>
+      <artifactId>lossmeter-adapter-support</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.postgresql</groupId>
+      <artifactId>postgresql</artifactId>
+    </dependency>
+    <!-- The compiler reads these annotations in pgJDBC's class files. -->
+    <dependency>
+      <groupId>org.checkerframework</groupId>
+      <artifactId>checker-qual</artifactId>
+      <version>4.4.0</version>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.lossmeter</groupId>
+      <artifactId>lossmeter-adapter-test-kit</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,122 @@
+package org.lossmeter.adapters.postgresql;
+
+import java.util.Set;
+import org.lossmeter.adapter.AdapterContext;
+import org.lossmeter.adapter.Capability;
+import org.lossmeter.adapter.ClusterAdmin;
+import org.lossmeter.adapter.DatabaseAdapter;
+import org.lossmeter.adapter.NodeLauncher;
+import org.lossmeter.adapter.ResourceEstimate;
+import org.lossmeter.adapter.RowReader;
+import org.lossmeter.adapter.WriteClient;
+import org.lossmeter.adapters.server.ServerFaults;
+import org.lossmeter.adapters.server.ServerLauncher;
+import org.lossmeter.adapters.server.ServerPrograms;
+import org.lossmeter.adapters.sql.ProbeTable;
+import org.lossmeter.adapters.sql.SqlWriteClient;
+import org.lossmeter.common.UsageException;
+import org.lossmeter.recording.ProbeCodec;
+import org.lossmeter.settings.Action;
+import org.lossmeter.settings.LoadSettings;
+import org.lossmeter.settings.LocalConfiguration;
+import org.lossmeter.settings.PayloadSize;
+import org.lossmeter.settings.ReplicationMode;
+import org.lossmeter.settings.TrialSettings;
+
+/**
+ * The adapter for {@code database.type: postgresql}: streaming replication, version 15 or later.
+ */
+public final class PostgresqlAdapter implements DatabaseAdapter {
+  static final String SERVER_PROGRAM = "postgres";
+
+  private static final double IDLE_CORES = 0.1;
+  private static final double CORE_SECONDS_PER_WRITE = 60e-6;
+  private static final long BASE_MEMORY_BYTES = 256L << 20;
+  private static final long MEMORY_BYTES_PER_CLIENT = 2L << 20;
+  private static final long BASE_DISK_BYTES = 128L << 20;
+
+  /** The key and the headers of a tuple, its insert record and its commit record. */
+  private static final int DISK_OVERHEAD_BYTES_PER_WRITE = 160;
+
+  @Override
+  public String getType() {
+    return "postgresql";
+  }
+
+  @Override
+  public Set<Capability> getCapabilities() {
+    return Set.of(Capability.ATTACHED_CLUSTER);
+  }
+
+  @Override
+  public void validate(TrialSettings settings) {
+    ServerFaults.validateFaults(settings);
+    ServerParameters.validateParameters(settings);
+    // The failover tool of an attached cluster may fall back, which set-up checks.
+    if (settings.replication().fallbackTimeout() != null && settings.database().cluster() == null) {
+      throw new UsageException(
+          "replication.fallback_timeout is not supported: PostgreSQL never stops waiting for a synchronous standby");
+    }
+    if (!settings.failover().applyBacklog()) {
+      throw new UsageException(
+          "failover.apply_backlog: false is not supported: PostgreSQL replays all received WAL before a promotion");
+    }
+    if (settings.replication().mode() == ReplicationMode.SYNC
+        && ServerFaults.listSteps(settings).stream()
+            .anyMatch(step -> step.action() == Action.SWITCHOVER)) {
+      throw new UsageException(
+          "switchover with replication.mode sync is not supported: a running PostgreSQL primary cannot become a standby");
+    }
+  }
+
+  @Override
+  public void checkMachine(TrialSettings settings, LocalConfiguration localConfiguration) {
+    ServerParameters.checkWithServer(
+        settings, ServerPrograms.findProgram(getType(), localConfiguration, SERVER_PROGRAM));
+    ServerFaults.checkMachine(settings);
+  }
+
+  @Override
+  public ResourceEstimate estimateNodeResources(TrialSettings settings) {
+    LoadSettings load = settings.load();
+    int maxPayloadBytes =
+        load.payloadBytes().stream().mapToInt(PayloadSize::bytes).max().orElseThrow();
+    double writeCount = load.computeSlotsThrough(load.computeDuration().toNanos());
+    return new ResourceEstimate(
+        IDLE_CORES + load.getPeakRate() * CORE_SECONDS_PER_WRITE,
+        BASE_MEMORY_BYTES + load.clients() * MEMORY_BYTES_PER_CLIENT,
+        BASE_DISK_BYTES
+            + (long)
+                (writeCount
+                    * (2 * (ProbeCodec.HEADER_BYTES + maxPayloadBytes)
+                        + DISK_OVERHEAD_BYTES_PER_WRITE)));
+  }
+
+  @Override
+  public NodeLauncher createNodeLauncher() {
+    return new ServerLauncher(this, new PostgresqlSetup());
+  }
+
+  @Override
+  public WriteClient createWriteClient(AdapterContext context) {
+    return new SqlWriteClient(
+        context.dialer(),
+        PostgresqlConnector.forLoad(context),
+        new PostgresqlDialect(),
+        ProbeTable.forAttempt(context.plan().attemptId()));
+  }
+
+  @Override
+  public ClusterAdmin createClusterAdmin(AdapterContext context) {
+    return context.plan().settings().database().cluster() == null
+        ? new PostgresqlClusterAdmin(context)
+        : new PostgresqlObserver(context);
+  }
+
+  @Override
+  public RowReader createRowReader(AdapterContext context) {
+    return new PostgresqlRowReader(
+        PostgresqlConnector.forAdministration(context),
+        ProbeTable.forAttempt(context.plan().attemptId()));
+  }
+}

@@ -1,0 +1,74 @@
+package org.lossmeter.adapters.postgresql;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import org.lossmeter.adapter.AdapterContext;
+import org.lossmeter.adapter.DatabaseLogin;
+import org.lossmeter.adapters.sql.ProvidedSocketFactory;
+import org.lossmeter.adapters.sql.SqlConnector;
+import org.lossmeter.common.Endpoint;
+import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.TrialSettings;
+import org.postgresql.ds.PGSimpleDataSource;
+import org.postgresql.jdbc.PreferQueryMode;
+
+/**
+ * Connects through pgJDBC, which never reconnects or replays a plain statement. The database has
+ * the name of the user.
+ */
+record PostgresqlConnector(
+    AdapterContext context, String applicationName, PreferQueryMode queryMode)
+    implements SqlConnector {
+  static final String USER = "lossmeter";
+
+  /** In the simple protocol, one message carries a whole INSERT. */
+  static PostgresqlConnector forLoad(AdapterContext context) {
+    return new PostgresqlConnector(context, formatLoadName(context.plan()), PreferQueryMode.SIMPLE);
+  }
+
+  /** Only the extended protocol can fetch a result in parts. */
+  static PostgresqlConnector forAdministration(AdapterContext context) {
+    return new PostgresqlConnector(context, "lossmeter", PreferQueryMode.EXTENDED);
+  }
+
+  /** Returns the {@code application_name} of the attempt's load connections. */
+  static String formatLoadName(AttemptPlan plan) {
+    return "lossmeter-load-" + plan.attemptId();
+  }
+
+  /** Returns a libpq connection string that contains no secret. */
+  static String formatConnectionInfo(Endpoint endpoint, String passwordFile) {
+    return "host='"
+        + endpoint.host().replaceAll("['\\\\]", "\\\\$0")
+        + "' port="
+        + endpoint.port()
+        + " user="
+        + USER
+        + " passfile="
+        + passwordFile;
+  }
+
+  @Override
+  public Connection openConnection(String node, Duration timeout) throws SQLException {
+    Endpoint endpoint = context.resolveEndpoint(node);
+    DatabaseLogin login = context.resolveLogin(new DatabaseLogin(USER, context.plan().token()));
+    TrialSettings settings = context.plan().settings();
+    boolean attached = settings.database().cluster() != null;
+    int timeoutSeconds = Math.toIntExact(Math.max(1, timeout.toSeconds()));
+    PGSimpleDataSource source = new PGSimpleDataSource();
+    source.setServerNames(new String[] {endpoint.host()});
+    source.setPortNumbers(new int[] {endpoint.port()});
+    source.setDatabaseName(login.user());
+    source.setApplicationName(applicationName);
+    // Sends the application name in the startup message instead of a later statement.
+    source.setAssumeMinServerVersion("15");
+    source.setPreferQueryMode(queryMode);
+    source.setSslMode(attached && settings.load().tap() == null ? "prefer" : "disable");
+    source.setGssEncMode("disable");
+    source.setSocketFactory(ProvidedSocketFactory.class.getName());
+    source.setConnectTimeout(timeoutSeconds);
+    source.setSocketTimeout(timeoutSeconds);
+    return source.getConnection(login.user(), login.password());
+  }
+}

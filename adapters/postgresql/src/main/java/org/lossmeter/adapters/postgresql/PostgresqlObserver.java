@@ -1,0 +1,143 @@
+package org.lossmeter.adapters.postgresql;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.lossmeter.adapter.AdapterContext;
+import org.lossmeter.adapter.NodeStatus;
+import org.lossmeter.adapter.ObservingClusterAdmin;
+import org.lossmeter.adapter.PermanentSetupException;
+import org.lossmeter.adapters.SettingConflict;
+import org.lossmeter.adapters.sql.ProbeTable;
+import org.lossmeter.adapters.sql.SqlConnector;
+import org.lossmeter.adapters.sql.SqlRow;
+import org.lossmeter.adapters.sql.SqlSessionPool;
+import org.lossmeter.recording.observation.ServerObservation;
+import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.ProcessPlan;
+import org.lossmeter.settings.Role;
+import org.postgresql.util.PSQLState;
+
+/**
+ * The administration that changes no role, which is all that an attached cluster gets. It writes to
+ * the attempt's table only. Thread-safe.
+ */
+class PostgresqlObserver implements ObservingClusterAdmin {
+  static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
+
+  private static final String STANDBY_QUERY =
+      """
+      SELECT pg_has_role('pg_read_all_stats', 'usage')::int AS visible, count(*) AS streaming,
+        count(*) FILTER (WHERE sync_state IN ('sync', 'quorum')) AS synchronous
+      FROM pg_stat_replication WHERE state = 'streaming' AND flush_lsn IS NOT NULL
+      """;
+
+  final AttemptPlan plan;
+  final List<String> nodes;
+  final SqlConnector connector;
+  final SqlSessionPool pool;
+
+  private record StandbyCounts(long streaming, long synchronous) {}
+
+  PostgresqlObserver(AdapterContext context) {
+    plan = context.plan();
+    nodes = plan.getProcesses(Role.DATABASE).stream().map(ProcessPlan::name).toList();
+    connector = PostgresqlConnector.forAdministration(context);
+    // The driver reports an authentication method that it cannot satisfy as a rejection.
+    pool =
+        new SqlSessionPool(
+            connector,
+            error -> PSQLState.CONNECTION_REJECTED.getState().equals(error.getSQLState()));
+  }
+
+  @Override
+  public void initializeCluster() throws IOException {
+    for (String node : nodes) {
+      if (getStatus(node).primary()) {
+        String sql = PostgresqlDialect.formatCreateTable(ProbeTable.forAttempt(plan.attemptId()));
+        pool.runUpdate(node, STATUS_TIMEOUT, session -> session.executeStatement(sql));
+        return;
+      }
+    }
+    throw new IOException(
+        "no node of cluster " + plan.settings().database().cluster() + " is writable");
+  }
+
+  @Override
+  public NodeStatus getStatus(String node) throws IOException {
+    return pool.runQuery(
+        node,
+        STATUS_TIMEOUT,
+        session ->
+            NodeStatus.ofRole(
+                node,
+                session.queryText("SELECT extract(epoch FROM pg_postmaster_start_time())::text"),
+                new PostgresqlDialect().isPrimary(session)));
+  }
+
+  /**
+   * Checks the settings once the standbys stream, because a failover tool may set them only then.
+   */
+  @Override
+  public void confirmReplication(String primary) throws IOException {
+    StandbyCounts counts = countStandbys(primary);
+    if (counts.streaming() < nodes.size() - 1) {
+      throw new IOException(
+          "%s has %s streaming standbys; expected %s"
+              .formatted(primary, counts.streaming(), nodes.size() - 1));
+    }
+    for (String node : nodes) {
+      SettingConflict conflict =
+          pool.runQuery(node, STATUS_TIMEOUT, ServerConfiguration::queryConfiguration)
+              .findConflict(plan.settings(), node.equals(primary));
+      if (conflict != null) {
+        throw conflict.toSetupException(node);
+      }
+    }
+    int awaitedCount = ServerParameters.countAwaitedStandbys(plan.settings());
+    if (counts.synchronous() < awaitedCount) {
+      throw new IOException(
+          "%s has %s standbys that match synchronous_standby_names; expected %s"
+              .formatted(primary, counts.synchronous(), awaitedCount));
+    }
+  }
+
+  @Override
+  public ServerObservation describeServer(String node) throws IOException {
+    return pool.runQuery(
+        node,
+        STATUS_TIMEOUT,
+        session ->
+            new ServerObservation(
+                node,
+                session.queryText("SHOW server_version"),
+                ServerConfiguration.queryConfiguration(session)
+                    .listSettings(plan.settings().replication().mode())));
+  }
+
+  /** A commit that waits for a standby is invisible until its session ends. */
+  @Override
+  public void prepareFinalRead(String node, Duration timeout) throws IOException {
+    pool.runUpdate(
+        node, timeout, session -> new ServerSession(session, timeout).endLoadSessions(plan));
+  }
+
+  @Override
+  public void close() {
+    pool.close();
+  }
+
+  private StandbyCounts countStandbys(String primary) throws IOException {
+    return pool.runQuery(
+        primary,
+        STATUS_TIMEOUT,
+        session -> {
+          SqlRow row = session.queryRow(STANDBY_QUERY);
+          if (row.getLong("visible") == 0) {
+            throw new PermanentSetupException(
+                primary + ": the account needs the role pg_monitor to read pg_stat_replication");
+          }
+          return new StandbyCounts(row.getLong("streaming"), row.getLong("synchronous"));
+        });
+  }
+}

@@ -1,0 +1,60 @@
+package org.lossmeter.adapters.postgresql;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.lossmeter.adapter.LogCoverage;
+import org.lossmeter.adapter.RowReader;
+import org.lossmeter.adapters.sql.ProbeTable;
+import org.lossmeter.adapters.sql.SqlConnector;
+import org.lossmeter.adapters.sql.SqlSessionPool;
+import org.lossmeter.adapters.sql.SqlStateReader;
+import org.lossmeter.recording.RowSink;
+
+/** Reads the probe table in ranges of heap blocks. The physical WAL is not decoded. */
+record PostgresqlRowReader(SqlConnector connector, ProbeTable table) implements RowReader {
+  private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(30);
+  private static final int PARTITION_COUNT = 8;
+
+  @Override
+  public boolean isLogReadable() {
+    return false;
+  }
+
+  @Override
+  public void readState(String node, Supplier<RowSink> sinks) throws IOException {
+    long blockCount;
+    try (SqlSessionPool pool = new SqlSessionPool(connector)) {
+      blockCount =
+          pool.runQuery(
+              node,
+              QUERY_TIMEOUT,
+              session ->
+                  session
+                      .queryRow(
+                          "SELECT pg_relation_size(?::regclass) / current_setting('block_size')::int AS blocks",
+                          table.name())
+                      .getLong("blocks"));
+    }
+    List<String> partitions = new ArrayList<>();
+    for (int index = 0; index < PARTITION_COUNT; index++) {
+      String lowerBound = "WHERE ctid >= '(" + blockCount * index / PARTITION_COUNT + ",0)'";
+      String upperBound = " AND ctid < '(" + blockCount * (index + 1) / PARTITION_COUNT + ",0)'";
+      // The last range is unbounded, so a wrong block count cannot hide a row.
+      partitions.add(index == PARTITION_COUNT - 1 ? lowerBound : lowerBound + upperBound);
+    }
+    SqlStateReader.readTable(connector, node, table, partitions, sinks);
+  }
+
+  @Override
+  public LogCoverage readLog(String node, Supplier<RowSink> sinks) throws IOException {
+    throw new IOException("the WAL of " + node + " is not readable");
+  }
+
+  @Override
+  public void close() {
+    // Each read closes its own connections.
+  }
+}

@@ -1,0 +1,160 @@
+package org.lossmeter.adapters.postgresql;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.lossmeter.adapters.server.ServerDirectory;
+import org.lossmeter.adapters.server.ServerPrograms;
+import org.lossmeter.adapters.server.ServerSetup;
+import org.lossmeter.adapters.sql.ProbeTable;
+import org.lossmeter.common.Endpoint;
+import org.lossmeter.common.Polling;
+import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.FailoverSettings;
+import org.lossmeter.settings.ManagerKind;
+import org.lossmeter.settings.ProcessConfiguration;
+import org.lossmeter.settings.Role;
+
+/**
+ * Creates a node's data directory. The nodes must share a system identifier, so the first node runs
+ * initdb and the others copy it once it has started.
+ */
+final class PostgresqlSetup implements ServerSetup {
+  /** Relative to the data directory, which is the server's working directory. */
+  static final String PASSWORD_FILE_PATH = "../passwords";
+
+  private static final String DATA_DIRECTORY = "data";
+  private static final String LOCK_FILE = DATA_DIRECTORY + "/postmaster.pid";
+  private static final String FIRST_NODE = Role.DATABASE.formatName(1);
+  private static final Duration FIRST_NODE_TIMEOUT = Duration.ofSeconds(60);
+
+  /**
+   * The only role that can log in is no superuser, so the attempt's token does not let its holder
+   * run programs on the machine.
+   */
+  private static final String SETUP_SCRIPT =
+      """
+      CREATE ROLE lossmeter LOGIN REPLICATION PASSWORD '%s' IN ROLE pg_monitor
+      GRANT ALTER SYSTEM ON PARAMETER lossmeter.term_record, default_transaction_read_only, \
+      primary_conninfo, synchronous_standby_names TO lossmeter
+      GRANT EXECUTE ON FUNCTION pg_promote, pg_reload_conf, pg_wal_replay_pause, \
+      pg_wal_replay_resume TO lossmeter
+      ALTER DATABASE postgres OWNER TO lossmeter
+      %s
+      GRANT SELECT, INSERT ON ALL TABLES IN SCHEMA public TO lossmeter
+      """;
+
+  @Override
+  public List<String> prepareServer(ProcessConfiguration node, ServerDirectory directory)
+      throws IOException {
+    // The token is the password, and becomes part of a script that a superuser runs.
+    if (!node.plan().token().matches("[\\w-]+")) {
+      throw new IOException("the token of the attempt must match [A-Za-z0-9_-]+");
+    }
+    Path serverProgram =
+        ServerPrograms.findProgram(node, PostgresqlAdapter.SERVER_PROGRAM).toRealPath();
+    directory.writeFile("postgresql.conf", ServerParameters.formatConfiguration(node));
+    directory.writeFile("pg_hba.conf", "host all,replication lossmeter all scram-sha-256\n");
+    directory.writeFile("pg_ident.conf", "");
+    directory.writeFile("passwords", "*:*:*:*:" + node.plan().token() + "\n");
+    boolean restarted = Files.exists(directory.resolveLocalPath(DATA_DIRECTORY));
+    if (restarted) {
+      // The PID in a stale lock file may belong to another node by now.
+      releaseResources(directory);
+      Files.deleteIfExists(directory.resolveLocalPath(LOCK_FILE));
+    } else if (node.name().equals(FIRST_NODE)) {
+      initializeData(node.plan(), directory, serverProgram);
+    } else {
+      copyFirstNode(node.plan().getProcess(FIRST_NODE).address(), directory, serverProgram);
+    }
+    // Only the built-in manager's restart policy demotes a restarted primary. A standby keeps its
+    // file.
+    FailoverSettings failover = node.plan().settings().failover();
+    boolean restartsAsStandby =
+        failover.manager() == ManagerKind.BUILTIN && !failover.restartAsPrimary();
+    if (restarted ? restartsAsStandby : !node.name().equals(FIRST_NODE)) {
+      directory.writeFile(DATA_DIRECTORY + "/standby.signal", "");
+    }
+    return List.of(
+        serverProgram.toString(),
+        "-D",
+        directory.resolveServerPath(""),
+        "--data-directory=" + directory.resolveServerPath(DATA_DIRECTORY));
+  }
+
+  @Override
+  public void releaseResources(ServerDirectory directory) throws IOException {
+    SharedMemory.removeSegment(directory.resolveLocalPath(LOCK_FILE));
+  }
+
+  private static void initializeData(
+      AttemptPlan plan, ServerDirectory directory, Path serverProgram) throws IOException {
+    directory.runProgram(
+        List.of(
+            serverProgram.resolveSibling("initdb").toString(),
+            "--pgdata=" + DATA_DIRECTORY,
+            "--username=postgres",
+            "--auth=reject",
+            "--encoding=UTF8",
+            "--no-locale"));
+    runScript(
+        directory,
+        serverProgram,
+        "postgres",
+        SETUP_SCRIPT.formatted(
+            plan.token(),
+            PostgresqlDialect.formatCreateTable(ProbeTable.forAttempt(plan.attemptId()))));
+    runScript(
+        directory, serverProgram, "template1", "ALTER DATABASE postgres RENAME TO lossmeter\n");
+  }
+
+  /** Runs one statement per line as the superuser. None is logged, since one holds the password. */
+  private static void runScript(
+      ServerDirectory directory, Path serverProgram, String database, String script)
+      throws IOException {
+    directory.writeFile("setup.sql", script);
+    directory.runProgram(
+        List.of(
+            "sh",
+            "-c",
+            "exec \"$@\" <setup.sql",
+            "sh",
+            serverProgram.toString(),
+            "--single",
+            "-D",
+            DATA_DIRECTORY,
+            "--exit_on_error=on",
+            "--log_min_error_statement=panic",
+            database));
+  }
+
+  private static void copyFirstNode(Endpoint source, ServerDirectory directory, Path serverProgram)
+      throws IOException {
+    String connection = "--dbname=" + PostgresqlConnector.formatConnectionInfo(source, "passwords");
+    Polling.awaitCondition(
+        FIRST_NODE + " to accept connections",
+        FIRST_NODE_TIMEOUT,
+        IOException::new,
+        () -> isAccepting(serverProgram, connection + " dbname=" + PostgresqlConnector.USER));
+    directory.runProgram(
+        List.of(
+            serverProgram.resolveSibling("pg_basebackup").toString(),
+            connection,
+            "--pgdata=" + DATA_DIRECTORY,
+            "--checkpoint=fast",
+            "--no-manifest",
+            "--no-password"));
+  }
+
+  private static boolean isAccepting(Path serverProgram, String connection) {
+    try {
+      ServerPrograms.runProgram(
+          List.of(serverProgram.resolveSibling("pg_isready").toString(), connection));
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package org.lossmeter.adapters.postgresql;
+
+import java.io.IOException;
+import java.sql.SQLException;
+import java.sql.SQLTimeoutException;
+import java.time.Duration;
+import org.lossmeter.adapters.sql.SqlSession;
+import org.lossmeter.adapters.sql.TermRecord;
+import org.lossmeter.common.Polling;
+import org.lossmeter.settings.AttemptPlan;
+import org.postgresql.PGConnection;
+
+/** The administrative operations on one server. Not thread-safe. */
+record ServerSession(SqlSession session, Duration timeout) {
+  /** A term and a role are stored as a parameter, since a standby has no writable table. */
+  TermRecord queryRole() throws SQLException, IOException {
+    return TermRecord.parseJson(queryParameter(ServerParameters.TERM_RECORD));
+  }
+
+  void storeRole(TermRecord role) throws SQLException {
+    storeParameter(ServerParameters.TERM_RECORD, role.formatJson());
+  }
+
+  String queryParameter(String name) throws SQLException {
+    return session.queryText("SELECT current_setting(?)", name);
+  }
+
+  /** Durably sets a parameter, and waits until the server has reloaded its configuration. */
+  void storeParameter(String name, String value) throws SQLException {
+    String escapedValue = session.connection().unwrap(PGConnection.class).escapeLiteral(value);
+    session.executeStatement("ALTER SYSTEM SET " + name + " = '" + escapedValue + "'");
+    session.executeStatement("SELECT pg_reload_conf()");
+    Polling.awaitCondition(
+        "the reload of " + name,
+        timeout,
+        SQLTimeoutException::new,
+        () -> queryParameter(name).equals(value));
+  }
+
+  /**
+   * Excludes other role changes until this session ends. The server ends a session whose client is
+   * cut off, so that neither its lock nor a statement held in a stalled link can outlast it.
+   */
+  void lockRole() throws SQLException {
+    session.executeStatement("SET idle_session_timeout = " + timeout.dividedBy(2).toMillis());
+    session.executeStatement("SELECT pg_advisory_lock(0)");
+  }
+
+  /**
+   * Waits until a standby without {@code primary_conninfo} has no receiver and no WAL left. The
+   * startup process stops the receiver only at the end of its backlog, and a restarted standby
+   * knows how much WAL it holds only after replaying it.
+   */
+  void awaitEndOfWal() throws SQLException {
+    awaitQuery(
+        "the end of the received WAL",
+        """
+        SELECT 1 FROM pg_stat_activity
+        WHERE backend_type = 'startup' AND wait_event = 'RecoveryRetrieveRetryInterval'
+          AND NOT EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'walreceiver')
+        """);
+  }
+
+  void finishRecovery() throws SQLException {
+    session.executeStatement("SELECT pg_promote(false) WHERE pg_is_in_recovery()");
+    awaitQuery("the promotion", "SELECT 1 WHERE NOT pg_is_in_recovery()");
+  }
+
+  /**
+   * Terminates rather than cancels: a cancelled wait for a standby would acknowledge the commit.
+   */
+  void endLoadSessions(AttemptPlan plan) throws SQLException {
+    Polling.awaitCondition(
+        "the load sessions to end",
+        timeout,
+        SQLTimeoutException::new,
+        () ->
+            session
+                .queryRows(
+                    "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = ?",
+                    PostgresqlConnector.formatLoadName(plan))
+                .isEmpty());
+  }
+
+  private void awaitQuery(String description, String sql) throws SQLException {
+    Polling.awaitCondition(
+        description, timeout, SQLTimeoutException::new, () -> !session.queryRows(sql).isEmpty());
+  }
+}

@@ -1,0 +1,75 @@
+package org.lossmeter.adapters.postgresql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+import static org.lossmeter.adapters.testkit.ServerCluster.NODE_1;
+import static org.lossmeter.adapters.testkit.ServerCluster.NODE_2;
+import static org.lossmeter.adapters.testkit.ServerCluster.NODE_3;
+import static org.lossmeter.adapters.testkit.ServerCluster.TIMEOUT;
+import static org.lossmeter.adapters.testkit.ServerCluster.awaitReply;
+
+import java.nio.file.Path;
+import java.sql.Connection;
+import org.agrona.CloseHelper;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.lossmeter.adapter.PermanentSetupException;
+import org.lossmeter.adapters.sql.SqlSession;
+import org.lossmeter.adapters.testkit.LoadSession;
+import org.lossmeter.adapters.testkit.RecordingListener;
+import org.lossmeter.adapters.testkit.ServerCluster;
+
+class PostgresqlDialectTest {
+  @RegisterExtension final ServerCluster cluster = new ServerCluster();
+  private Connection connection;
+  private SqlSession primary;
+  private LoadSession load;
+
+  @BeforeEach
+  void startCluster(@TempDir Path directory) throws Exception {
+    cluster.startCluster(directory, "postgresql");
+    connection =
+        PostgresqlConnector.forAdministration(cluster.getContext()).openConnection(NODE_1, TIMEOUT);
+    primary = new SqlSession(connection);
+    load = new LoadSession(cluster.getContext());
+  }
+
+  @AfterEach
+  void closeSessions() {
+    CloseHelper.quietCloseAll(load, connection);
+  }
+
+  @Test
+  void commitWaitsForAStandbyDespiteARoleDefaultAndACancelAcknowledgesIt() throws Exception {
+    primary.executeStatement("ALTER ROLE CURRENT_USER SET synchronous_commit = off");
+    cluster.getAdmin().fence(NODE_2, 2);
+    cluster.getAdmin().fence(NODE_3, 2);
+
+    RecordingListener listener = load.sendWrite(NODE_1, "unreplicated");
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () ->
+                primary.queryText(
+                    "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep'"),
+            "1"::equals);
+    assertThat(listener.getCalls()).isEmpty();
+
+    assertThat(load.cancelWrite()).isTrue();
+    assertThat(awaitReply(listener)).isEqualTo("ACKNOWLEDGED");
+  }
+
+  @Test
+  void refusesADatabaseDefaultThatContradictsTheSettings() throws Exception {
+    primary.executeStatement(
+        "ALTER DATABASE " + PostgresqlConnector.USER + " SET synchronous_commit = local");
+
+    assertThatThrownBy(() -> load.sendWrite(NODE_1, "row"))
+        .hasCauseInstanceOf(PermanentSetupException.class)
+        .hasMessageContaining("synchronous_commit is local (source: database)");
+  }
+}

@@ -1,0 +1,107 @@
+package org.lossmeter.adapters.postgresql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThatCode;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.adapter.Adapters;
+import org.lossmeter.adapter.DatabaseAdapter;
+import org.lossmeter.adapters.server.ServerPrograms;
+import org.lossmeter.common.UsageException;
+import org.lossmeter.settings.LocalConfiguration;
+import org.lossmeter.settings.SettingsLoader;
+import org.lossmeter.settings.TrialSettings;
+
+class PostgresqlSettingsTest {
+  private final DatabaseAdapter adapter = Adapters.find("postgresql");
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      replication.fallback_timeout=10s                   | fallback_timeout
+      failover.apply_backlog=false                       | apply_backlog
+      database.settings.fsync=off                        | ack_point must be receive
+      database.calibration_loss=0.01                     | calibration_loss
+      database.settings.archive_command=true             | archive_command
+      database.settings.shared_preload_libraries=library | shared_preload_libraries
+      database.settings.data_directory=other             | data_directory
+      database.settings.work_mem=4MB'                    | work_mem
+      database.settings.synchronous_commit=remote        | remote_apply
+      fault.steps=[{name: fault, action: disk-full, target: primary}] | disk-full
+      """)
+  void refusesUnsupportedSettingByName(String override, String expectedName) {
+    TrialSettings settings = loadSettings(override);
+
+    assertThatThrownBy(() -> adapter.validate(settings))
+        .isInstanceOf(UsageException.class)
+        .hasMessageContaining(expectedName);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "replication.mode=async, local",
+    "replication.mode=semi-sync, on",
+    "replication.ack_point=receive, remote_write",
+    "database.settings.synchronous_commit=off, off",
+    "database.settings.synchronous_commit=REMOTE_APPLY, remote_apply"
+  })
+  void derivesCommitLevel(String override, String expectedLevel) {
+    assertThat(ServerParameters.getCommitLevel(loadSettings(override))).isEqualTo(expectedLevel);
+  }
+
+  @Test
+  void serverRefusesUnknownParameterBeforeTheTrial() {
+    LocalConfiguration configuration = LocalConfiguration.load(null);
+    assumeThatCode(() -> ServerPrograms.findProgram("postgresql", configuration, "postgres"))
+        .doesNotThrowAnyException();
+    adapter.checkMachine(loadSettings("database.settings.wal_buffers=1MB"), configuration);
+
+    assertThatThrownBy(
+            () ->
+                adapter.checkMachine(
+                    loadSettings("database.settings.wal_bufers=1MB"), configuration))
+        .isInstanceOf(UsageException.class)
+        .hasMessageContaining("\"wal_bufers\"");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "true, never, false",
+    "true, 30s, true",
+    "false, never, true",
+    "false, 30s, false",
+    "unknown, never, false"
+  })
+  void patroniStrictModeMustMatchTheFallbackTimeout(
+      String strictMode, String fallbackTimeout, boolean expectedConflict) {
+    PatroniSettings patroni =
+        new PatroniSettings(Map.of("patroni.synchronous_mode_strict", strictMode));
+    TrialSettings settings = loadSettings("replication.fallback_timeout=" + fallbackTimeout);
+
+    assertThat(patroni.findConflict(settings.replication()) != null).isEqualTo(expectedConflict);
+  }
+
+  @Test
+  void namesTheMissingProgram(@TempDir Path emptyDirectory) {
+    LocalConfiguration configuration =
+        new LocalConfiguration(Map.of("postgresql", emptyDirectory.toString()), Map.of(), Map.of());
+
+    assertThatThrownBy(() -> adapter.checkMachine(loadSettings("seed=1"), configuration))
+        .isInstanceOf(UsageException.class)
+        .hasMessageContainingAll("program postgres", "binary_directories.postgresql");
+  }
+
+  private static TrialSettings loadSettings(String override) {
+    return SettingsLoader.load(null, List.of("database.type=postgresql", override), 2);
+  }
+}

@@ -1,0 +1,123 @@
+package org.lossmeter.adapters.redis;
+
+import java.util.Set;
+import org.lossmeter.adapter.AdapterContext;
+import org.lossmeter.adapter.Capability;
+import org.lossmeter.adapter.ClusterAdmin;
+import org.lossmeter.adapter.DatabaseAdapter;
+import org.lossmeter.adapter.NodeLauncher;
+import org.lossmeter.adapter.ResourceEstimate;
+import org.lossmeter.adapter.RowReader;
+import org.lossmeter.adapter.WriteClient;
+import org.lossmeter.adapters.resp.RespWriteClient;
+import org.lossmeter.adapters.server.ServerFaults;
+import org.lossmeter.adapters.server.ServerLauncher;
+import org.lossmeter.adapters.server.ServerPrograms;
+import org.lossmeter.common.UsageException;
+import org.lossmeter.recording.ProbeCodec;
+import org.lossmeter.settings.Action;
+import org.lossmeter.settings.LoadSettings;
+import org.lossmeter.settings.LocalConfiguration;
+import org.lossmeter.settings.ManagerKind;
+import org.lossmeter.settings.ReplicationMode;
+import org.lossmeter.settings.TimeoutAction;
+import org.lossmeter.settings.TrialSettings;
+
+/** The adapter for {@code database.type: redis}. */
+public class RedisAdapter implements DatabaseAdapter {
+  private static final double IDLE_CORES = 0.05;
+  private static final double CORE_SECONDS_PER_WRITE = 10e-6;
+  private static final long BASE_BYTES = 128L << 20;
+
+  /** The command name, the prefixed key and the framing in the append-only file. */
+  private static final int DISK_OVERHEAD_BYTES_PER_WRITE = 72;
+
+  @Override
+  public String getType() {
+    return "redis";
+  }
+
+  @Override
+  public Set<Capability> getCapabilities() {
+    return Set.of(Capability.ATTACHED_CLUSTER, Capability.SENTINEL);
+  }
+
+  @Override
+  public void validate(TrialSettings settings) {
+    ServerFaults.validateFaults(settings);
+    RedisSetup.deriveParameters(settings);
+    if (settings.failover().manager() == ManagerKind.SENTINEL) {
+      SentinelFaults.validateSteps(settings);
+    }
+    String noBacklog = "a replica applies each command as it receives it";
+    refuseIf(
+        ServerFaults.listDatabaseActions(settings).contains(Action.APPLY_STALL),
+        "the action apply-stall",
+        noBacklog);
+    refuseIf(!settings.failover().applyBacklog(), "failover.apply_backlog: false", noBacklog);
+    refuseIf(
+        settings.replication().mode() == ReplicationMode.SYNC,
+        "replication.mode: sync",
+        "WAIT 2 cannot succeed once a node has failed");
+    refuseIf(
+        settings.replication().fallbackTimeout() != null,
+        "replication.fallback_timeout",
+        "a WAIT that times out acknowledges nothing");
+    refuseIf(
+        settings.load().onTimeout() != null && settings.load().onTimeout() != TimeoutAction.CLOSE,
+        "load.on_timeout: cancel or both",
+        "the protocol has no cancel request");
+  }
+
+  @Override
+  public void checkMachine(TrialSettings settings, LocalConfiguration localConfiguration) {
+    ServerPrograms.findProgram(
+        getType(), localConfiguration, RedisSetup.formatProgramName(getType()));
+    ServerFaults.checkMachine(settings);
+  }
+
+  /** Every value is in memory, and up to twice while the append-only file is rewritten. */
+  @Override
+  public ResourceEstimate estimateNodeResources(TrialSettings settings) {
+    LoadSettings load = settings.load();
+    long writeCount = load.computeWriteCount();
+    long dataBytes = BASE_BYTES + 2 * writeCount * computeMaxValueBytes(load);
+    return new ResourceEstimate(
+        IDLE_CORES + load.getPeakRate() * CORE_SECONDS_PER_WRITE,
+        dataBytes,
+        dataBytes + writeCount * DISK_OVERHEAD_BYTES_PER_WRITE);
+  }
+
+  @Override
+  public NodeLauncher createNodeLauncher() {
+    return new ServerLauncher(this, new RedisSetup());
+  }
+
+  @Override
+  public WriteClient createWriteClient(AdapterContext context) {
+    return new RespWriteClient(context.dialer(), new RedisConnector(context).createLoadDialect());
+  }
+
+  @Override
+  public ClusterAdmin createClusterAdmin(AdapterContext context) {
+    return context.plan().settings().failover().manager() == ManagerKind.BUILTIN
+        ? new RedisClusterAdmin(context)
+        : new RedisObserver(context);
+  }
+
+  @Override
+  public RowReader createRowReader(AdapterContext context) {
+    return new RedisRowReader(context);
+  }
+
+  static int computeMaxValueBytes(LoadSettings load) {
+    return ProbeCodec.HEADER_BYTES + load.computeMaxPayloadBytes();
+  }
+
+  private void refuseIf(boolean requested, String feature, String reason) {
+    if (requested) {
+      throw new UsageException(
+          feature + " is not supported for database.type " + getType() + ": " + reason);
+    }
+  }
+}

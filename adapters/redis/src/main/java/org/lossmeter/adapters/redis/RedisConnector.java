@@ -1,0 +1,128 @@
+package org.lossmeter.adapters.redis;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.lossmeter.adapter.AdapterContext;
+import org.lossmeter.adapter.DatabaseLogin;
+import org.lossmeter.adapter.PermanentSetupException;
+import org.lossmeter.adapters.resp.RespDialect;
+import org.lossmeter.common.Endpoint;
+import org.lossmeter.settings.ReplicationMode;
+import redis.clients.jedis.ClientSetInfoConfig;
+import redis.clients.jedis.DefaultJedisClientConfig;
+import redis.clients.jedis.HostAndPort;
+import redis.clients.jedis.Jedis;
+import redis.clients.jedis.Pipeline;
+import redis.clients.jedis.Response;
+import redis.clients.jedis.exceptions.JedisException;
+import redis.clients.jedis.params.ScanParams;
+import redis.clients.jedis.resps.ScanResult;
+
+/**
+ * Runs blocking commands through Jedis. Each call has its own connection, because a failover tool
+ * may close all of a server's connections. Thread-safe.
+ */
+final class RedisConnector {
+  static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
+  private static final String DEFAULT_USER = "default";
+  private static final int SCAN_COUNT = 10_000;
+  private static final Pattern PERMANENT_ERROR =
+      Pattern.compile(
+          "WRONGPASS|NOAUTH|NOPERM|DENIED|MOVED|ERR (AUTH|unknown command|wrong number)");
+
+  private final AdapterContext context;
+  private final DatabaseLogin login;
+
+  interface Query<T> {
+    T runQuery(Jedis jedis) throws IOException;
+  }
+
+  RedisConnector(AdapterContext context) {
+    this.context = context;
+    login = context.resolveLogin(new DatabaseLogin(DEFAULT_USER, context.plan().token()));
+  }
+
+  /** Returns the start of every key that this attempt writes. */
+  String getKeyPrefix() {
+    return getLoadClientName() + ":";
+  }
+
+  String getLoadClientName() {
+    return "lossmeter-" + context.plan().attemptId();
+  }
+
+  /** Under semi-sync, a write is acknowledged by the {@code WAIT} that follows it. */
+  RespDialect createLoadDialect() {
+    boolean async = context.plan().settings().replication().mode() == ReplicationMode.ASYNC;
+    return new RespDialect(
+        List.of(
+            List.of("AUTH", login.user(), login.password()),
+            List.of("CLIENT", "SETNAME", getLoadClientName())),
+        async ? List.of() : List.of("WAIT", "1", "0"),
+        1,
+        getKeyPrefix());
+  }
+
+  /** Returns the attempt's keys, each once although SCAN may repeat one. */
+  Set<String> scanKeys(Jedis jedis) {
+    Set<String> keys = new HashSet<>();
+    ScanParams parameters = new ScanParams().match(getKeyPrefix() + "*").count(SCAN_COUNT);
+    String cursor = ScanParams.SCAN_POINTER_START;
+    do {
+      ScanResult<String> result = jedis.scan(cursor, parameters);
+      keys.addAll(result.getResult());
+      cursor = result.getCursor();
+    } while (!cursor.equals(ScanParams.SCAN_POINTER_START));
+    return keys;
+  }
+
+  ServerInfo queryInfo(String node) throws IOException {
+    return ServerInfo.parseReply(runQuery(node, STATUS_TIMEOUT, Jedis::info));
+  }
+
+  /** {@code timeout} limits the connect and each reply. */
+  <T> T runQuery(String process, Duration timeout, Query<T> query) throws IOException {
+    Endpoint endpoint = context.resolveEndpoint(process);
+    try (Jedis jedis =
+        new Jedis(
+            new HostAndPort(endpoint.host(), endpoint.port()),
+            DefaultJedisClientConfig.builder()
+                .serverDefaultProtocol()
+                .clientSetInfoConfig(ClientSetInfoConfig.DISABLED)
+                .user(login.user())
+                .password(login.password())
+                .timeoutMillis(Math.toIntExact(timeout.toMillis()))
+                .build())) {
+      return query.runQuery(jedis);
+    } catch (JedisException e) {
+      String message = process + ": " + e.getMessage();
+      throw isPermanent(e) ? new PermanentSetupException(message, e) : new IOException(message, e);
+    }
+  }
+
+  /** Returns whether the server refused the login or a command, or is part of a Redis Cluster. */
+  static boolean isPermanent(JedisException error) {
+    return PERMANENT_ERROR.matcher(String.valueOf(error.getMessage())).lookingAt();
+  }
+
+  /** Sends {@code commands} in one write, returns their replies and throws at the first error. */
+  static List<Object> runPipeline(Jedis jedis, List<List<String>> commands) {
+    List<Response<Object>> responses = new ArrayList<>();
+    try (Pipeline pipeline = jedis.pipelined()) {
+      for (List<String> command : commands) {
+        responses.add(
+            pipeline.sendCommand(
+                () -> command.get(0).getBytes(UTF_8),
+                command.stream().skip(1).toArray(String[]::new)));
+      }
+    }
+    return responses.stream().map(Response::get).toList();
+  }
+}

@@ -1,0 +1,196 @@
+package org.lossmeter.adapters.redis;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.lossmeter.adapter.AdapterContext;
+import org.lossmeter.adapter.NodeStatus;
+import org.lossmeter.adapter.ObservingClusterAdmin;
+import org.lossmeter.adapter.PermanentSetupException;
+import org.lossmeter.adapters.SettingConflict;
+import org.lossmeter.recording.ProbeCodec;
+import org.lossmeter.recording.observation.ServerObservation;
+import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.ManagerKind;
+import org.lossmeter.settings.ProcessPlan;
+import org.lossmeter.settings.Role;
+import redis.clients.jedis.Jedis;
+
+/**
+ * The administration that changes no role, and so works under any failover manager. Thread-safe.
+ */
+class RedisObserver implements ObservingClusterAdmin {
+  final AttemptPlan plan;
+  final RedisConnector connector;
+  final List<String> nodes;
+  private volatile boolean propagationConfirmed;
+
+  RedisObserver(AdapterContext context) {
+    plan = context.plan();
+    connector = new RedisConnector(context);
+    nodes = plan.getProcesses(Role.DATABASE).stream().map(ProcessPlan::name).toList();
+  }
+
+  /** The first roles come from the servers' configuration files. */
+  @Override
+  public void initializeCluster() throws IOException {
+    if (hasSentinel()) {
+      confirmPrimary(nodes.get(0));
+      new Sentinel(plan, connector).startMonitoring(nodes.get(0));
+    } else if (plan.settings().database().cluster() != null) {
+      for (String node : nodes) {
+        confirmPlainConnection(node);
+      }
+    }
+  }
+
+  @Override
+  public void confirmReplication(String primary) throws IOException {
+    confirmPrimary(primary);
+    if (hasSentinel()) {
+      new Sentinel(plan, connector).confirmMonitoring(nodes.size() - 1);
+    }
+  }
+
+  @Override
+  public NodeStatus getStatus(String node) throws IOException {
+    ServerInfo info = connector.queryInfo(node);
+    return NodeStatus.ofRole(node, info.getText("run_id"), info.isPrimary());
+  }
+
+  @Override
+  public boolean isElectionUnderWay() throws IOException {
+    return hasSentinel() && new Sentinel(plan, connector).isElectionUnderWay();
+  }
+
+  @Override
+  public ServerObservation describeServer(String node) throws IOException {
+    return new ServerObservation(
+        node, connector.queryInfo(node).getVersion(), queryConfiguration(node).parameters());
+  }
+
+  /** A server executes each command as it reads it, so it has no backlog. */
+  @Override
+  public void prepareFinalRead(String node, Duration timeout) throws IOException {
+    connector.runQuery(
+        node,
+        timeout,
+        jedis -> {
+          closeClients(jedis, connector.getLoadClientName());
+          return true;
+        });
+  }
+
+  @Override
+  public void close() {
+    // Each call closes its own connection.
+  }
+
+  /** Closes the server's other connections that are named {@code clientName}. */
+  static void closeClients(Jedis jedis, String clientName) {
+    RedisConnector.runPipeline(
+        jedis,
+        jedis
+            .clientList()
+            .lines()
+            .filter(client -> client.contains(" name=" + clientName + " "))
+            .map(
+                client ->
+                    List.of(
+                        "CLIENT",
+                        "KILL",
+                        "ID",
+                        client.substring("id=".length(), client.indexOf(' ')),
+                        "SKIPME",
+                        "yes"))
+            .toList());
+  }
+
+  private void confirmPlainConnection(String node) throws IOException {
+    try {
+      connector.queryInfo(node);
+    } catch (IOException e) {
+      if (!(e instanceof PermanentSetupException)
+          && TlsDetection.isTlsPort(
+              plan.getProcess(node).address(), RedisConnector.STATUS_TIMEOUT)) {
+        throw new PermanentSetupException(
+            node + " requires TLS, which this adapter does not support", e);
+      }
+      throw e;
+    }
+  }
+
+  private RedisConfiguration queryConfiguration(String node) throws IOException {
+    return connector.runQuery(
+        node, RedisConnector.STATUS_TIMEOUT, RedisConfiguration::queryConfiguration);
+  }
+
+  private void confirmSettings(String node) throws IOException {
+    SettingConflict conflict =
+        queryConfiguration(node).findConflict(plan.settings().replication().ackPoint());
+    ServerInfo info = connector.queryInfo(node);
+    String evictionPolicy = info.getText("maxmemory_policy");
+    if (evictionPolicy.startsWith("allkeys") && !info.getText("maxmemory").equals("0")) {
+      conflict =
+          new SettingConflict(
+              "maxmemory-policy", evictionPolicy, "evicted keys would count as lost");
+    }
+    if (conflict != null) {
+      throw conflict.toSetupException(node);
+    }
+  }
+
+  private void confirmPrimary(String primary) throws IOException {
+    for (String node : nodes) {
+      confirmSettings(node);
+    }
+    ServerInfo info = connector.queryInfo(primary);
+    if (!info.isPrimary() || info.countOnlineReplicas() < nodes.size() - 1) {
+      throw new IOException(
+          primary
+              + " has role "
+              + info.getText("role")
+              + " and "
+              + info.countOnlineReplicas()
+              + " online replicas");
+    }
+    for (String node : nodes) {
+      ServerInfo nodeInfo = connector.queryInfo(node);
+      if (!node.equals(primary)
+          && !(nodeInfo.getText("master_link_status").equals("up")
+              && nodeInfo.getText("master_replid").equals(info.getText("master_replid")))) {
+        throw new IOException(node + " is not replicating from " + primary);
+      }
+    }
+    if (!propagationConfirmed) {
+      confirmPropagation(primary);
+      propagationConfirmed = true;
+    }
+  }
+
+  /**
+   * After a full resynchronization, a replica is "online" up to a second before it gets commands.
+   * Not repeated under load, where waiting for the replicas would hide their lag from a fault.
+   */
+  private void confirmPropagation(String primary) throws IOException {
+    long confirmationCount =
+        connector.runQuery(
+            primary,
+            RedisConnector.STATUS_TIMEOUT,
+            jedis -> {
+              jedis.rpush(
+                  connector.getKeyPrefix() + ProbeCodec.RESERVED_KEY_PREFIX + "replication",
+                  "check");
+              return jedis.waitReplicas(
+                  nodes.size() - 1, RedisConnector.STATUS_TIMEOUT.toMillis() / 2);
+            });
+    if (confirmationCount < nodes.size() - 1) {
+      throw new IOException(
+          "only " + confirmationCount + " replicas confirmed a write to " + primary);
+    }
+  }
+
+  private boolean hasSentinel() {
+    return plan.settings().failover().manager() == ManagerKind.SENTINEL;
+  }
+}

@@ -1,0 +1,71 @@
+package org.lossmeter.adapters.redis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+import static org.lossmeter.adapters.testkit.ServerCluster.NODE_1;
+import static org.lossmeter.adapters.testkit.ServerCluster.TIMEOUT;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.adapter.Adapters;
+import org.lossmeter.adapters.testkit.ServerCluster;
+import org.lossmeter.common.UsageException;
+import org.lossmeter.settings.SettingsLoader;
+
+class SentinelAdminTest {
+  @RegisterExtension final ServerCluster cluster = new ServerCluster();
+
+  @Test
+  void downVerdictWithoutACandidateIsAnElectionUnderWay(@TempDir Path directory)
+      throws IOException {
+    cluster.startCluster(
+        directory, "redis", "failover.manager=sentinel", "database.settings.replica-priority=0");
+    assertThat(cluster.getAdmin().isElectionUnderWay()).isFalse();
+
+    cluster.killNode(NODE_1);
+    await().atMost(TIMEOUT).until(cluster.getAdmin()::isElectionUnderWay);
+
+    cluster.startNode(NODE_1);
+    await().atMost(TIMEOUT).until(() -> !cluster.getAdmin().isElectionUnderWay());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "one-way-partition",
+        "full-partition",
+        "split-brain",
+        "replica-lag",
+        "double-failure"
+      })
+  void linkFaultBeforeTheFailoverIsAccepted(String fault) {
+    assertThatCode(() -> validateSettings("fault.type=" + fault)).doesNotThrowAnyException();
+  }
+
+  @Test
+  void linkFaultBetweenNodesAfterAFailoverIsRefused() {
+    String steps =
+        """
+        fault.steps=[{name: fault, action: signal, signal: kill, target: primary},
+          {action: wait, until: promotion}, {name: late, action: link-stall, target: replica-1}]
+        """;
+
+    assertThatThrownBy(() -> validateSettings(steps))
+        .isInstanceOf(UsageException.class)
+        .hasMessageContaining("step late is not supported");
+  }
+
+  private static void validateSettings(String override) {
+    Adapters.validateSettings(
+        SettingsLoader.load(
+            null, List.of("database.type=redis", "failover.manager=sentinel", override), 2));
+  }
+}

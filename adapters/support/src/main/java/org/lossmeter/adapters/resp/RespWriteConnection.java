@@ -1,0 +1,277 @@
+package org.lossmeter.adapters.resp;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.util.ReferenceCountUtil;
+import java.io.EOFException;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.adapter.WriteConnection;
+import org.lossmeter.adapter.WriteListener;
+import org.lossmeter.network.ReplyDelivery;
+import org.lossmeter.network.Resp;
+import org.lossmeter.recording.Outcome;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sends pipelined {@code RPUSH} commands to a RESP2 primary, without retries and without allocation
+ * per write. Confined to its event loop.
+ */
+public final class RespWriteConnection extends ChannelInboundHandlerAdapter
+    implements WriteConnection {
+  /** Error codes that a server sends only before it executes a command. */
+  private static final Set<String> REJECTION_CODES =
+      Set.of(
+          "-READONLY",
+          "-BUSY",
+          "-OOM",
+          "-NOAUTH",
+          "-LOADING",
+          "-NOREPLICAS",
+          "-MASTERDOWN",
+          "-MISCONF");
+
+  private static final int MAX_LINE_BYTES = 4096;
+  private static final int MAX_GROUP_BYTES = 64 << 10;
+  private static final byte[] RPUSH_PREFIX = "*3\r\n$5\r\nRPUSH\r\n".getBytes(US_ASCII);
+  private static final Logger LOGGER = LoggerFactory.getLogger(RespWriteConnection.class);
+
+  private final RespDialect dialect;
+  private final WriteListener listener;
+  private final byte[] confirmationRequest;
+  private final byte[] keyPrefix;
+  private final CompletableFuture<WriteConnection> ready = new CompletableFuture<>();
+  private final ReplyDelivery delivery = new ReplyDelivery();
+  private final StringBuilder line = new StringBuilder();
+
+  /** The number of writes before the outstanding confirmation, or 0 if there is none. */
+  private int groupSize;
+
+  /** With a confirmation command: the replies to the oldest group's writes so far. */
+  private final ArrayDeque<Outcome> unconfirmedOutcomes = new ArrayDeque<>();
+
+  private @Nullable RespHandshake handshake;
+  private @Nullable ChannelHandlerContext context;
+  private @Nullable ByteBuf output;
+  private int unflushedWriteCount;
+  private long pendingWriteCount;
+  private boolean demoted;
+  private boolean desynchronized;
+  private boolean closed;
+
+  private RespWriteConnection(RespDialect dialect, WriteListener listener) {
+    this.dialect = dialect;
+    this.listener = listener;
+    this.keyPrefix = dialect.keyPrefix().getBytes(US_ASCII);
+    this.confirmationRequest =
+        dialect.confirmationCommand().isEmpty()
+            ? new byte[0]
+            : Resp.encodeRequest(dialect.confirmationCommand());
+    this.handshake = new RespHandshake(dialect);
+  }
+
+  /** Connects through {@code connector}, which must put the given handler last in the pipeline. */
+  public static CompletableFuture<WriteConnection> connect(
+      BiFunction<ChannelHandler, ReplyDelivery, ChannelFuture> connector,
+      RespDialect dialect,
+      WriteListener listener) {
+    RespWriteConnection connection = new RespWriteConnection(dialect, listener);
+    ChannelFuture connected = connector.apply(connection, connection.delivery);
+    connected.addListener(
+        result -> {
+          if (!result.isSuccess()) {
+            connection.ready.completeExceptionally(result.cause());
+          }
+        });
+    connection.ready.whenComplete(
+        (result, failure) -> {
+          if (failure != null) {
+            connected.channel().close();
+          }
+        });
+    return connection.ready;
+  }
+
+  @Override
+  public boolean isWritable() {
+    boolean groupFull =
+        groupSize > 0 && output != null && output.readableBytes() >= MAX_GROUP_BYTES;
+    return !closed && !demoted && !groupFull && context != null && context.channel().isWritable();
+  }
+
+  @Override
+  public void send(byte[] key, int keyLength, byte[] value, int valueLength) {
+    if (closed) {
+      return;
+    }
+    if (output == null) {
+      output = requireNonNull(context).alloc().ioBuffer();
+    }
+    output.writeBytes(RPUSH_PREFIX);
+    Resp.writeBulk(output, keyPrefix, key, keyLength);
+    Resp.writeBulk(output, value, 0, valueLength);
+    unflushedWriteCount++;
+    pendingWriteCount++;
+  }
+
+  /**
+   * A confirmation blocks its connection for a replication round trip, so all writes that arrive
+   * meanwhile wait here and share the next one.
+   */
+  @Override
+  public void flush() {
+    ByteBuf requests = output;
+    if (requests == null || context == null || groupSize > 0) {
+      return;
+    }
+    if (confirmationRequest.length > 0) {
+      requests.writeBytes(confirmationRequest);
+      groupSize = unflushedWriteCount;
+    }
+    output = null;
+    unflushedWriteCount = 0;
+    context.writeAndFlush(requests, context.voidPromise());
+  }
+
+  @Override
+  public long getQueuedWriteCount() {
+    ChannelOutboundBuffer sendQueue =
+        context == null ? null : context.channel().unsafe().outboundBuffer();
+    return sendQueue != null && sendQueue.isEmpty() ? unflushedWriteCount : pendingWriteCount;
+  }
+
+  @Override
+  public boolean isStalled() {
+    return delivery.isStalled();
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    ReferenceCountUtil.release(output);
+    output = null;
+    if (context != null) {
+      context.close();
+    }
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext activeContext) {
+    context = activeContext;
+    ByteBuf requests = activeContext.alloc().ioBuffer();
+    RespHandshake.writeRequests(dialect, requests);
+    activeContext.writeAndFlush(requests).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext readContext, Object message) throws IOException {
+    ByteBuf input = (ByteBuf) message;
+    try {
+      while (input.isReadable() && !desynchronized) {
+        char next = (char) input.readUnsignedByte();
+        if (next == '\n') {
+          acceptLine();
+          line.setLength(0);
+        } else if (line.length() == MAX_LINE_BYTES) {
+          throw new IOException("reply line exceeds " + MAX_LINE_BYTES + " bytes");
+        } else if (next != '\r') {
+          line.append(next);
+        }
+      }
+    } catch (IOException | RuntimeException e) {
+      desynchronized = true;
+      throw e;
+    } finally {
+      input.release();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext failedContext, Throwable cause) {
+    if (!(cause instanceof IOException)) {
+      LOGGER.warn("Closing a write connection", cause);
+    }
+    ready.completeExceptionally(cause);
+    close();
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext inactiveContext) {
+    close();
+    if (handshake == null) {
+      reportDiscardedReplies();
+      listener.onClosed();
+    } else {
+      ready.completeExceptionally(new EOFException("connection closed during the handshake"));
+    }
+  }
+
+  /** Reports each transmitted write as uncovered if its reply may have arrived and gone unread. */
+  private void reportDiscardedReplies() {
+    if (desynchronized || !delivery.isDrained()) {
+      while (pendingWriteCount > unflushedWriteCount) {
+        reportOutcome(Outcome.UNCOVERED);
+      }
+    }
+  }
+
+  private void acceptLine() throws IOException {
+    if (handshake != null) {
+      if (handshake.acceptLine(line.toString()) && !ready.isDone()) {
+        handshake = null;
+        ready.complete(this);
+      }
+      return;
+    }
+    boolean integer = line.length() > 1 && line.charAt(0) == ':';
+    if (pendingWriteCount == 0 || !(integer || (line.length() > 1 && line.charAt(0) == '-'))) {
+      throw new IOException(
+          "unexpected reply '" + line + "' with " + pendingWriteCount + " writes pending");
+    }
+    if (confirmationRequest.length == 0) {
+      reportOutcome(integer ? Outcome.ACKNOWLEDGED : classifyError());
+    } else if (unconfirmedOutcomes.size() < groupSize) {
+      unconfirmedOutcomes.add(integer ? Outcome.ACKNOWLEDGED : classifyError());
+    } else {
+      groupSize = 0;
+      boolean confirmed =
+          integer && Long.parseLong(line, 1, line.length(), 10) >= dialect.minConfirmationCount();
+      while (!unconfirmedOutcomes.isEmpty()) {
+        Outcome outcome = unconfirmedOutcomes.remove();
+        reportOutcome(outcome == Outcome.ACKNOWLEDGED && !confirmed ? Outcome.UNANSWERED : outcome);
+      }
+      flush();
+    }
+  }
+
+  private Outcome classifyError() {
+    int space = line.indexOf(" ");
+    String code = line.substring(0, space < 0 ? line.length() : space);
+    demoted |= code.equals("-READONLY");
+    return REJECTION_CODES.contains(code) ? Outcome.REJECTED : Outcome.UNANSWERED;
+  }
+
+  /**
+   * Closes a demoted node's connection after its last reply, so that the client finds the primary.
+   */
+  private void reportOutcome(Outcome outcome) {
+    pendingWriteCount--;
+    listener.onReply(outcome);
+    if (demoted && pendingWriteCount == 0) {
+      close();
+    }
+  }
+}

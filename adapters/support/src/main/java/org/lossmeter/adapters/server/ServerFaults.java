@@ -1,0 +1,96 @@
+package org.lossmeter.adapters.server;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.lossmeter.common.UsageException;
+import org.lossmeter.settings.Action;
+import org.lossmeter.settings.FaultStep;
+import org.lossmeter.settings.Role;
+import org.lossmeter.settings.TargetBinding;
+import org.lossmeter.settings.TrialSettings;
+
+/** Decides which faults a {@link ServerLauncher} can apply to a database server. */
+public final class ServerFaults {
+  private static final Set<Action> UNSUPPORTED_ACTIONS =
+      Set.of(Action.DISK_DELAY, Action.DISK_FULL, Action.SNAPSHOT, Action.WIPE);
+  private static final Set<Action> IMAGE_ACTIONS = Set.of(Action.POWER_CUT, Action.DISK_STALL);
+  private static final Path LOOP_CONTROL = Path.of("/dev/loop-control");
+
+  private ServerFaults() {}
+
+  /** Returns the steps of the fault and of all harness faults. */
+  public static List<FaultStep> listSteps(TrialSettings settings) {
+    return Stream.concat(
+            settings.fault().steps().stream(),
+            settings.harnessFaults().stream().flatMap(fault -> fault.steps().stream()))
+        .toList();
+  }
+
+  /** Returns the actions that the fault and the harness faults aim at database nodes. */
+  public static Set<Action> listDatabaseActions(TrialSettings settings) {
+    TargetBinding binding = new TargetBinding(settings, Role.DATABASE.formatName(1));
+    return listSteps(settings).stream()
+        .filter(
+            step ->
+                binding.resolveTargets(step).stream()
+                    .anyMatch(target -> binding.getRole(target) == Role.DATABASE))
+        .map(FaultStep::action)
+        .collect(Collectors.toCollection(() -> EnumSet.noneOf(Action.class)));
+  }
+
+  /** Throws a {@link UsageException} that names a step or setting that no server supports. */
+  public static void validateFaults(TrialSettings settings) {
+    String refusal = " is not supported for database.type " + settings.database().type();
+    Set<Action> actions = listDatabaseActions(settings);
+    for (Action action : actions) {
+      if (UNSUPPORTED_ACTIONS.contains(action)) {
+        throw new UsageException(
+            "the action " + action.getLabel() + " on a database node" + refusal);
+      }
+      if (actions.contains(Action.DISK_STALL)
+          && (action == Action.POWER_CUT || action == Action.SIGNAL)) {
+        throw new UsageException(
+            "disk-stall together with "
+                + action.getLabel()
+                + refusal
+                + ": freezing a filesystem syncs it, and its blocked writers receive no signal");
+      }
+    }
+    if (settings.database().calibrationLoss() > 0) {
+      throw new UsageException("database.calibration_loss" + refusal);
+    }
+  }
+
+  /** Throws a {@link UsageException} if a fault needs a disk image that cannot be mounted here. */
+  public static void checkMachine(TrialSettings settings) {
+    List<String> imageActions = listImageActions(settings);
+    if (imageActions.isEmpty()) {
+      return;
+    }
+    String requirement =
+        "%s for database.type %s needs an agent that runs as root and can mount an ext4 image: "
+            .formatted(String.join(" and ", imageActions), settings.database().type());
+    if (!Files.isWritable(LOOP_CONTROL)) {
+      throw new UsageException(requirement + LOOP_CONTROL + " is not writable");
+    }
+    try {
+      ServerPrograms.runProgram(List.of("unshare", "--mount", "mkfs.ext4", "-V"));
+    } catch (IOException e) {
+      throw new UsageException(requirement + e.getMessage(), e);
+    }
+  }
+
+  /** Returns the labels of the trial's actions that need a disk image. */
+  static List<String> listImageActions(TrialSettings settings) {
+    return listDatabaseActions(settings).stream()
+        .filter(IMAGE_ACTIONS::contains)
+        .map(Action::getLabel)
+        .toList();
+  }
+}

@@ -1,0 +1,81 @@
+package org.lossmeter.adapters.server;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.lossmeter.common.UsageException;
+import org.lossmeter.settings.LocalConfiguration;
+import org.lossmeter.settings.ProcessConfiguration;
+
+/** Finds and runs the programs of a database installation. */
+public final class ServerPrograms {
+  /** Ends a program that hangs, or whose agent dies. */
+  private static final List<String> SUPERVISION_PREFIX =
+      List.of("setpriv", "--pdeathsig", "TERM", "timeout", "--verbose", "--kill-after=5s", "120s");
+
+  private ServerPrograms() {}
+
+  /**
+   * Returns the first of {@code names} that is executable in the {@code binary_directories} entry
+   * for {@code type}, or on PATH if there is no such entry.
+   *
+   * @throws UsageException if there is none
+   */
+  public static Path findProgram(String type, LocalConfiguration configuration, String... names) {
+    String configuredDirectory = configuration.binaryDirectories().get(type);
+    List<String> directories =
+        configuredDirectory != null
+            ? List.of(configuredDirectory)
+            : List.of(System.getenv().getOrDefault("PATH", "").split(File.pathSeparator, -1));
+    return Stream.of(names)
+        .flatMap(name -> directories.stream().map(directory -> Path.of(directory, name)))
+        .filter(path -> path.isAbsolute() && Files.isRegularFile(path) && Files.isExecutable(path))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new UsageException(
+                    "database.type %s needs the program %s, which is not in %s; set binary_directories.%s in the local configuration"
+                        .formatted(
+                            type,
+                            String.join(" or ", names),
+                            Objects.requireNonNullElse(configuredDirectory, "PATH"),
+                            type)));
+  }
+
+  /** Like the other overload, for the database type and the machine of {@code node}. */
+  public static Path findProgram(ProcessConfiguration node, String... names) {
+    String file = node.localConfigurationFile();
+    return findProgram(
+        node.plan().settings().database().type(),
+        LocalConfiguration.load(file == null ? null : Path.of(file)),
+        names);
+  }
+
+  /**
+   * Runs {@code command} as the current user, without a shell and for at most two minutes. Returns
+   * its output, or throws with its output unless it exits with code 0.
+   */
+  public static String runProgram(List<String> command) throws IOException {
+    Process process =
+        startProgram(Stream.concat(SUPERVISION_PREFIX.stream(), command.stream()).toList());
+    process.getOutputStream().close();
+    String output =
+        new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8).strip();
+    if (process.onExit().join().exitValue() != 0) {
+      throw new IOException(command + " exited with code " + process.exitValue() + ": " + output);
+    }
+    return output;
+  }
+
+  /** Starts {@code command} with merged output. PATH gains the directories of the mount tools. */
+  static Process startProgram(List<String> command) throws IOException {
+    ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
+    builder.environment().merge("PATH", "/usr/sbin:/sbin", (path, added) -> path + ":" + added);
+    return builder.start();
+  }
+}

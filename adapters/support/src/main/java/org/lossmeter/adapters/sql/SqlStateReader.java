@@ -1,0 +1,61 @@
+package org.lossmeter.adapters.sql;
+
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+import org.lossmeter.recording.RowSink;
+
+/** Streams the rows of a probe table over several connections at once. */
+public final class SqlStateReader {
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(60);
+  private static final int FETCH_ROW_COUNT = 1_000;
+
+  private SqlStateReader() {}
+
+  /**
+   * Passes every row to a sink, or throws. The table must no longer change.
+   *
+   * @param partitions disjoint clauses that follow the table name and together cover every row,
+   *     such as {@code PARTITION (p0)} or {@code WHERE ...}; each gets a thread
+   */
+  public static void readTable(
+      SqlConnector connector,
+      String node,
+      ProbeTable table,
+      List<String> partitions,
+      Supplier<RowSink> sinks)
+      throws IOException {
+    String select =
+        "SELECT %s,%s FROM %s "
+            .formatted(ProbeTable.KEY_COLUMN, ProbeTable.VALUE_COLUMN, table.name());
+    ParallelReads.readPartitions(
+        partitions,
+        partitions.size(),
+        partition -> readPartition(connector, node, select + partition, sinks.get()));
+  }
+
+  private static void readPartition(SqlConnector connector, String node, String sql, RowSink sink)
+      throws IOException {
+    try (Connection connection = connector.openConnection(node, READ_TIMEOUT);
+        Statement statement = connection.createStatement()) {
+      // An attached server may default to a level that returns uncommitted rows.
+      connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
+      // PostgreSQL's driver streams a result only inside a transaction.
+      connection.setAutoCommit(false);
+      statement.setFetchSize(FETCH_ROW_COUNT);
+      ResultSet rows = statement.executeQuery(sql);
+      while (rows.next()) {
+        byte[] key = rows.getBytes(1);
+        byte[] value = rows.getBytes(2);
+        sink.acceptRow(key, 0, key.length, value, 0, value.length);
+      }
+    } catch (SQLException e) {
+      throw new IOException(sql + " failed on " + node + ": " + e.getMessage(), e);
+    }
+  }
+}

@@ -1,0 +1,274 @@
+package org.lossmeter.adapters.testkit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThatCode;
+import static org.awaitility.Awaitility.await;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.agrona.CloseHelper;
+import org.junit.jupiter.api.extension.AfterEachCallback;
+import org.junit.jupiter.api.extension.ExtensionContext;
+import org.lossmeter.adapter.AdapterContext;
+import org.lossmeter.adapter.Adapters;
+import org.lossmeter.adapter.ClusterAdmin;
+import org.lossmeter.adapter.DatabaseAdapter;
+import org.lossmeter.adapter.DatabaseLogin;
+import org.lossmeter.adapter.LaunchCommand;
+import org.lossmeter.adapter.NodeLauncher;
+import org.lossmeter.adapter.PermanentSetupException;
+import org.lossmeter.adapter.RowReader;
+import org.lossmeter.adapter.WriteClient;
+import org.lossmeter.common.Endpoint;
+import org.lossmeter.network.Dialer;
+import org.lossmeter.network.EventLoops;
+import org.lossmeter.network.LinkTable;
+import org.lossmeter.recording.ProbeCodec;
+import org.lossmeter.settings.AttachedCluster;
+import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.LocalConfiguration;
+import org.lossmeter.settings.ManagerKind;
+import org.lossmeter.settings.ProcessConfiguration;
+import org.lossmeter.settings.ProcessPlan;
+import org.lossmeter.settings.Role;
+import org.lossmeter.settings.SettingsLoader;
+import org.lossmeter.settings.TrialSettings;
+
+/** A JUnit extension that runs three database servers on loopback, without an agent. */
+public final class ServerCluster implements AfterEachCallback {
+  public static final String NODE_1 = "database-1";
+  public static final String NODE_2 = "database-2";
+  public static final String NODE_3 = "database-3";
+  public static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  private final Map<String, Process> processes = new HashMap<>();
+  private final Map<String, ProcessConfiguration> configurations = new HashMap<>();
+  private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+  private Path directory;
+  private DatabaseAdapter adapter;
+  private AdapterContext context;
+  private NodeLauncher launcher;
+  private ClusterAdmin admin;
+  private WriteClient writeClient;
+  private EventLoopGroup eventLoops;
+
+  /**
+   * Returns once {@link #NODE_1} replicates. Skips the test if a program or privilege is missing.
+   */
+  public void startCluster(Path parentDirectory, String type, String... overrides)
+      throws IOException {
+    TrialSettings settings =
+        SettingsLoader.load(
+            null,
+            Stream.concat(
+                    Stream.of("database.type=" + type, "load.clients=4"), Stream.of(overrides))
+                .toList(),
+            2);
+    LocalConfiguration localConfiguration = LocalConfiguration.load(null);
+    directory = parentDirectory;
+    adapter = Adapters.find(type);
+    adapter.validate(settings);
+    assumeThatCode(() -> adapter.checkMachine(settings, localConfiguration))
+        .doesNotThrowAnyException();
+    AttemptPlan plan = AttemptPlan.createLoopback(settings);
+    context =
+        new AdapterContext(
+            plan, new Dialer(plan, "controller", new LinkTable()), localConfiguration);
+    launcher = adapter.createNodeLauncher();
+    admin = adapter.createClusterAdmin(context);
+    writeClient = adapter.createWriteClient(context);
+    eventLoops = EventLoops.createGroup(1, "test-load");
+    resources.addAll(List.of(writeClient, admin, context.dialer(), eventLoops::shutdownGracefully));
+    for (String node : List.of(NODE_1, NODE_2, NODE_3)) {
+      startNode(node);
+    }
+    if (settings.failover().manager() == ManagerKind.SENTINEL) {
+      startProcess(Role.FAILOVER_MANAGER.formatName(1));
+    }
+    await()
+        .atMost(TIMEOUT)
+        .ignoreException(IOException.class)
+        .untilAsserted(admin::initializeCluster);
+    await()
+        .atMost(TIMEOUT)
+        .ignoreException(IOException.class)
+        .untilAsserted(() -> admin.confirmReplication(NODE_1));
+  }
+
+  public AdapterContext getContext() {
+    return context;
+  }
+
+  /** Returns the context of a second attempt that attaches to these servers with {@code login}. */
+  public AdapterContext createAttachedContext(DatabaseLogin login, String... overrides)
+      throws IOException {
+    Path passwordFile =
+        Files.writeString(Files.createTempFile(directory, "password", ""), login.password());
+    AttemptPlan started = context.plan();
+    List<Endpoint> nodes =
+        started.getProcesses(Role.DATABASE).stream().map(ProcessPlan::address).toList();
+    TrialSettings settings =
+        SettingsLoader.load(
+            null,
+            Stream.concat(
+                    Stream.of(
+                        "database.type=" + adapter.getType(),
+                        "database.cluster=test",
+                        "fault.type=none"),
+                    Stream.of(overrides))
+                .toList(),
+            2);
+    return new AdapterContext(
+        new AttemptPlan(
+            "0123456789abcdef", "unused", Map.of(), settings, started.processes(), List.of(), 0),
+        context.dialer(),
+        new LocalConfiguration(
+            Map.of(),
+            Map.of(),
+            Map.of("test", new AttachedCluster(nodes, login.user(), passwordFile.toString()))));
+  }
+
+  /** Runs the set-up of an attached trial once, with {@link #NODE_1} as the primary. */
+  public ClusterAdmin attachCluster(DatabaseLogin login, String... overrides) throws IOException {
+    ClusterAdmin attached = adapter.createClusterAdmin(createAttachedContext(login, overrides));
+    resources.addFirst(attached);
+    attached.initializeCluster();
+    attached.confirmReplication(NODE_1);
+    return attached;
+  }
+
+  public void assertAttachRefused(
+      String expectedMessage, DatabaseLogin login, String... overrides) {
+    assertThatThrownBy(() -> attachCluster(login, overrides))
+        .isInstanceOf(PermanentSetupException.class)
+        .hasMessageContaining(expectedMessage);
+  }
+
+  public ClusterAdmin getAdmin() {
+    return admin;
+  }
+
+  /** Starts or restarts {@code node} and waits until it answers. */
+  public void startNode(String node, String... extraArguments) throws IOException {
+    Process process = startProcess(node, extraArguments);
+    await()
+        .atMost(TIMEOUT)
+        .failFast(node + " exited", () -> !process.isAlive())
+        .ignoreException(IOException.class)
+        .untilAsserted(() -> admin.getStatus(node));
+  }
+
+  public Process startProcess(String node, String... extraArguments) throws IOException {
+    int incarnation =
+        configurations.containsKey(node) ? configurations.get(node).incarnation() + 1 : 1;
+    Path runtimeDirectory = Files.createDirectories(directory.resolve(node));
+    configurations.put(
+        node,
+        new ProcessConfiguration(
+            context.plan(),
+            node,
+            incarnation,
+            "127.0.0.1",
+            directory.resolve(node + "-data").toString(),
+            runtimeDirectory.toString(),
+            null,
+            null));
+    LaunchCommand.Native command =
+        (LaunchCommand.Native) launcher.prepareLaunch(configurations.get(node));
+    ProcessBuilder builder =
+        new ProcessBuilder().redirectErrorStream(true).redirectOutput(getLogFile(node).toFile());
+    builder.command(
+        Stream.concat(command.arguments().stream(), Stream.of(extraArguments)).toList());
+    builder.environment().putAll(command.environment());
+    Process process = builder.start();
+    processes.put(node, process);
+    return process;
+  }
+
+  public Path getLogFile(String node) {
+    return directory.resolve(node).resolve("output.log");
+  }
+
+  public void killNode(String node) {
+    Process process = processes.remove(node);
+    List<ProcessHandle> handles =
+        Stream.concat(Stream.of(process.toHandle()), process.descendants()).toList();
+    handles.forEach(ProcessHandle::destroyForcibly);
+    // A zombie has no command, and whoever adopts an orphan may never reap it.
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () ->
+                !process.isAlive()
+                    && handles.stream().allMatch(handle -> handle.info().command().isEmpty()));
+  }
+
+  public void cutPower(String node) throws IOException {
+    killNode(node);
+    launcher.cutPower(configurations.get(node));
+  }
+
+  /** Sends one write on a new connection, and returns the listener of its reply. */
+  public RecordingListener sendWrite(String node, String value) {
+    RecordingListener listener = new RecordingListener();
+    byte[] bytes = value.getBytes(UTF_8);
+    EventLoop loop = eventLoops.next();
+    CompletableFuture.supplyAsync(() -> writeClient.connect(node, loop, listener), loop)
+        .thenCompose(Function.identity())
+        .thenAcceptAsync(
+            connection -> {
+              connection.send(bytes, bytes.length, bytes, bytes.length);
+              connection.flush();
+            },
+            loop)
+        .join();
+    return listener;
+  }
+
+  /** Waits for the first call of {@code listener} and returns it. */
+  public static String awaitReply(RecordingListener listener) {
+    return await().atMost(TIMEOUT).until(listener::getCalls, calls -> !calls.isEmpty()).get(0);
+  }
+
+  /** Does a final read of the state, and returns the values of the keys that are not reserved. */
+  public List<String> readValues(String node) throws IOException {
+    admin.prepareFinalRead(node, TIMEOUT);
+    List<String> values = Collections.synchronizedList(new ArrayList<>());
+    try (RowReader reader = adapter.createRowReader(context)) {
+      reader.readState(
+          node,
+          () ->
+              (key, keyOffset, keyLength, value, valueOffset, valueLength) -> {
+                if (!new String(key, keyOffset, keyLength, UTF_8)
+                    .startsWith(ProbeCodec.RESERVED_KEY_PREFIX)) {
+                  values.add(new String(value, valueOffset, valueLength, UTF_8));
+                }
+              });
+    }
+    return values;
+  }
+
+  @Override
+  public void afterEach(ExtensionContext testContext) throws IOException {
+    CloseHelper.quietCloseAll(resources);
+    List.copyOf(processes.keySet()).forEach(this::killNode);
+    for (ProcessConfiguration configuration : configurations.values()) {
+      launcher.cleanUp(configuration);
+    }
+  }
+}

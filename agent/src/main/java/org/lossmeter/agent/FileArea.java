@@ -1,8 +1,0 @@
-package org.lossmeter.agent;
-
-/** The parts of an attempt's directory that can be downloaded. */
-public enum FileArea {
-  LOGS,
-  RECORDING,
-  ROWS
-}

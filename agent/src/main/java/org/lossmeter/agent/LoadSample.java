@@ -1,5 +1,0 @@
-package org.lossmeter.agent;
-
-/** The cumulative counters of all workers, and their current ledger backlog. */
-public record LoadSample(
-    long elapsedMillis, long sent, long acknowledged, long ledgerBacklogBytes) {}

@@ -1,0 +1,130 @@
+package org.lossmeter.recording;
+
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A set of write identities: sequence numbers by client ID. Set operations return a new set. Not
+ * thread-safe.
+ */
+public final class IdentitySet {
+  /** Holds no empty value, so that equal sets have equal maps. */
+  private final NavigableMap<Integer, RangeSet> rangesByClient = new TreeMap<>();
+
+  public void add(int clientId, long first, long last) {
+    RangeSet ranges = getRanges(clientId);
+    ranges.add(first, last);
+    rangesByClient.putIfAbsent(clientId, ranges);
+  }
+
+  /** Adds the members of {@code other}, and shares its range set for each client that is new. */
+  void addAll(IdentitySet other) {
+    other.rangesByClient.forEach(
+        (clientId, ranges) -> rangesByClient.merge(clientId, ranges, RangeSet::union));
+  }
+
+  /**
+   * Returns the client's sequence numbers, empty for an unknown client. Callers must not modify
+   * them.
+   */
+  public RangeSet getRanges(int clientId) {
+    RangeSet ranges = rangesByClient.get(clientId);
+    return ranges == null ? new RangeSet() : ranges;
+  }
+
+  /** Returns the IDs of the clients that have a member, in ascending order. */
+  public int[] getClientIds() {
+    return rangesByClient.keySet().stream().mapToInt(Integer::intValue).toArray();
+  }
+
+  public long getCardinality() {
+    return rangesByClient.values().stream()
+        .mapToLong(RangeSet::getCardinality)
+        .reduce(0, Math::addExact);
+  }
+
+  public long getRangeCount() {
+    return rangesByClient.values().stream().mapToLong(RangeSet::getRangeCount).sum();
+  }
+
+  public boolean isEmpty() {
+    return rangesByClient.isEmpty();
+  }
+
+  public boolean contains(int clientId, long sequence) {
+    return getRanges(clientId).contains(sequence);
+  }
+
+  /** Decodes the ranges lazily, ordered by client ID and sequence number. */
+  public Stream<IdentityRange> streamRanges() {
+    RangeCursor cursor = new RangeCursor();
+    return Stream.iterate(cursor.pollRange(), Objects::nonNull, previous -> cursor.pollRange());
+  }
+
+  /** Replaces {@link Stream#flatMap}, whose iterator would buffer all ranges of a client. */
+  private final class RangeCursor {
+    private final Iterator<Integer> clientIds = rangesByClient.keySet().iterator();
+    private Iterator<RangeSet.Range> ranges = Collections.emptyIterator();
+    private int clientId;
+
+    @Nullable IdentityRange pollRange() {
+      if (!ranges.hasNext()) {
+        if (!clientIds.hasNext()) {
+          return null;
+        }
+        clientId = clientIds.next();
+        ranges = getRanges(clientId).streamRanges().iterator();
+      }
+      RangeSet.Range range = ranges.next();
+      return new IdentityRange(clientId, range.first(), range.last());
+    }
+  }
+
+  public IdentitySet union(IdentitySet other) {
+    return combineWith(other, RangeSet::union);
+  }
+
+  public IdentitySet intersect(IdentitySet other) {
+    return combineWith(other, RangeSet::intersect);
+  }
+
+  public IdentitySet subtract(IdentitySet other) {
+    return combineWith(other, RangeSet::subtract);
+  }
+
+  private IdentitySet combineWith(IdentitySet other, BinaryOperator<RangeSet> operation) {
+    Set<Integer> clientIds = new TreeSet<>(rangesByClient.keySet());
+    clientIds.addAll(other.rangesByClient.keySet());
+    IdentitySet result = new IdentitySet();
+    for (int clientId : clientIds) {
+      RangeSet ranges = operation.apply(getRanges(clientId), other.getRanges(clientId));
+      if (!ranges.isEmpty()) {
+        result.rangesByClient.put(clientId, ranges);
+      }
+    }
+    return result;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object object) {
+    return object instanceof IdentitySet other && rangesByClient.equals(other.rangesByClient);
+  }
+
+  @Override
+  public int hashCode() {
+    return rangesByClient.hashCode();
+  }
+
+  @Override
+  public String toString() {
+    return rangesByClient.toString();
+  }
+}

@@ -1,0 +1,52 @@
+package org.lossmeter.recording;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Why an attempt has no counts. Rules read {@code reason}, {@code cause} and {@code beforeFault},
+ * never {@code detail}.
+ *
+ * @param cause null without positive evidence that the harness stopped the attempt; a timeout is no
+ *     such evidence
+ * @param beforeFault true only if it is known that no fault step began
+ */
+public record Invalidity(
+    Reason reason,
+    String detail,
+    @Nullable Cause cause,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean beforeFault) {
+  /** An observed event in the harness that ended an attempt, whatever the database did. */
+  public enum Cause {
+    /** The coordinator was cancelled or exited. */
+    INTERRUPTED,
+    /** An agent of the attempt exited, restarted or became unreachable. */
+    AGENT_LOST;
+
+    /** Returns the lowercase name used in files. */
+    @JsonValue
+    public String getLabel() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  public Invalidity {
+    Objects.requireNonNull(reason, "reason");
+    Objects.requireNonNull(detail, "detail");
+  }
+
+  public Invalidity(Reason reason, String detail) {
+    this(reason, detail, null, false);
+  }
+
+  public Invalidity withCause(Cause newCause) {
+    return new Invalidity(reason, detail, newCause, beforeFault);
+  }
+
+  public Invalidity markBeforeFault() {
+    return new Invalidity(reason, detail, cause, true);
+  }
+}

@@ -1,0 +1,152 @@
+package org.lossmeter.recording;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The outcome of every issued write, each recorded exactly once. Any order of additions is
+ * accepted; ascending sequence numbers per client are the fastest. Not thread-safe.
+ */
+public final class Outcomes {
+  private record Group(Outcome outcome, String node) {}
+
+  private final IdentitySet issued = new IdentitySet();
+  private final Map<Group, IdentitySet> groups = new HashMap<>();
+
+  /**
+   * Records the outcome of sequence numbers {@code first} through {@code last}.
+   *
+   * @param node the database node that the writes were sent to, or an empty string if unknown
+   * @throws IllegalArgumentException if the range is invalid or one of its writes already has an
+   *     outcome
+   */
+  public void add(int clientId, long first, long last, Outcome outcome, String node) {
+    if (first < 1) {
+      throw new IllegalArgumentException(
+          "sequence numbers start at 1: clientId=" + clientId + ", first=" + first);
+    }
+    if (issued.getRanges(clientId).overlaps(first, last)) {
+      throw new IllegalArgumentException(
+          "range overlaps a recorded outcome: clientId="
+              + clientId
+              + ", first="
+              + first
+              + ", last="
+              + last);
+    }
+    issued.add(clientId, first, last);
+    groups
+        .computeIfAbsent(new Group(outcome, node), group -> new IdentitySet())
+        .add(clientId, first, last);
+  }
+
+  /**
+   * Adds the outcomes of {@code other} without copying them. Neither may be extended with {@link
+   * #add} afterwards.
+   *
+   * @throws IllegalArgumentException if one of its writes already has an outcome
+   */
+  public void addAll(Outcomes other) {
+    for (int clientId : other.issued.getClientIds()) {
+      if (!issued.getRanges(clientId).intersect(other.issued.getRanges(clientId)).isEmpty()) {
+        throw new IllegalArgumentException(
+            "a range overlaps a recorded outcome: clientId=" + clientId);
+      }
+    }
+    issued.addAll(other.issued);
+    other.groups.forEach(
+        (group, identities) ->
+            groups.computeIfAbsent(group, unused -> new IdentitySet()).addAll(identities));
+  }
+
+  /** Returns every write that has an outcome. Callers must not modify the set. */
+  public IdentitySet getIssued() {
+    return issued;
+  }
+
+  /** Returns the writes with {@code outcome}, over all nodes. */
+  public IdentitySet getIdentities(Outcome outcome) {
+    return getIdentitiesByNode(outcome).values().stream()
+        .reduce(new IdentitySet(), IdentitySet::union);
+  }
+
+  /** Returns the writes with {@code outcome}, sorted by node. Callers must not modify the sets. */
+  public Map<String, IdentitySet> getIdentitiesByNode(Outcome outcome) {
+    Map<String, IdentitySet> result = new TreeMap<>();
+    groups.forEach(
+        (group, identities) -> {
+          if (group.outcome() == outcome) {
+            result.put(group.node(), identities);
+          }
+        });
+    return result;
+  }
+
+  /**
+   * Returns the maximal ranges of all writes, ordered by client ID and sequence number. The
+   * stream's iterator buffers all ranges of a client; {@code forEachOrdered} buffers none.
+   */
+  public Stream<OutcomeRange> streamRanges() {
+    return streamRanges(issued);
+  }
+
+  /** Like {@link #streamRanges()}, restricted to {@code selection}. */
+  public Stream<OutcomeRange> streamRanges(IdentitySet selection) {
+    return Arrays.stream(selection.getClientIds())
+        .boxed()
+        .flatMap(clientId -> mergeGroups(clientId, selection.getRanges(clientId)));
+  }
+
+  /** Lazily merges the sorted ranges that each group has of one client. */
+  private Stream<OutcomeRange> mergeGroups(int clientId, RangeSet selection) {
+    record Head(Group group, RangeSet.Range range, Iterator<RangeSet.Range> successors) {}
+
+    Queue<Head> heads = new PriorityQueue<>(Comparator.comparingLong(head -> head.range().first()));
+    BiConsumer<Group, Iterator<RangeSet.Range>> enqueueNext =
+        (group, ranges) -> {
+          if (ranges.hasNext()) {
+            heads.add(new Head(group, ranges.next(), ranges));
+          }
+        };
+    groups.forEach(
+        (group, identities) ->
+            enqueueNext.accept(
+                group,
+                identities.getRanges(clientId).intersect(selection).streamRanges().iterator()));
+    return Stream.iterate(
+            heads.poll(),
+            Objects::nonNull,
+            head -> {
+              enqueueNext.accept(head.group(), head.successors());
+              return heads.poll();
+            })
+        .map(
+            head ->
+                new OutcomeRange(
+                    clientId,
+                    head.range().first(),
+                    head.range().last(),
+                    head.group().outcome(),
+                    head.group().node()));
+  }
+
+  @Override
+  public boolean equals(@Nullable Object object) {
+    return object instanceof Outcomes other && groups.equals(other.groups);
+  }
+
+  @Override
+  public int hashCode() {
+    return groups.hashCode();
+  }
+}

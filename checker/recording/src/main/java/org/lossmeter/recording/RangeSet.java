@@ -1,0 +1,248 @@
+package org.lossmeter.recording;
+
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A set of non-negative sequence numbers, read as sorted, maximal, inclusive ranges.
+ *
+ * <p>It stores the lengths of the gaps and ranges in a {@link GammaList}, so it takes at most 1.5
+ * bits per sequence number up to its largest member, however many ranges there are. Adding in
+ * ascending order takes constant time, and in any other order amortized logarithmic time. Lookups
+ * and set operations take linear time. Not thread-safe, even for reading.
+ */
+public final class RangeSet {
+  /** The largest member, chosen so that {@code last + 1} cannot overflow. */
+  public static final long MAX_VALUE = Long.MAX_VALUE - 1;
+
+  /** Consecutive members, both ends inclusive. */
+  public record Range(long first, long last) {}
+
+  /** For each range before the tail: its distance from the previous member, and its length. */
+  private GammaList lengths = new GammaList();
+
+  private long encodedLast = -1;
+
+  /** The highest range is not encoded, because an addition may extend it. */
+  private long tailFirst;
+
+  private long tailLast = -1;
+  private long rangeCount;
+  private long cardinality;
+
+  /** Additions that started below the tail. Every read merges them first. */
+  private @Nullable RangeSet pending;
+
+  public static RangeSet of(long first, long last) {
+    RangeSet set = new RangeSet();
+    set.add(first, last);
+    return set;
+  }
+
+  public void add(long value) {
+    add(value, value);
+  }
+
+  /** Adds {@code first} through {@code last}, merging ranges that overlap or are adjacent. */
+  public void add(long first, long last) {
+    if (first < 0 || last < first || last > MAX_VALUE) {
+      throw new IllegalArgumentException("invalid range: first=" + first + ", last=" + last);
+    }
+    if (first < tailFirst) {
+      addPending(first, last);
+    } else if (rangeCount == 0 || first > tailLast + 1) {
+      startTail(first, last);
+    } else if (last > tailLast) {
+      cardinality += last - tailLast;
+      tailLast = last;
+    }
+  }
+
+  public boolean contains(long value) {
+    return overlaps(value, value);
+  }
+
+  /** Returns whether any of {@code first} through {@code last} is a member. */
+  public boolean overlaps(long first, long last) {
+    if (isEmpty() || first > tailLast) {
+      return false;
+    }
+    Cursor cursor = openCursor();
+    cursor.advanceTo(first);
+    return cursor.first <= last;
+  }
+
+  public long getCardinality() {
+    mergePending();
+    return cardinality;
+  }
+
+  public boolean isEmpty() {
+    return getRangeCount() == 0;
+  }
+
+  public long getRangeCount() {
+    mergePending();
+    return rangeCount;
+  }
+
+  /** Returns the largest member, or -1 if the set is empty. */
+  public long getMaximum() {
+    mergePending();
+    return tailLast;
+  }
+
+  /** Decodes the ranges lazily, in ascending order. The set must not change meanwhile. */
+  public Stream<Range> streamRanges() {
+    Cursor cursor = openCursor();
+    return Stream.iterate(cursor.pollRange(), Objects::nonNull, previous -> cursor.pollRange());
+  }
+
+  public RangeSet union(RangeSet other) {
+    RangeSet result = new RangeSet();
+    Cursor left = openCursor();
+    Cursor right = other.openCursor();
+    while (left.hasRange() || right.hasRange()) {
+      Cursor lower = left.first <= right.first ? left : right;
+      result.add(lower.first, lower.last);
+      lower.advance();
+    }
+    return result;
+  }
+
+  public RangeSet intersect(RangeSet other) {
+    RangeSet result = new RangeSet();
+    Cursor left = openCursor();
+    Cursor right = other.openCursor();
+    while (left.hasRange() && right.hasRange()) {
+      Cursor earlier = left.last <= right.last ? left : right;
+      long first = Math.max(left.first, right.first);
+      if (first <= earlier.last) {
+        result.add(first, earlier.last);
+      }
+      earlier.advance();
+    }
+    return result;
+  }
+
+  public RangeSet subtract(RangeSet other) {
+    return isEmpty() ? new RangeSet() : intersect(other.computeComplement());
+  }
+
+  private RangeSet computeComplement() {
+    RangeSet result = new RangeSet();
+    long next = 0;
+    for (Cursor cursor = openCursor(); cursor.hasRange(); cursor.advance()) {
+      if (next < cursor.first) {
+        result.add(next, cursor.first - 1);
+      }
+      next = cursor.last + 1;
+    }
+    if (next <= MAX_VALUE) {
+      result.add(next, MAX_VALUE);
+    }
+    return result;
+  }
+
+  private void startTail(long first, long last) {
+    if (rangeCount > 0) {
+      lengths.append(tailFirst - encodedLast);
+      lengths.append(tailLast - tailFirst + 1);
+      encodedLast = tailLast;
+    }
+    tailFirst = first;
+    tailLast = last;
+    rangeCount++;
+    cardinality += last - first + 1;
+  }
+
+  /** Each pending set has at most half the ranges of its owner, which limits their nesting. */
+  private void addPending(long first, long last) {
+    if (pending == null) {
+      pending = new RangeSet();
+    }
+    pending.add(first, last);
+    if (2 * pending.rangeCount > rangeCount) {
+      mergePending();
+    }
+  }
+
+  private void mergePending() {
+    RangeSet additions = pending;
+    if (additions != null) {
+      pending = null;
+      RangeSet merged = union(additions);
+      lengths = merged.lengths;
+      encodedLast = merged.encodedLast;
+      tailFirst = merged.tailFirst;
+      tailLast = merged.tailLast;
+      rangeCount = merged.rangeCount;
+      cardinality = merged.cardinality;
+    }
+  }
+
+  private Cursor openCursor() {
+    mergePending();
+    Cursor cursor = new Cursor();
+    cursor.advance();
+    return cursor;
+  }
+
+  /** Holds one range at a time. After the last range, both ends are above {@link #MAX_VALUE}. */
+  private final class Cursor {
+    private final GammaList.Reader reader = lengths.openReader();
+    private long first;
+    private long last = -1;
+
+    boolean hasRange() {
+      return first <= MAX_VALUE;
+    }
+
+    void advance() {
+      if (last < encodedLast) {
+        first = last + reader.readNext();
+        last = first + reader.readNext() - 1;
+      } else if (last < tailLast) {
+        first = tailFirst;
+        last = tailLast;
+      } else {
+        first = Long.MAX_VALUE;
+        last = Long.MAX_VALUE;
+      }
+    }
+
+    /** Moves to the first range that ends at or after {@code value}. */
+    void advanceTo(long value) {
+      while (last < value) {
+        advance();
+      }
+    }
+
+    @Nullable Range pollRange() {
+      Range range = hasRange() ? new Range(first, last) : null;
+      advance();
+      return range;
+    }
+  }
+
+  @Override
+  public boolean equals(@Nullable Object object) {
+    return object instanceof RangeSet other
+        && getCardinality() == other.getCardinality()
+        && getCardinality() == intersect(other).getCardinality();
+  }
+
+  @Override
+  public int hashCode() {
+    return Objects.hash(getCardinality(), getRangeCount(), getMaximum());
+  }
+
+  @Override
+  public String toString() {
+    return streamRanges()
+        .map(range -> range.first() + ".." + range.last())
+        .collect(Collectors.joining(", ", "[", "]"));
+  }
+}

@@ -1,0 +1,37 @@
+package org.lossmeter.recording;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Locale;
+
+/** Why a trial is invalid or cannot support zero loss. */
+public enum Reason {
+  // Reasons for an invalid trial.
+  LEDGER_MAJORITY_LOST,
+  NO_PRIMARY,
+  MULTIPLE_PRIMARIES,
+  FINAL_READ_FAILED,
+  RECORDING_DAMAGED,
+  /** Set-up failed, a harness process failed, or the trial's machines were lost. */
+  HARNESS_FAILED,
+  /** The attempt outlived the coordinator's deadline although its agents answered. */
+  DEADLINE_MISSED,
+
+  // Reasons for an inconclusive trial.
+  UNCOVERED_ABSENT,
+  ANOMALY,
+  FAULT_MISSED,
+  FAULT_INTERRUPTED,
+  NO_FAILOVER,
+  UNPLANNED_DATABASE_FAULT,
+  NO_ACKS_BEFORE_FAULT,
+  UNDER_LOAD,
+  INSUFFICIENT_ACKS,
+  NOT_SETTLED,
+  UNREAD_PRIMARY;
+
+  /** Returns the lowercase name used in files and reports. */
+  @JsonValue
+  public String getLabel() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

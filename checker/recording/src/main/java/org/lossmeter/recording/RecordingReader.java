@@ -1,0 +1,83 @@
+package org.lossmeter.recording;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.function.Function;
+import org.lossmeter.common.Json;
+import org.lossmeter.common.UsageException;
+import org.lossmeter.recording.file.AnomalyTable;
+import org.lossmeter.recording.file.Manifest;
+import org.lossmeter.recording.file.RecordingTables;
+
+/** Reads a committed recording. It decodes only bytes whose checksum it has verified. */
+public final class RecordingReader {
+  private final Path directory;
+  private final Manifest manifest;
+
+  private RecordingReader(Path directory, Manifest manifest) {
+    this.directory = directory;
+    this.manifest = manifest;
+  }
+
+  /**
+   * Reads the recording in {@code directory}.
+   *
+   * @throws DamagedRecordingException if a file is missing, altered or malformed
+   * @throws UsageException if the recording is intact but has an unsupported format version
+   */
+  public static Recording read(Path directory) throws IOException {
+    return new RecordingReader(directory, Manifest.parse(Manifest.readText(directory)))
+        .readRecording();
+  }
+
+  private Recording readRecording() throws IOException {
+    // Decoding damaged bytes could exhaust the heap, or blame the damage on the file's writer.
+    for (String fileName : Manifest.LISTED_FILES) {
+      manifest.verifyFile(directory, fileName);
+    }
+    int formatVersion =
+        decodeFile(
+            Manifest.TRIAL,
+            content -> decodeJson(content, JsonNode.class).required("format_version").asInt());
+    if (formatVersion != TrialRecord.FIRST_FORMAT_VERSION
+        && formatVersion != TrialRecord.FORMAT_VERSION) {
+      throw new UsageException(
+          directory
+              + " has format_version "
+              + formatVersion
+              + "; this build reads versions up to "
+              + TrialRecord.FORMAT_VERSION);
+    }
+    return new Recording(
+        decodeFile(Manifest.TRIAL, content -> decodeJson(content, TrialRecord.class)),
+        decodeFile(Manifest.EVENTS, RecordingTables::decodeEvents),
+        decodeFile(Manifest.OUTCOMES, RecordingTables::decodeOutcomes),
+        decodeFile(Manifest.MARKERS, RecordingTables::decodeMarkers),
+        readScan(Manifest.STATE, AnomalyTable.STATE),
+        readScan(Manifest.LOG, AnomalyTable.LOG));
+  }
+
+  private RowScan readScan(String fileName, String source) throws IOException {
+    IdentitySet valid = decodeFile(fileName, RecordingTables::decodeIdentities);
+    return decodeFile(Manifest.ANOMALIES, content -> AnomalyTable.decode(content, source, valid));
+  }
+
+  private static <T> T decodeJson(InputStream content, Class<T> type) {
+    try {
+      return Json.fromBytes(content.readAllBytes(), type);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private <T> T decodeFile(String fileName, Function<InputStream, T> decoder) throws IOException {
+    try {
+      return manifest.readVerified(directory, fileName, decoder);
+    } catch (IllegalArgumentException | ArithmeticException | UncheckedIOException e) {
+      throw new DamagedRecordingException(fileName + " is malformed: " + e.getMessage(), e);
+    }
+  }
+}

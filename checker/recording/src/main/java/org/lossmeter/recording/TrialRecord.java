@@ -1,0 +1,114 @@
+package org.lossmeter.recording;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.recording.observation.Observations;
+
+/**
+ * The content of {@code trial.json}. Absent evidence never supports zero loss.
+ *
+ * @param labels the attempt's position in a campaign; empty for a single trial
+ * @param settings the resolved trial settings
+ * @param placement machine by process name
+ * @param logReadable false if the database has no readable log
+ * @param logPurged true if the server had deleted the oldest part of its log; otherwise null
+ * @param faultEvidence like {@code failover} and {@code load}, the evidence of format 1. Later
+ *     formats hold them as summaries of {@code observations}, and no rule reads them
+ * @param observations null in format 1, and if the controller reported none
+ */
+public record TrialRecord(
+    int formatVersion,
+    String buildVersion,
+    String attemptId,
+    Map<String, String> labels,
+    String fault,
+    long seed,
+    JsonNode settings,
+    Map<String, String> placement,
+    @Nullable Invalidity invalidity,
+    @Nullable SealEvidence seal,
+    @Nullable FaultEvidence faultEvidence,
+    @Nullable FailoverEvidence failover,
+    @Nullable LoadEvidence load,
+    boolean logReadable,
+    @Nullable Boolean logPurged,
+    @Nullable Observations observations) {
+  public static final int FIRST_FORMAT_VERSION = 1;
+  public static final int FORMAT_VERSION = 2;
+
+  public TrialRecord {
+    Objects.requireNonNull(buildVersion, "buildVersion");
+    Objects.requireNonNull(attemptId, "attemptId");
+    Objects.requireNonNull(fault, "fault");
+    Objects.requireNonNull(settings, "settings");
+    labels = Map.copyOf(labels);
+    placement = Map.copyOf(placement);
+  }
+
+  /** Creates a record without observations. */
+  public TrialRecord(
+      int formatVersion,
+      String buildVersion,
+      String attemptId,
+      Map<String, String> labels,
+      String fault,
+      long seed,
+      JsonNode settings,
+      Map<String, String> placement,
+      @Nullable Invalidity invalidity,
+      @Nullable SealEvidence seal,
+      @Nullable FaultEvidence faultEvidence,
+      @Nullable FailoverEvidence failover,
+      @Nullable LoadEvidence load,
+      boolean logReadable) {
+    this(
+        formatVersion,
+        buildVersion,
+        attemptId,
+        labels,
+        fault,
+        seed,
+        settings,
+        placement,
+        invalidity,
+        seal,
+        faultEvidence,
+        failover,
+        load,
+        logReadable,
+        null,
+        null);
+  }
+
+  /** Format 1 holds no observations. */
+  public boolean hasFormat1() {
+    return formatVersion == FIRST_FORMAT_VERSION;
+  }
+
+  public TrialRecord markLogPurged() {
+    return new TrialRecord(
+        formatVersion,
+        buildVersion,
+        attemptId,
+        labels,
+        fault,
+        seed,
+        settings,
+        placement,
+        invalidity,
+        seal,
+        faultEvidence,
+        failover,
+        load,
+        logReadable,
+        true,
+        observations);
+  }
+
+  /** Returns whether the log that was read must hold every row of the state. */
+  public boolean hasCompleteLog() {
+    return logReadable && !Objects.equals(logPurged, true);
+  }
+}

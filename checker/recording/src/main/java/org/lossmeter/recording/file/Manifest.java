@@ -1,0 +1,108 @@
+package org.lossmeter.recording.file;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.security.DigestInputStream;
+import java.security.MessageDigest;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.lossmeter.common.Sha256;
+import org.lossmeter.recording.DamagedRecordingException;
+
+/** The content of {@code SHA256SUMS}: the digest of each file of a recording. */
+public final class Manifest {
+  public static final String FILE_NAME = "SHA256SUMS";
+  public static final String TRIAL = "trial.json";
+  public static final String EVENTS = "events.csv";
+  public static final String OUTCOMES = "outcomes.csv";
+  public static final String MARKERS = "markers.csv";
+  public static final String STATE = "state.csv";
+  public static final String LOG = "log.csv";
+  public static final String ANOMALIES = "anomalies.csv";
+
+  /** The files that every manifest lists, sorted by name. */
+  public static final List<String> LISTED_FILES =
+      List.of(ANOMALIES, EVENTS, LOG, MARKERS, OUTCOMES, STATE, TRIAL);
+
+  private static final Pattern LINE = Pattern.compile("([0-9a-f]{64}) [ *](.+)");
+
+  private final Map<String, String> digestsByFile;
+
+  private Manifest(Map<String, String> digestsByFile) {
+    this.digestsByFile = digestsByFile;
+  }
+
+  /** Returns the manifest line of one file. */
+  public static String formatLine(Path file) throws IOException {
+    return Sha256.computeHex(file) + "  " + file.getFileName() + "\n";
+  }
+
+  /** Parses {@code text}, which must list each of {@link #LISTED_FILES} once and nothing else. */
+  public static Manifest parse(String text) throws DamagedRecordingException {
+    Map<String, String> digestsByFile = new TreeMap<>();
+    int lineNumber = 0;
+    for (String line : text.lines().toList()) {
+      lineNumber++;
+      Matcher matcher = LINE.matcher(line);
+      if (!matcher.matches() || digestsByFile.put(matcher.group(2), matcher.group(1)) != null) {
+        throw new DamagedRecordingException(
+            FILE_NAME + " line " + lineNumber + " is malformed or repeats a file");
+      }
+    }
+    if (!digestsByFile.keySet().equals(Set.copyOf(LISTED_FILES))) {
+      throw new DamagedRecordingException(
+          FILE_NAME + " lists " + digestsByFile.keySet() + ", expected " + LISTED_FILES);
+    }
+    return new Manifest(digestsByFile);
+  }
+
+  /** Returns the text of the manifest in {@code directory}. */
+  public static String readText(Path directory) throws IOException {
+    try (InputStream input = openFile(directory, FILE_NAME)) {
+      return new String(input.readAllBytes(), UTF_8);
+    }
+  }
+
+  /** Checks the digest of {@code fileName}. */
+  public void verifyFile(Path directory, String fileName) throws IOException {
+    readVerified(directory, fileName, input -> fileName);
+  }
+
+  /**
+   * Streams {@code fileName} through {@code decoder}, and returns its result only if the bytes that
+   * it was given match their digest. The decoder must leave the stream open.
+   */
+  public <T> T readVerified(Path directory, String fileName, Function<InputStream, T> decoder)
+      throws IOException {
+    MessageDigest digest = Sha256.createDigest();
+    try (InputStream input = new DigestInputStream(openFile(directory, fileName), digest)) {
+      T result = decoder.apply(input);
+      input.transferTo(OutputStream.nullOutputStream());
+      if (!HexFormat.of().formatHex(digest.digest()).equals(digestsByFile.get(fileName))) {
+        throw new DamagedRecordingException(
+            fileName + " does not match its checksum in " + FILE_NAME);
+      }
+      return result;
+    }
+  }
+
+  private static InputStream openFile(Path directory, String fileName) throws IOException {
+    try {
+      return Files.newInputStream(directory.resolve(fileName));
+    } catch (NoSuchFileException e) {
+      throw new DamagedRecordingException(fileName + " is missing", e);
+    }
+  }
+}

@@ -1,0 +1,41 @@
+package org.lossmeter.recording.observation;
+
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * What the controller saw during one attempt, without conclusions. Every time is in milliseconds
+ * since the start of the load, on the controller's monotonic clock. Times order the observations
+ * and never enter a count or a loss window.
+ *
+ * @param roles the first observation of each database node and every later change, in order
+ * @param rounds one for each time that the fault was due; empty if the attempt ended before that
+ * @param servers what each node reported at set-up
+ * @param finalServers what the reachable nodes reported at the final read
+ * @param rateMeasured whether the recorded {@code load.rate} was chosen by {@code auto}
+ * @param totalLoad the workers' counters at the end of the load
+ */
+public record Observations(
+    List<RoleObservation> roles,
+    List<RoundObservation> rounds,
+    List<StepObservation> harnessSteps,
+    List<UnplannedFault> unplannedFaults,
+    List<ServerObservation> servers,
+    List<ServerObservation> finalServers,
+    boolean rateMeasured,
+    LoadObservation totalLoad) {
+  public Observations {
+    roles = List.copyOf(roles);
+    rounds = List.copyOf(rounds);
+    harnessSteps = List.copyOf(harnessSteps);
+    unplannedFaults = List.copyOf(unplannedFaults);
+    servers = List.copyOf(servers);
+    finalServers = List.copyOf(finalServers);
+    Objects.requireNonNull(totalLoad, "totalLoad");
+  }
+
+  /** Returns whether a step of the fault may have reached the system under test. */
+  public boolean hasFaultBegun() {
+    return rounds.stream().anyMatch(round -> round.findFirstInjection().isPresent());
+  }
+}

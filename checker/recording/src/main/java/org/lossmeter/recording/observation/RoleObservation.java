@@ -1,0 +1,39 @@
+package org.lossmeter.recording.observation;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of a database node from {@code millis} until its next observation.
+ *
+ * @param term the term that the node reports; 0 if it has none or did not reply
+ * @param processIdentity changes with every restart; empty if the node did not reply
+ * @param upstream the node that it replicates from, if known
+ * @param electing whether the node, or the failover tool on its behalf, reports an election under
+ *     way
+ */
+public record RoleObservation(
+    long millis,
+    String node,
+    NodeRole role,
+    long term,
+    String processIdentity,
+    @Nullable String upstream,
+    boolean electing) {
+  public RoleObservation {
+    Objects.requireNonNull(node, "node");
+    Objects.requireNonNull(role, "role");
+    Objects.requireNonNull(processIdentity, "processIdentity");
+  }
+
+  /** Returns an observation that has no reply from the node. */
+  public static RoleObservation ofRole(long millis, String node, NodeRole role) {
+    return new RoleObservation(millis, node, role, 0, "", null, false);
+  }
+
+  /** Returns whether {@code other} differs at most in its time. */
+  public boolean hasSameState(RoleObservation other) {
+    return other.equals(
+        new RoleObservation(other.millis, node, role, term, processIdentity, upstream, electing));
+  }
+}

@@ -1,0 +1,57 @@
+package org.lossmeter.recording.observation;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One step of a fault.
+ *
+ * @param action the action's name in the settings
+ * @param startMillis a time before the injection began
+ * @param endMillis when the step's effect had ended; null if that was not observed
+ * @param detail the error of a failed step, or else a remark that may be empty
+ */
+public record StepObservation(
+    String name,
+    String action,
+    List<String> targets,
+    List<String> peers,
+    long startMillis,
+    @Nullable Long endMillis,
+    Status status,
+    String detail,
+    List<StepEffect> effects) {
+  public enum Status {
+    /** The agents, hook or operator reported that they applied the step. This is no effect. */
+    @JsonProperty("applied")
+    APPLIED,
+    /** The step failed or its result is unknown. It may have had an effect. */
+    @JsonProperty("unconfirmed")
+    UNCONFIRMED,
+    /** The step's {@code unless} condition held. */
+    @JsonProperty("skipped")
+    SKIPPED
+  }
+
+  public StepObservation {
+    Objects.requireNonNull(name, "name");
+    Objects.requireNonNull(action, "action");
+    Objects.requireNonNull(status, "status");
+    Objects.requireNonNull(detail, "detail");
+    targets = List.copyOf(targets);
+    peers = List.copyOf(peers);
+    effects = List.copyOf(effects);
+  }
+
+  /** Returns false for a step that cannot disturb a running process. */
+  public boolean injectsFault() {
+    return status != Status.SKIPPED && injectsFault(action);
+  }
+
+  public static boolean injectsFault(String action) {
+    return !Set.of("wait", "heal", "snapshot").contains(action);
+  }
+}

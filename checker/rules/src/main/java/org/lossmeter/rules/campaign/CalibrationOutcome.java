@@ -1,0 +1,55 @@
+package org.lossmeter.rules.campaign;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Locale;
+
+/**
+ * The comparison of a trial's lost writes with those that the database dropped on purpose.
+ *
+ * @param plantedLost planted writes that the trial counted as lost
+ * @param plantedIndeterminate planted writes that are absent and unanswered or uncovered
+ * @param plantedMisclassified every other planted write
+ * @param unplantedLost lost writes that the database did not list
+ */
+public record CalibrationOutcome(
+    Status status,
+    long planted,
+    long plantedLost,
+    long plantedIndeterminate,
+    long plantedMisclassified,
+    long unplantedLost) {
+  /** The conclusion of the comparison. */
+  public enum Status {
+    PASSED,
+    FAILED,
+    /** No acknowledged write was planted, so the comparison shows nothing. */
+    NOTHING_PLANTED;
+
+    /** Returns the lowercase name used in files and reports. */
+    @JsonValue
+    public String getLabel() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  public static CalibrationOutcome of(
+      long planted, long plantedLost, long plantedIndeterminate, long unplantedLost) {
+    long misclassified = planted - plantedLost - plantedIndeterminate;
+    Status status;
+    if (misclassified > 0 || unplantedLost > 0) {
+      status = Status.FAILED;
+    } else {
+      status = plantedLost > 0 ? Status.PASSED : Status.NOTHING_PLANTED;
+    }
+    return new CalibrationOutcome(
+        status, planted, plantedLost, plantedIndeterminate, misclassified, unplantedLost);
+  }
+
+  public CalibrationOutcome add(CalibrationOutcome other) {
+    return of(
+        planted + other.planted,
+        plantedLost + other.plantedLost,
+        plantedIndeterminate + other.plantedIndeterminate,
+        unplantedLost + other.unplantedLost);
+  }
+}

@@ -1,0 +1,29 @@
+package org.lossmeter.rules.campaign;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.rules.trial.LossBounds;
+
+/**
+ * The evidence for one profile and fault, under identical settings, servers and build.
+ *
+ * @param variant see {@link ProfileSummary#variant()}
+ * @param unplannedDatabaseFault true for the separate row of losses that had an unplanned fault
+ * @param lossProbabilityBound the one-sided 95% upper bound on the probability that the fault loses
+ *     writes, with each unresolved attempt taken as a loss; null without a conclusive attempt, and
+ *     for an unplanned row, which holds only losses and so is no sample
+ * @param repeatedSeeds conclusive attempts that have the seed of an earlier one
+ */
+public record CampaignRow(
+    String profile,
+    @Nullable Integer variant,
+    String fault,
+    Expectation expectation,
+    String settingsDigest,
+    String buildVersion,
+    boolean unplannedDatabaseFault,
+    @JsonUnwrapped CampaignTotals totals,
+    @Nullable LossBounds lossBounds,
+    @Nullable WindowSummary worstWindow,
+    @Nullable Double lossProbabilityBound,
+    int repeatedSeeds) {}

@@ -1,0 +1,54 @@
+package org.lossmeter.rules.campaign;
+
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
+import org.apache.commons.statistics.distribution.BetaDistribution;
+
+/**
+ * The exact (Clopper-Pearson) one-sided 95% upper bound on the probability that a failover loses
+ * writes.
+ */
+public final class ConfidenceBound {
+  /** The bound that reports aim for unless the user chooses another. */
+  public static final double DEFAULT_TARGET = 0.01;
+
+  /** The lowest supported target, which takes 300,000 failovers without loss. */
+  public static final double MIN_TARGET = 1e-5;
+
+  private static final double CONFIDENCE = 0.95;
+
+  /** Rounding up stays conservative and hides platform differences in the last digits. */
+  private static final MathContext PRECISION = new MathContext(6, RoundingMode.CEILING);
+
+  private ConfidenceBound() {}
+
+  public static double computeUpperBound(long failoversWithLoss, long failovers) {
+    if (failoversWithLoss == failovers) {
+      return 1;
+    }
+    double bound =
+        BetaDistribution.of(failoversWithLoss + 1.0, (double) (failovers - failoversWithLoss))
+            .inverseCumulativeProbability(CONFIDENCE);
+    // The first rounding keeps an exact value such as 0.95 from being raised by the solver's error.
+    return BigDecimal.valueOf(bound).round(new MathContext(10)).round(PRECISION).doubleValue();
+  }
+
+  /** Returns how many more failovers without loss bring the bound to {@code target} or below. */
+  public static long countFailoversNeeded(long failoversWithLoss, long failovers, double target) {
+    long high = 1;
+    while (computeUpperBound(failoversWithLoss, failovers + high) > target) {
+      high *= 2;
+    }
+    long low = 0;
+    while (low < high) {
+      long middle = (low + high) >>> 1;
+      if (computeUpperBound(failoversWithLoss, failovers + middle) > target) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+}

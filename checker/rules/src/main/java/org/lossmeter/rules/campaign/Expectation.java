@@ -1,0 +1,20 @@
+package org.lossmeter.rules.campaign;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Locale;
+
+/** What a profile is for, which decides how its losses affect the campaign's verdict. */
+public enum Expectation {
+  /** The profile is under test: any loss fails the campaign. */
+  ZERO_LOSS,
+  /** A control: it must lose writes at least once, to show that the faults and the count work. */
+  LOSS,
+  /** The database drops a listed set of writes, which the count must find exactly. */
+  CALIBRATION;
+
+  /** Returns the lowercase name used in files. */
+  @JsonValue
+  public String getLabel() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

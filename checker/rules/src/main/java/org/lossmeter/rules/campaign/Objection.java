@@ -1,0 +1,23 @@
+package org.lossmeter.rules.campaign;
+
+/**
+ * One fact about a profile that stands against zero loss.
+ *
+ * @param count the attempts or trials concerned
+ */
+public record Objection(Kind kind, int count) {
+  /** What is wrong. */
+  public enum Kind {
+    LOSS,
+    UNRESOLVED_ATTEMPTS,
+    CALIBRATION_FAILED,
+    NO_CONCLUSIVE_ATTEMPT,
+    CONTROL_WITHOUT_LOSS,
+    NOTHING_PLANTED;
+
+    /** Returns whether no further attempt can remove the objection. */
+    boolean isPermanent() {
+      return this == LOSS || this == UNRESOLVED_ATTEMPTS || this == CALIBRATION_FAILED;
+    }
+  }
+}

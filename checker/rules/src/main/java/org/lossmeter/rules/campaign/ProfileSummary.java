@@ -1,0 +1,35 @@
+package org.lossmeter.rules.campaign;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The trials of one profile that share a build, the servers' reported versions and settings, and
+ * all settings other than the fault and the seed.
+ *
+ * @param variant a number from 1 if several summaries have this {@code name}, else null
+ * @param servers null if no attempt observed them
+ */
+public record ProfileSummary(
+    String name,
+    @Nullable Integer variant,
+    Expectation expectation,
+    String buildVersion,
+    @Nullable ServerSummary servers,
+    List<TrialSummary> trials,
+    CampaignTotals totals,
+    List<CampaignRow> rows,
+    List<Objection> objections) {
+
+  public boolean isUnderTest() {
+    return expectation == Expectation.ZERO_LOSS;
+  }
+
+  public boolean hasLegacyFormat() {
+    return listAttempts().stream().anyMatch(attempt -> attempt.evidence().legacyFormat());
+  }
+
+  public List<AttemptSummary> listAttempts() {
+    return TrialSummary.listAttempts(trials);
+  }
+}

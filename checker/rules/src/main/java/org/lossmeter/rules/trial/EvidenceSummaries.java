@@ -1,0 +1,116 @@
+package org.lossmeter.rules.trial;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.recording.FailoverEvidence;
+import org.lossmeter.recording.FaultEvidence;
+import org.lossmeter.recording.LoadEvidence;
+import org.lossmeter.recording.TrialRecord;
+import org.lossmeter.recording.observation.LoadObservation;
+import org.lossmeter.recording.observation.Observations;
+import org.lossmeter.recording.observation.ReadObservation;
+import org.lossmeter.recording.observation.RoleObservation;
+import org.lossmeter.recording.observation.RoundObservation;
+import org.lossmeter.recording.observation.StepObservation;
+
+/**
+ * Condenses observations into the {@code fault_evidence}, {@code failover} and {@code load} of a
+ * trial.
+ */
+public final class EvidenceSummaries {
+  private EvidenceSummaries() {}
+
+  /** Returns {@code trial} with {@code observed} and its summaries. */
+  public static TrialRecord addObservations(TrialRecord trial, Observations observed) {
+    return new TrialRecord(
+        trial.formatVersion(),
+        trial.buildVersion(),
+        trial.attemptId(),
+        trial.labels(),
+        trial.fault(),
+        trial.seed(),
+        trial.settings(),
+        trial.placement(),
+        trial.invalidity(),
+        trial.seal(),
+        summarizeFault(observed),
+        summarizeFailover(observed),
+        summarizeLoad(observed),
+        trial.logReadable(),
+        trial.logPurged(),
+        observed);
+  }
+
+  public static FaultEvidence summarizeFault(Observations observations) {
+    RoleHistory history = new RoleHistory(observations.roles());
+    List<String> unplannedFaults = new ArrayList<>();
+    observations.unplannedFaults().forEach(fault -> unplannedFaults.add(fault.describeFault()));
+    long faultMillis =
+        observations.rounds().stream()
+            .flatMap(round -> round.findFirstInjection().stream())
+            .mapToLong(StepObservation::startMillis)
+            .findFirst()
+            .orElse(Long.MAX_VALUE);
+    history.listPromotions(Long.MIN_VALUE, faultMillis).stream()
+        .skip(1)
+        .forEach(
+            promotion -> unplannedFaults.add(promotion.node() + " was promoted before the fault"));
+    observations.finalServers().stream()
+        .filter(server -> !observations.servers().contains(server))
+        .forEach(
+            server ->
+                unplannedFaults.add(
+                    "the version or settings of " + server.node() + " changed after set-up"));
+    return new FaultEvidence(
+        observations.rounds().stream().allMatch(RoundObservation::completed),
+        observations.rounds().stream()
+            .flatMap(round -> new StepRules(history, round.steps()).assessSteps().stream())
+            .toList(),
+        unplannedFaults,
+        new StepRules(history, observations.harnessSteps()).assessSteps());
+  }
+
+  /** Describes the first round. Returns null if its old or new primary is unknown. */
+  public static @Nullable FailoverEvidence summarizeFailover(Observations observations) {
+    RoundObservation round = observations.rounds().stream().findFirst().orElse(null);
+    ReadObservation read = round == null ? null : round.read();
+    if (round == null || read == null) {
+      return null;
+    }
+    RoleHistory history = new RoleHistory(observations.roles());
+    RoleObservation current = history.findLastPrimary(read.endMillis()).orElse(null);
+    if (current == null) {
+      return null;
+    }
+    RoleObservation old = FailoverRules.findOldPrimary(round, history).orElse(current);
+    return new FailoverEvidence(
+        old.node(),
+        computeTerm(old, history),
+        read.node(),
+        computeTerm(current, history),
+        FailoverRules.hasAcknowledgedAfterPromotion(round, read.node()));
+  }
+
+  /** The window is that of the first round. */
+  public static LoadEvidence summarizeLoad(Observations observations) {
+    Optional<RoundObservation> round = observations.rounds().stream().findFirst();
+    LoadObservation start = round.map(RoundObservation::windowStart).orElse(LoadObservation.ZERO);
+    LoadObservation fault = round.map(RoundObservation::faultStart).orElse(start);
+    LoadObservation end = round.map(RoundObservation::promotion).orElse(fault);
+    return new LoadEvidence(
+        fault.acknowledgedByNode().values().stream().mapToLong(Long::longValue).sum(),
+        end.scheduled() - start.scheduled(),
+        end.countOffered() - start.countOffered(),
+        observations.totalLoad().skipped(),
+        observations.totalLoad().ledgerStallMillis());
+  }
+
+  /** In a cluster whose nodes report no term, each promotion starts one. */
+  private static long computeTerm(RoleObservation promotion, RoleHistory history) {
+    return promotion.term() > 0
+        ? promotion.term()
+        : history.listPromotions(Long.MIN_VALUE, promotion.millis()).size();
+  }
+}

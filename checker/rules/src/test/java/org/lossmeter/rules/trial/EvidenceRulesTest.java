@@ -1,0 +1,278 @@
+package org.lossmeter.rules.trial;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.lossmeter.common.Json;
+import org.lossmeter.recording.Marker;
+import org.lossmeter.recording.Outcome;
+import org.lossmeter.recording.Outcomes;
+import org.lossmeter.recording.RangeSet;
+import org.lossmeter.recording.Reason;
+import org.lossmeter.recording.Recording;
+import org.lossmeter.recording.RowScan;
+import org.lossmeter.recording.TrialRecord;
+import org.lossmeter.recording.observation.LoadObservation;
+import org.lossmeter.recording.observation.NodeRole;
+import org.lossmeter.recording.observation.Observations;
+import org.lossmeter.recording.observation.ReadObservation;
+import org.lossmeter.recording.observation.RoleObservation;
+import org.lossmeter.recording.observation.RoundObservation;
+import org.lossmeter.recording.observation.StepEffect;
+import org.lossmeter.recording.observation.StepObservation;
+
+/** Each test removes one piece of evidence from a failover that supports zero loss. */
+class EvidenceRulesTest {
+  private static final String OLD = "database-1";
+  private static final String NEW = "database-2";
+  private static final String OTHER = "database-3";
+
+  private final List<RoleObservation> roles = new ArrayList<>();
+  private final List<StepObservation> steps = new ArrayList<>();
+  private final List<StepObservation> harnessSteps = new ArrayList<>();
+  private long lastAckBeforeFault = 6_000;
+  private long stalledCount;
+  private long sentAtPromotion = 9_000;
+  private long effectsEndMillis = 9_000;
+  private RangeSet.Range acksAfterFault = new RangeSet.Range(9_001, 20_000);
+  private String readNode = NEW;
+  private boolean requiresFailover = true;
+
+  @BeforeEach
+  void observeFailover() {
+    observeRole(0, OLD, NodeRole.PRIMARY, 1);
+    observeRole(0, NEW, NodeRole.REPLICA, 1);
+    observeRole(0, OTHER, NodeRole.REPLICA, 1);
+    observeRole(6_100, OLD, NodeRole.UNREACHABLE, 0);
+    observeRole(9_000, NEW, NodeRole.PRIMARY, 2);
+    steps.add(createStep("fault", "signal", 6_000, List.of(), StepEffect.ofProcess(OLD, 1)));
+  }
+
+  @Test
+  void completeEvidenceGivesNoReason() {
+    assertThat(findReasons()).isEmpty();
+  }
+
+  @Test
+  void requiresNinetyPercentOfTheWindowToBeAcknowledged() {
+    lastAckBeforeFault = 5_500;
+    assertThat(findReasons()).isEmpty();
+    lastAckBeforeFault = 5_499;
+    assertThat(findReasons()).containsOnlyKeys(Reason.INSUFFICIENT_ACKS);
+    stalledCount = 2;
+    assertThat(findReasons()).isEmpty();
+  }
+
+  @Test
+  void acksBeforeTheWindowDoNotCountEvenIfEveryWriteWasStalled() {
+    lastAckBeforeFault = 1_000;
+    stalledCount = 5_000;
+    assertThat(findReasons()).containsOnlyKeys(Reason.INSUFFICIENT_ACKS);
+  }
+
+  @Test
+  void droppedSlotsBeforeThePromotionAreUnderLoad() {
+    sentAtPromotion = 8_700;
+    assertThat(findReasons()).containsOnlyKeys(Reason.UNDER_LOAD);
+  }
+
+  @Test
+  void harnessFaultThatDisconnectsClientsJustBeforeTheFaultIsUnderLoad() {
+    harnessSteps.add(
+        new StepObservation(
+            "cut",
+            "link-reset",
+            List.of("worker-1"),
+            List.of(OLD),
+            5_800,
+            6_050L,
+            StepObservation.Status.APPLIED,
+            "",
+            List.of()));
+    assertThat(findReasons()).containsOnlyKeys(Reason.UNDER_LOAD);
+  }
+
+  @Test
+  void linkStepNeedsEveryPeerOfThePrimaryConnectedAndRunning() {
+    List<String> peers = List.of(NEW, OTHER, "ledger-1");
+    StepEffect held = new StepEffect(OLD, NEW, 500);
+    steps.set(
+        0, createStep("fault", "link-stall", 6_000, peers, held, new StepEffect(OLD, OTHER, 0)));
+    assertThat(findReasons()).isEmpty();
+
+    steps.set(0, createStep("fault", "link-stall", 6_000, peers, held));
+    assertThat(findReasons().get(Reason.FAULT_MISSED))
+        .contains("between database-1 and database-3");
+
+    steps.set(
+        0,
+        createStep(
+            "fault",
+            "link-stall",
+            6_000,
+            peers,
+            held,
+            new StepEffect(OLD, OTHER, 1),
+            StepEffect.ofProcess(OTHER, 0)));
+    assertThat(findReasons()).containsOnlyKeys(Reason.FAULT_MISSED);
+  }
+
+  @Test
+  void hookNeedsAnObservedChangeThatNoLaterStepCaused() {
+    steps.add(0, createStep("hook", "external", 5_990, List.of()));
+    assertThat(findReasons()).containsOnlyKeys(Reason.FAULT_MISSED);
+    steps.remove(1);
+    assertThat(findReasons()).isEmpty();
+  }
+
+  @Test
+  void restartOfThePrimaryIsNoFailoverUnlessTheFaultAllowsRecovery() {
+    roles.remove(roles.size() - 1);
+    observeRole(9_000, OLD, NodeRole.PRIMARY, 2);
+    readNode = OLD;
+    assertThat(findReasons()).containsOnlyKeys(Reason.NO_FAILOVER);
+    requiresFailover = false;
+    assertThat(findReasons()).isEmpty();
+  }
+
+  @Test
+  void lateAckOfAWriteFromBeforeTheFaultIsNoRecovery() {
+    roles.remove(roles.size() - 1);
+    observeRole(9_000, OLD, NodeRole.PRIMARY, 2);
+    readNode = OLD;
+    requiresFailover = false;
+    acksAfterFault = new RangeSet.Range(6_001, 6_001);
+    assertThat(findReasons()).containsOnlyKeys(Reason.NO_FAILOVER);
+  }
+
+  @Test
+  void promotionBeforeTheReferenceStepDoesNotSatisfyIt() {
+    steps.set(0, createStep("first", "switchover", 6_000, List.of()));
+    steps.add(createStep("fault", "signal", 9_500, List.of(), StepEffect.ofProcess(OLD, 1)));
+    assertThat(findReasons()).containsOnlyKeys(Reason.NO_FAILOVER);
+  }
+
+  @Test
+  void settleTimeStartsWhenTheLastEffectEnds() {
+    effectsEndMillis = 16_000;
+    assertThat(findReasons()).isEmpty();
+    effectsEndMillis = 16_001;
+    assertThat(findReasons()).containsOnlyKeys(Reason.NOT_SETTLED);
+  }
+
+  @Test
+  void gapInTheObservationsIsNoEvidenceOfSettling() {
+    observeRole(10_000, OTHER, NodeRole.UNOBSERVED, 0);
+    observeRole(17_000, OTHER, NodeRole.REPLICA, 2);
+    assertThat(findReasons()).containsOnlyKeys(Reason.NOT_SETTLED);
+  }
+
+  @Test
+  void electionDuringTheReadUnsettlesTheClusterButSlowReplyDoesNot() {
+    observeRole(20_100, NEW, NodeRole.UNREACHABLE, 0);
+    observeRole(20_200, NEW, NodeRole.PRIMARY, 2);
+    assertThat(findReasons()).isEmpty();
+    roles.add(new RoleObservation(20_300, OTHER, NodeRole.REPLICA, 3, "1", null, true));
+    assertThat(findReasons()).containsOnlyKeys(Reason.NOT_SETTLED);
+  }
+
+  @Test
+  void formerPrimaryHidesItsSuccessorOnlyIfItTakesOver() {
+    observeRole(10_000, OLD, NodeRole.PRIMARY, 1);
+    observeRole(11_000, OLD, NodeRole.REPLICA, 2);
+    assertThat(findReasons()).isEmpty();
+
+    roles.remove(roles.size() - 1);
+    observeRole(11_000, NEW, NodeRole.REPLICA, 2);
+    readNode = OLD;
+    assertThat(findReasons()).containsKey(Reason.UNREAD_PRIMARY);
+  }
+
+  private void observeRole(long millis, String node, NodeRole role, long term) {
+    roles.add(new RoleObservation(millis, node, role, term, "1", null, false));
+  }
+
+  private static StepObservation createStep(
+      String name, String action, long millis, List<String> peers, StepEffect... effects) {
+    return new StepObservation(
+        name,
+        action,
+        List.of(OLD),
+        peers,
+        millis,
+        millis,
+        StepObservation.Status.APPLIED,
+        "",
+        List.of(effects));
+  }
+
+  /** One write is scheduled per millisecond. */
+  private static LoadObservation observeLoad(long millis, long sent, long stalled, String node) {
+    return new LoadObservation(millis, millis, sent, 0, stalled, 0, Map.of(node, millis));
+  }
+
+  private Map<Reason, String> findReasons() {
+    LoadObservation end = observeLoad(20_000, 20_000, stalledCount, readNode);
+    RoundObservation round =
+        new RoundObservation(
+            steps,
+            true,
+            effectsEndMillis,
+            observeLoad(1_000, 1_000, 0, OLD),
+            observeLoad(6_000, 6_000, stalledCount, OLD),
+            observeLoad(9_000, sentAtPromotion, stalledCount, readNode),
+            end,
+            new ReadObservation(readNode, 20_000, 21_000));
+    JsonNode settings =
+        Json.getMapper()
+            .valueToTree(
+                Map.of(
+                    "failover",
+                    Map.of("settle_time", "4s"),
+                    "fault",
+                    Map.of("requires_failover", requiresFailover)));
+    TrialRecord trial =
+        EvidenceSummaries.addObservations(
+            new TrialRecord(
+                TrialRecord.FORMAT_VERSION,
+                "test",
+                "a1",
+                Map.of(),
+                "custom",
+                1,
+                settings,
+                Map.of(),
+                null,
+                null,
+                null,
+                null,
+                null,
+                false),
+            new Observations(
+                roles, List.of(round), harnessSteps, List.of(), List.of(), List.of(), false, end));
+    Outcomes outcomes = new Outcomes();
+    outcomes.add(1, 1, lastAckBeforeFault, Outcome.ACKNOWLEDGED, OLD);
+    outcomes.add(1, acksAfterFault.first(), acksAfterFault.last(), Outcome.ACKNOWLEDGED, readNode);
+    List<Marker> markers =
+        List.of(
+            new Marker(1, Marker.WINDOW_STEP, 1_000, 1_000),
+            new Marker(1, steps.get(0).name(), 6_000, 6_001));
+    Map<Reason, String> reasons = new TreeMap<>();
+    EvidenceRules.checkEvidence(
+        new Recording(
+            Json.fromBytes(Json.toBytes(trial), TrialRecord.class),
+            List.of(),
+            outcomes,
+            markers,
+            RowScan.empty(),
+            RowScan.empty()),
+        reasons);
+    return reasons;
+  }
+}

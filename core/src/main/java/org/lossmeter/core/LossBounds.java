@@ -1,4 +1,0 @@
-package org.lossmeter.core;
-
-/** Inclusive bounds on the acknowledged writes that no query of the new primary returns. */
-public record LossBounds(long lower, long upper) {}

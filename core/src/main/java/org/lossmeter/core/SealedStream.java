@@ -1,4 +1,0 @@
-package org.lossmeter.core;
-
-/** The final length and content digest of one ledger stream. */
-public record SealedStream(String name, long entryCount, String digest) {}

@@ -1,0 +1,244 @@
+package org.lossmeter.agent.attempt;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.agent.process.OsProcesses;
+import org.lossmeter.agent.process.ProcessFiles;
+import org.lossmeter.agent.service.AgentContext;
+import org.lossmeter.common.DurableFiles;
+import org.lossmeter.common.Endpoint;
+import org.lossmeter.common.Json;
+import org.lossmeter.control.AttemptListing;
+import org.lossmeter.control.AttemptProgress;
+import org.lossmeter.control.AttemptStatus;
+import org.lossmeter.control.Phase;
+import org.lossmeter.process.BlockingTasks;
+import org.lossmeter.settings.AttemptPlan;
+
+/** The life cycle of one attempt on one agent: prepared, running, stopped. Thread-safe. */
+public final class Attempt {
+  private static final Duration LEASE = Duration.ofSeconds(60);
+
+  /** Exists from the start to the stop, so that a stop needs no free disk space. */
+  private static final String RUNNING_MARKER = "running";
+
+  private static final String FAULT_MARKER = "fault-began";
+
+  private final String attemptId;
+  private final AttemptFiles files;
+  private final AgentContext context;
+  private final PortReservation ports = new PortReservation();
+  private final ChangeCounter changes = new ChangeCounter();
+  private final Set<String> confirmedSteps = ConcurrentHashMap.newKeySet();
+  private volatile State state = new State(List.of(), null, false);
+  private volatile @Nullable Deployment deployment;
+  private volatile @Nullable AttemptProgress progress;
+  private volatile long leaseEndNanos;
+
+  /**
+   * What survives a restart of the agent. A process or proxy is local if its address is in {@code
+   * addresses}.
+   */
+  record State(List<Endpoint> addresses, @Nullable AttemptPlan plan, boolean active) {}
+
+  public Attempt(String attemptId, AttemptFiles files, AgentContext context) {
+    this.attemptId = attemptId;
+    this.files = files;
+    this.context = context;
+  }
+
+  public synchronized List<Endpoint> reservePorts(int portCount) throws IOException {
+    // The lease also frees the ports of a reservation that fails halfway.
+    state = new State(List.of(), null, true);
+    startLease();
+    List<Endpoint> addresses = new ArrayList<>();
+    for (int index = 0; index < portCount; index++) {
+      addresses.add(ports.reservePort(context.options()));
+    }
+    state = new State(addresses, null, true);
+    return addresses;
+  }
+
+  /** Starts the local processes of {@code plan}, or moves the controller as a newer plan says. */
+  public synchronized void applyPlan(AttemptPlan plan) throws IOException {
+    requireActive();
+    AttemptPlan current = state.plan();
+    if (current == null || plan.controllerGeneration() > current.controllerGeneration()) {
+      saveState(new State(state.addresses(), plan, true));
+      DurableFiles.replace(resolveMarker(RUNNING_MARKER), new byte[0]);
+      if (deployment == null) {
+        deployment = new Deployment(plan, state.addresses(), files, context, changes::recordChange);
+        getDeployment().startProcesses();
+      } else {
+        getDeployment().moveController(plan);
+      }
+    }
+  }
+
+  /** Takes over from an agent that died. Its database nodes stay down, as after any crash. */
+  public synchronized void recoverFromDisk() throws IOException {
+    if (Files.exists(files.getStateFile())) {
+      State saved = Json.fromBytes(Files.readAllBytes(files.getStateFile()), State.class);
+      state =
+          new State(saved.addresses(), saved.plan(), Files.exists(resolveMarker(RUNNING_MARKER)));
+    }
+    AttemptPlan plan = state.plan();
+    if (plan != null && state.active()) {
+      deployment = new Deployment(plan, state.addresses(), files, context, changes::recordChange);
+      if (context.options().resumeAttempts()) {
+        startLease();
+        for (Endpoint address : state.addresses()) {
+          ports.restorePort(context.options(), address.port());
+        }
+        getDeployment().startProcesses();
+      } else {
+        stopAttempt(false);
+      }
+    }
+  }
+
+  /** Kills the processes but leaves the durable state, so that the next agent resumes them. */
+  public synchronized void suspendAttempt() throws IOException {
+    if (state.active()) {
+      state = new State(state.addresses(), state.plan(), false);
+      try {
+        if (deployment != null) {
+          getDeployment().stopProcesses();
+        }
+      } finally {
+        ports.releasePorts();
+      }
+    }
+  }
+
+  /** Writes no file, so it succeeds on a full disk. */
+  public synchronized void stopAttempt(boolean keepData) throws IOException {
+    suspendAttempt();
+    if (!keepData) {
+      DirectoryDeletion.deleteDirectory(files.getDataDirectory());
+    }
+    if (Files.deleteIfExists(resolveMarker(RUNNING_MARKER))) {
+      DurableFiles.syncParent(resolveMarker(RUNNING_MARKER));
+    }
+  }
+
+  public synchronized void recordFaultStart() throws IOException {
+    requireActive();
+    DurableFiles.replace(resolveMarker(FAULT_MARKER), new byte[0]);
+  }
+
+  public synchronized void commitRecording(String checksums) throws IOException {
+    requireActive();
+    files.commitRecording(checksums);
+  }
+
+  public void renewLease() {
+    leaseEndNanos = System.nanoTime() + LEASE.toNanos();
+  }
+
+  /** A restarted controller reports earlier phases again, but the attempt's phase only advances. */
+  public void setProgress(AttemptProgress newProgress) {
+    AttemptProgress current = progress;
+    if (current == null
+        || (current.phase() != Phase.DONE
+            && current.phase() != Phase.ABORTED
+            && newProgress.phase().compareTo(current.phase()) >= 0)) {
+      progress = newProgress;
+      if (current == null
+          || current.phase() != newProgress.phase()
+          || !current.activity().equals(newProgress.activity())
+          || !Objects.equals(current.awaitedExternalStep(), newProgress.awaitedExternalStep())) {
+        changes.recordChange();
+      }
+    }
+  }
+
+  public CompletableFuture<Long> awaitChange(long knownChangeCount) {
+    return changes.awaitChange(knownChangeCount);
+  }
+
+  /**
+   * A confirmation counts only while the controller waits for it, because it must follow the first
+   * marker.
+   */
+  public void confirmStep(String step) throws IOException {
+    AttemptProgress current = progress;
+    if (current == null || !step.equals(current.awaitedExternalStep())) {
+      throw new IOException(
+          "attempt " + attemptId + " is not waiting for step \"" + step + "\" on this agent");
+    }
+    confirmedSteps.add(step);
+  }
+
+  public boolean isActive() {
+    return state.active();
+  }
+
+  public AttemptListing getListing() {
+    return new AttemptListing(attemptId, state.plan(), state.active(), files.getCommittedDigest());
+  }
+
+  public AttemptStatus getStatus() {
+    Deployment current = deployment;
+    return new AttemptStatus(
+        state.active(),
+        progress,
+        current == null ? List.of() : current.listStatuses(),
+        files.getCommittedDigest(),
+        Set.copyOf(confirmedSteps),
+        OsProcesses.readCpuNanos(ProcessHandle.current()),
+        OsProcesses.readPeakResidentBytes(ProcessHandle.current()),
+        // An unreadable directory is no evidence that the fault never began.
+        !Files.notExists(resolveMarker(FAULT_MARKER)),
+        current == null ? List.of() : current.listFailures());
+  }
+
+  public AttemptFiles getFiles() {
+    return files;
+  }
+
+  public Deployment getDeployment() throws IOException {
+    return Optional.ofNullable(deployment)
+        .orElseThrow(() -> new IOException("attempt " + attemptId + " has not been started"));
+  }
+
+  private Path resolveMarker(String name) {
+    return files.getStateFile().resolveSibling(name);
+  }
+
+  private void requireActive() throws IOException {
+    if (!state.active()) {
+      throw new IOException("attempt " + attemptId + " has been stopped");
+    }
+  }
+
+  private void saveState(State newState) throws IOException {
+    ProcessFiles.writeSecret(files.getStateFile(), newState);
+    state = newState;
+  }
+
+  private void startLease() throws IOException {
+    renewLease();
+    checkLease();
+  }
+
+  private synchronized void checkLease() throws IOException {
+    long remainingNanos = leaseEndNanos - System.nanoTime();
+    if (state.active() && remainingNanos <= 0) {
+      stopAttempt(false);
+    } else if (state.active()) {
+      BlockingTasks.scheduleTask(
+          "checking the lease of " + attemptId, Duration.ofNanos(remainingNanos), this::checkLease);
+    }
+  }
+}

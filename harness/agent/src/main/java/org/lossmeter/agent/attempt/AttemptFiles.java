@@ -1,0 +1,136 @@
+package org.lossmeter.agent.attempt;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.agent.process.ProcessFiles;
+import org.lossmeter.common.DurableFiles;
+import org.lossmeter.common.Event;
+import org.lossmeter.control.FileArea;
+import org.lossmeter.control.FileTransfer;
+import org.lossmeter.control.FinalRows;
+import org.lossmeter.process.EventLog;
+import org.lossmeter.recording.RecordingWriter;
+
+/**
+ * One attempt's directory on an agent. Every name from the network is confined to it. Thread-safe.
+ */
+public final class AttemptFiles {
+  /**
+   * The files of a runtime directory that are meant for people. The others hold tokens or shared
+   * memory.
+   */
+  private static final String LOG_PATTERN = "[^/]+/[^/]+\\.(log|jsonl|csv)";
+
+  private final Path directory;
+  private volatile @Nullable String committedDigest;
+
+  public AttemptFiles(Path directory) throws IOException {
+    this.directory = Files.createDirectories(directory);
+    DurableFiles.syncParent(directory);
+    Path checksumsFile = resolveArea(FileArea.RECORDING).resolve(FileTransfer.CHECKSUMS_FILE);
+    if (Files.exists(checksumsFile)) {
+      committedDigest = RecordingWriter.computeDigest(Files.readString(checksumsFile));
+    }
+  }
+
+  ProcessFiles getProcessFiles(String process) {
+    return new ProcessFiles(
+        getDataDirectory().resolve(process), resolveArea(FileArea.LOGS).resolve(process));
+  }
+
+  Path getDataDirectory() {
+    return directory.resolve("data");
+  }
+
+  Path getStateFile() {
+    return directory.resolve("private").resolve("attempt.json");
+  }
+
+  @Nullable String getCommittedDigest() {
+    return committedDigest;
+  }
+
+  public List<String> listArea(FileArea area) throws IOException {
+    return FileTransfer.listNames(resolveArea(area)).stream()
+        .filter(name -> isExported(area, name))
+        .toList();
+  }
+
+  public byte[] readChunk(FileArea area, String name, long offset) throws IOException {
+    if (!isExported(area, name)) {
+      throw new IOException("\"" + name + "\" is not a log file");
+    }
+    try (InputStream input =
+        Files.newInputStream(FileTransfer.resolveInside(resolveArea(area), name))) {
+      input.skipNBytes(offset);
+      return input.readNBytes(FileTransfer.CHUNK_BYTES);
+    }
+  }
+
+  public List<Event> readEvents() throws IOException {
+    List<Event> events = new ArrayList<>();
+    for (String name : listArea(FileArea.LOGS)) {
+      if (name.endsWith("/" + EventLog.FILE_NAME)) {
+        events.addAll(EventLog.read(resolveArea(FileArea.LOGS).resolve(name)));
+      }
+    }
+    return events;
+  }
+
+  /** Writes {@code rows} to a new file of {@link FileArea#ROWS} and returns its name. */
+  public String storeRows(FinalRows rows) throws IOException {
+    Path file =
+        Files.createTempFile(Files.createDirectories(resolveArea(FileArea.ROWS)), "read", ".rows");
+    rows.writeFile(file);
+    return file.getFileName().toString();
+  }
+
+  public void stageChunk(String digest, String name, long offset, byte[] chunk) throws IOException {
+    Path staged = Files.createDirectories(resolveStaged(digest));
+    try (RandomAccessFile file =
+        new RandomAccessFile(FileTransfer.resolveInside(staged, name).toFile(), "rws")) {
+      file.seek(offset);
+      file.write(chunk);
+    }
+    DurableFiles.sync(staged);
+    DurableFiles.sync(directory);
+  }
+
+  synchronized void commitRecording(String checksums) throws IOException {
+    String digest = RecordingWriter.computeDigest(checksums);
+    if (committedDigest == null) {
+      RecordingWriter.commit(resolveStaged(digest), checksums);
+      Files.move(resolveStaged(digest), resolveArea(FileArea.RECORDING));
+      DurableFiles.sync(directory);
+      committedDigest = digest;
+    } else if (!digest.equals(committedDigest)) {
+      throw new IOException(
+          "recording " + digest + " is refused, because " + committedDigest + " is committed");
+    }
+  }
+
+  private static boolean isExported(FileArea area, String name) {
+    return area != FileArea.LOGS || name.matches(LOG_PATTERN);
+  }
+
+  private Path resolveStaged(String digest) throws IOException {
+    if (!digest.matches("[0-9a-f]{64}")) {
+      throw new IOException("digest \"" + digest + "\" is not 64 hexadecimal digits");
+    }
+    return directory.resolve("staged-" + digest);
+  }
+
+  private Path resolveArea(FileArea area) {
+    return switch (area) {
+      case LOGS -> directory.resolve("runtime");
+      case RECORDING -> directory.resolve("recording");
+      case ROWS -> getDataDirectory().resolve("rows");
+    };
+  }
+}

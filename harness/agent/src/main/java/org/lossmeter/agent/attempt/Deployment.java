@@ -1,0 +1,264 @@
+package org.lossmeter.agent.attempt;
+
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.lossmeter.adapter.AdapterContext;
+import org.lossmeter.adapter.Adapters;
+import org.lossmeter.adapter.DatabaseAdapter;
+import org.lossmeter.adapter.NodeLauncher;
+import org.lossmeter.adapter.RowReader;
+import org.lossmeter.agent.AgentOptions;
+import org.lossmeter.agent.fault.FaultApplier;
+import org.lossmeter.agent.fault.LinkFaults;
+import org.lossmeter.agent.process.ClassArchive;
+import org.lossmeter.agent.process.HookRunner;
+import org.lossmeter.agent.process.Incarnation;
+import org.lossmeter.agent.process.ManagedProcess;
+import org.lossmeter.agent.process.OrphanWatchdog;
+import org.lossmeter.agent.process.ProcessLauncher;
+import org.lossmeter.agent.service.AgentContext;
+import org.lossmeter.common.Endpoint;
+import org.lossmeter.control.FinalRows;
+import org.lossmeter.control.ProcessFailure;
+import org.lossmeter.control.ProcessStatus;
+import org.lossmeter.load.ReservationRelease;
+import org.lossmeter.network.Dialer;
+import org.lossmeter.network.LinkProxy;
+import org.lossmeter.network.LinkTable;
+import org.lossmeter.process.BlockingTasks;
+import org.lossmeter.settings.AttachedCluster;
+import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.LocalConfiguration;
+import org.lossmeter.settings.ProcessConfiguration;
+import org.lossmeter.settings.ProcessPlan;
+import org.lossmeter.settings.ProxyPlan;
+import org.lossmeter.settings.Role;
+
+/** The processes and link proxies that one agent runs for one attempt. Thread-safe. */
+public final class Deployment {
+  private static final long RELEASE_TIMEOUT_SECONDS = 5;
+  private static final Duration STATE_SAMPLE_INTERVAL = Duration.ofMillis(500);
+
+  private final AttemptPlan plan;
+  private final List<Endpoint> localAddresses;
+  private final Set<Endpoint> localAgents;
+  private final AttemptFiles files;
+  private final AgentOptions options;
+  private final EventLoop loop;
+  private final DatabaseAdapter adapter;
+  private final NodeLauncher nodeLauncher;
+  private final Dialer dialer;
+  private final Map<String, ManagedProcess> processes = new ConcurrentSkipListMap<>();
+  private final List<LinkProxy> proxies = new CopyOnWriteArrayList<>();
+  private final List<CompletableFuture<Void>> releases = new CopyOnWriteArrayList<>();
+  private final LinkFaults links = new LinkFaults();
+  private final OrphanWatchdog watchdog;
+  private final HookRunner hooks;
+  private final FaultApplier faults;
+  private final Runnable changeListener;
+  private volatile boolean stopped;
+
+  Deployment(
+      AttemptPlan plan,
+      List<Endpoint> localAddresses,
+      AttemptFiles files,
+      AgentContext context,
+      Runnable changeListener)
+      throws IOException {
+    this.plan = plan;
+    this.changeListener = changeListener;
+    this.localAddresses = localAddresses;
+    // The coordinator may know this agent by any name, so the reserved addresses identify it.
+    this.localAgents =
+        plan.processes().stream()
+            .filter(process -> localAddresses.contains(process.address()))
+            .filter(
+                process -> process.role() != Role.CONTROLLER || plan.controllerGeneration() == 0)
+            .map(ProcessPlan::agent)
+            .collect(Collectors.toSet());
+    this.files = files;
+    this.options = context.options();
+    checkAttachedAddresses(plan, LocalConfiguration.load(options.localConfigurationFile()));
+    this.loop = context.group().next();
+    this.watchdog = context.watchdog();
+    this.hooks =
+        new HookRunner(plan.attemptId(), files.getProcessFiles("hooks").getLogFile(), watchdog);
+    this.adapter = Adapters.find(plan.settings().database().type());
+    this.nodeLauncher = adapter.createNodeLauncher();
+    this.dialer = new Dialer(plan, "agent", new LinkTable());
+    this.faults = new FaultApplier(processes, links, nodeLauncher, plan.settings().seed());
+    for (ProcessPlan process : plan.processes()) {
+      addIfLocal(plan, process);
+    }
+  }
+
+  void startProcesses() throws IOException {
+    for (ProxyPlan proxy : plan.proxies()) {
+      if (localAddresses.contains(proxy.address())) {
+        proxies.add(
+            LinkProxy.start(
+                loop,
+                options.listenAddress().host(),
+                proxy,
+                plan.getProcess(proxy.to()).address(),
+                links.getProxyTable(),
+                plan.settings().conditions().linkLatency()));
+      }
+    }
+    processes.values().forEach(ManagedProcess::startSupervision);
+    checkProcessStates();
+    ClassArchive.startPendingDump();
+  }
+
+  void moveController(AttemptPlan newPlan) throws IOException {
+    ProcessPlan controller = newPlan.getProcesses(Role.CONTROLLER).get(0);
+    List<ManagedProcess> replaced = Stream.ofNullable(processes.remove(controller.name())).toList();
+    retireProcesses(replaced);
+    awaitExits(replaced);
+    addIfLocal(newPlan, controller);
+    Optional.ofNullable(processes.get(controller.name()))
+        .ifPresent(ManagedProcess::startSupervision);
+  }
+
+  void stopProcesses() throws IOException {
+    stopped = true;
+    hooks.stopHooks();
+    retireProcesses(processes.values());
+    proxies.forEach(LinkProxy::close);
+    dialer.close();
+    // Before the wait: a process that writes to a frozen file system cannot exit.
+    faults.revertSteps("");
+    awaitExits(processes.values());
+    for (ManagedProcess process : processes.values()) {
+      if (process.getRole() == Role.DATABASE || process.getRole() == Role.FAILOVER_MANAGER) {
+        nodeLauncher.cleanUp(process.getConfiguration());
+      }
+    }
+  }
+
+  /**
+   * A release that fails or is late leaves the worker's whole reservation uncovered, which is safe.
+   */
+  public void finishWorkers() {
+    List<ManagedProcess> workers =
+        processes.values().stream().filter(process -> process.getRole() == Role.WORKER).toList();
+    retireProcesses(workers);
+    awaitExits(workers);
+    CompletableFuture.allOf(releases.toArray(CompletableFuture<?>[]::new))
+        .orTimeout(RELEASE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .join();
+  }
+
+  public FinalRows scanNode(String node) throws IOException {
+    try (RowReader reader =
+        adapter.createRowReader(
+            new AdapterContext(
+                plan, dialer, LocalConfiguration.load(options.localConfigurationFile())))) {
+      return FinalRows.scanNode(reader, plan.attemptId(), node);
+    }
+  }
+
+  public Map<String, Long> measureDiskUsage() {
+    return processes.entrySet().stream()
+        .collect(
+            Collectors.toMap(
+                Map.Entry::getKey, entry -> entry.getValue().getFiles().measureData()));
+  }
+
+  public FaultApplier getFaults() {
+    return faults;
+  }
+
+  public HookRunner getHooks() {
+    return hooks;
+  }
+
+  public LinkFaults getLinks() {
+    return links;
+  }
+
+  List<ProcessStatus> listStatuses() {
+    return processes.values().stream().map(ManagedProcess::getStatus).toList();
+  }
+
+  List<ProcessFailure> listFailures() {
+    return processes.values().stream().flatMap(process -> process.findFailure().stream()).toList();
+  }
+
+  /** The cluster's password goes only to the addresses that this machine has configured for it. */
+  private static void checkAttachedAddresses(AttemptPlan plan, LocalConfiguration configuration)
+      throws IOException {
+    List<Endpoint> planned =
+        plan.getProcesses(Role.DATABASE).stream().map(ProcessPlan::address).toList();
+    List<Endpoint> configured =
+        configuration.findCluster(plan.settings()).map(AttachedCluster::nodes).orElse(planned);
+    if (!planned.equals(configured)) {
+      throw new IOException(
+          "the coordinator's database.cluster has the nodes "
+              + planned
+              + ", but this agent's has "
+              + configured);
+    }
+  }
+
+  private void addIfLocal(AttemptPlan currentPlan, ProcessPlan process) throws IOException {
+    if (!process.name().equals(process.role().formatName(process.number()))) {
+      throw new IOException(
+          "the process name \"" + process.name() + "\" does not match its role and number");
+    }
+    boolean attached =
+        process.role() == Role.DATABASE && plan.settings().database().cluster() != null;
+    if (!attached && localAgents.contains(process.agent())) {
+      ProcessLauncher launcher =
+          new ProcessLauncher(
+              currentPlan,
+              process,
+              files.getProcessFiles(process.name()),
+              options,
+              nodeLauncher,
+              watchdog);
+      // Database nodes reach their peers through the proxies.
+      Consumer<Incarnation> startListener =
+          process.role() == Role.DATABASE ? incarnation -> {} : links::attachProcess;
+      processes.put(
+          process.name(),
+          new ManagedProcess(launcher, startListener, this::handleExit, changeListener));
+    }
+  }
+
+  private void checkProcessStates() {
+    if (!stopped) {
+      processes.values().forEach(ManagedProcess::checkProcessState);
+      BlockingTasks.scheduleTask(
+          "checking the process states", STATE_SAMPLE_INTERVAL, this::checkProcessStates);
+    }
+  }
+
+  private void handleExit(ProcessConfiguration exited) {
+    links.getProxyTable().discardFrom(exited.name());
+    if (plan.getProcess(exited.name()).role() == Role.WORKER) {
+      releases.add(ReservationRelease.releaseUnsent(exited, dialer, loop));
+    }
+  }
+
+  private static void retireProcesses(Collection<ManagedProcess> selected) {
+    BlockingTasks.runAll(selected.stream().map(process -> process::retireProcess));
+  }
+
+  private static void awaitExits(Collection<ManagedProcess> selected) {
+    selected.stream().map(ManagedProcess::awaitExit).toList().forEach(CompletableFuture::join);
+  }
+}

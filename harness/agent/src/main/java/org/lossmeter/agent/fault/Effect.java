@@ -1,0 +1,14 @@
+package org.lossmeter.agent.fault;
+
+import java.io.IOException;
+import java.util.List;
+import org.lossmeter.recording.observation.StepEffect;
+
+/** What one fault step did on this machine. */
+interface Effect {
+  /** Returns how many processes, bytes or disk operations the step has affected. */
+  List<StepEffect> countAffected() throws IOException;
+
+  /** Ends the effect, if it lasts. Called at most once. */
+  default void revertEffect() throws IOException {}
+}

@@ -1,0 +1,191 @@
+package org.lossmeter.agent.process;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.Endpoint;
+import org.lossmeter.network.LinkControl;
+import org.lossmeter.process.RoleProcessHandle;
+import org.lossmeter.settings.Signal;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One operating system process of a {@link ManagedProcess}, with its children if it is a native
+ * program.
+ */
+public final class Incarnation {
+  private static final int CONNECT_TIMEOUT_MILLIS = 200;
+  private static final long EXIT_TIMEOUT_SECONDS = 30;
+
+  private final ProcessTree tree;
+  private final Process process;
+  private final @Nullable RoleProcessHandle control;
+  private final Endpoint address;
+  private final long startNanos = System.nanoTime();
+  private final AtomicLong cpuNanos = new AtomicLong();
+  private final AtomicLong peakResidentBytes = new AtomicLong();
+  private final AtomicInteger activeStopCount = new AtomicInteger();
+  private final CompletableFuture<Void> exitHandled = new CompletableFuture<>();
+  private final StopTracker stops = new StopTracker();
+  private volatile boolean ready;
+  private volatile boolean exitPlanned;
+
+  /** True from before a fault step's SIGSTOP until after its SIGCONT. */
+  private volatile boolean stopPlanned;
+
+  Incarnation(ProcessTree tree, @Nullable RoleProcessHandle control, Endpoint address) {
+    this.tree = tree;
+    this.process = tree.getRoot();
+    this.control = control;
+    this.address = address;
+    if (control != null) {
+      control.awaitReady().thenRun(() -> ready = true);
+    }
+  }
+
+  /** Signals all {@code targets} at once. */
+  public static void sendSignal(Signal signal, List<Incarnation> targets) throws IOException {
+    switch (signal) {
+      case KILL, TERM -> targets.forEach(Incarnation::planExit);
+      case STOP -> targets.forEach(Incarnation::planStop);
+      case CONT -> targets.forEach(target -> target.activeStopCount.set(0));
+    }
+    OsProcesses.sendSignal(
+        signal, targets.stream().flatMap(target -> target.tree.listHandles().stream()).toList());
+    targets.forEach(target -> target.stopPlanned = target.activeStopCount.get() > 0);
+  }
+
+  /** Ends one SIGSTOP of each target, and continues those that no overlapping step has stopped. */
+  public static void revertStop(List<Incarnation> targets) throws IOException {
+    sendSignal(
+        Signal.CONT,
+        targets.stream().filter(target -> target.activeStopCount.decrementAndGet() <= 0).toList());
+  }
+
+  /** Returns the link control of a role process; empty for a native program. */
+  public Optional<LinkControl> findLinkControl() {
+    return Optional.ofNullable(control);
+  }
+
+  public boolean isStopped() {
+    return OsProcesses.isStopped(process.toHandle());
+  }
+
+  /** Returns how many threads are blocked in the kernel, as on a stalled disk. Blocks briefly. */
+  public int countBlockedThreads() throws IOException {
+    return OsProcesses.countBlockedThreads(tree.listHandles());
+  }
+
+  public boolean isAlive() {
+    return process.isAlive();
+  }
+
+  public boolean isReady() {
+    if (!ready && control == null && isAlive()) {
+      ready = acceptsConnections();
+    }
+    return ready && isAlive();
+  }
+
+  void killProcess() {
+    planExit();
+    tree.killTree();
+  }
+
+  /** Called once, before the incarnation is shared. */
+  void setExitHandler(Runnable handler) {
+    tree.awaitExit()
+        .thenRun(
+            () -> {
+              try {
+                handler.run();
+              } catch (RuntimeException e) {
+                LoggerFactory.getLogger(Incarnation.class)
+                    .warn("handling the exit of process {} failed", getPid(), e);
+              }
+              exitHandled.complete(null);
+            });
+  }
+
+  /**
+   * Completes when the process has exited and its exit handler has run, or fails after a timeout.
+   */
+  public CompletableFuture<Void> awaitExit() {
+    return exitHandled.copy().orTimeout(EXIT_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+  }
+
+  /** Requires that the process has exited. */
+  int getExitCode() {
+    return process.exitValue();
+  }
+
+  boolean isExitPlanned() {
+    return exitPlanned;
+  }
+
+  Duration getAge() {
+    return Duration.ofNanos(System.nanoTime() - startNanos);
+  }
+
+  /** The kernel's figures vanish with the process, so the last sample stands for an exited one. */
+  void sampleUsage() {
+    if (isAlive()) {
+      cpuNanos.accumulateAndGet(
+          tree.listHandles().stream()
+              .flatMap(handle -> ProcessStat.readProcess(handle).stream())
+              .mapToLong(stat -> stat.cpuNanos() + stat.childCpuNanos())
+              .sum(),
+          Math::max);
+      peakResidentBytes.accumulateAndGet(
+          OsProcesses.readPeakResidentBytes(process.toHandle()), Math::max);
+    }
+  }
+
+  void sampleState() {
+    boolean plannedBefore = stopPlanned;
+    stops.recordSample(isStopped(), plannedBefore || stopPlanned, System.nanoTime());
+  }
+
+  StopTracker getStops() {
+    return stops;
+  }
+
+  long getCpuNanos() {
+    return cpuNanos.get();
+  }
+
+  long getPeakResidentBytes() {
+    return peakResidentBytes.get();
+  }
+
+  long getPid() {
+    return process.pid();
+  }
+
+  private void planStop() {
+    activeStopCount.incrementAndGet();
+    stopPlanned = true;
+  }
+
+  private void planExit() {
+    sampleUsage();
+    exitPlanned = true;
+  }
+
+  private boolean acceptsConnections() {
+    try (Socket socket = new Socket()) {
+      socket.connect(new InetSocketAddress(address.host(), address.port()), CONNECT_TIMEOUT_MILLIS);
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+}

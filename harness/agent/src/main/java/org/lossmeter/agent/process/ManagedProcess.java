@@ -1,0 +1,253 @@
+package org.lossmeter.agent.process;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.lossmeter.common.EventKinds;
+import org.lossmeter.control.ProcessFailure;
+import org.lossmeter.control.ProcessStatus;
+import org.lossmeter.process.BlockingTasks;
+import org.lossmeter.process.EventLog;
+import org.lossmeter.settings.ProcessConfiguration;
+import org.lossmeter.settings.Role;
+import org.lossmeter.storage.StorageControl;
+
+/**
+ * Supervises one planned process. Harness roles are restarted when they exit, until they are in a
+ * crash loop; database nodes only on request. Thread-safe.
+ */
+public final class ManagedProcess {
+  /** The minimum time between the starts of a process that keeps failing. */
+  private static final Duration RESTART_INTERVAL = Duration.ofSeconds(1);
+
+  /** A controller that stays stopped without a fault step is replaced after this long. */
+  private static final Duration CONTROLLER_STOP_TIMEOUT = Duration.ofSeconds(30);
+
+  private final ProcessLauncher launcher;
+  private final Consumer<Incarnation> startListener;
+  private final Consumer<ProcessConfiguration> exitListener;
+  private final Runnable changeListener;
+  private final EventLog eventLog;
+  private final FailureTracker failures;
+  private final int inheritedCount;
+  private final List<Incarnation> incarnations = new CopyOnWriteArrayList<>();
+  private final AtomicInteger unplannedExits = new AtomicInteger();
+  private volatile boolean autoRestart;
+  private boolean retired;
+
+  /** An operation on the files of a process that is not running. */
+  public interface FileOperation<T> {
+    T applyTo(ProcessFiles files) throws IOException;
+  }
+
+  /**
+   * {@code exitListener} is called only for exits that this agent saw. After a restart of the
+   * machine, what an earlier incarnation left in unsynced files cannot be trusted. {@code
+   * changeListener} runs once {@link #getStatus} shows a start or an exit.
+   */
+  public ManagedProcess(
+      ProcessLauncher launcher,
+      Consumer<Incarnation> startListener,
+      Consumer<ProcessConfiguration> exitListener,
+      Runnable changeListener)
+      throws IOException {
+    this.launcher = launcher;
+    this.startListener = startListener;
+    this.exitListener = exitListener;
+    this.changeListener = changeListener;
+    this.eventLog =
+        new EventLog("agent", Files.createDirectories(launcher.files().runtimeDirectory()));
+    this.failures = new FailureTracker(launcher.process(), launcher.files().getLogFile());
+    this.inheritedCount = launcher.readLastIncarnation();
+    if (inheritedCount > 0) {
+      unplannedExits.set(1);
+      new StorageControl(launcher.files().runtimeDirectory()).resetState();
+    }
+  }
+
+  /**
+   * Starts the process in the background, unless it is a database node that died with an earlier
+   * agent.
+   */
+  public void startSupervision() {
+    if (inheritedCount == 0 || getRole() != Role.DATABASE) {
+      BlockingTasks.scheduleTask("starting " + getName(), Duration.ZERO, this::startProcess);
+    }
+  }
+
+  /** Starts a new incarnation and returns it; empty if one is running or the process is retired. */
+  public synchronized Optional<Incarnation> startProcess() throws IOException {
+    if (retired || findRunning().isPresent()) {
+      return Optional.empty();
+    }
+    awaitExit().join();
+    setAutoRestart(true);
+    Incarnation incarnation = launchOrScheduleRetry();
+    ProcessConfiguration configuration = launcher.createConfiguration(getIncarnationNumber() + 1);
+    startListener.accept(incarnation);
+    incarnation.setExitHandler(() -> handleExit(incarnation, configuration));
+    incarnations.add(incarnation);
+    changeListener.run();
+    if (configuration.incarnation() > 1) {
+      recordEvent(EventKinds.PROCESS_RESTART, Map.of());
+    }
+    return Optional.of(incarnation);
+  }
+
+  /** Waits for a start that is in progress. */
+  public synchronized void setAutoRestart(boolean enabled) {
+    autoRestart = enabled && getRole() != Role.DATABASE;
+  }
+
+  /** Completes when the current incarnation has exited and the exit listener has run. */
+  public CompletableFuture<Void> awaitExit() {
+    return findLatest()
+        .map(Incarnation::awaitExit)
+        .orElseGet(() -> CompletableFuture.completedFuture(null));
+  }
+
+  /** Kills the process and prevents every restart. {@link #awaitExit} confirms the exit. */
+  public synchronized void retireProcess() {
+    retired = true;
+    findRunning().ifPresent(Incarnation::killProcess);
+  }
+
+  /**
+   * Runs {@code operation} while no incarnation exists or can start. One that a concurrent fault
+   * has just restarted is killed first: changing the files of a live process could remove synced
+   * bytes.
+   */
+  public synchronized <T> T modifyFiles(FileOperation<T> operation) throws IOException {
+    findRunning().ifPresent(Incarnation::killProcess);
+    awaitExit().join();
+    return operation.applyTo(getFiles());
+  }
+
+  public Optional<Incarnation> findRunning() {
+    return incarnations.stream().filter(Incarnation::isAlive).findFirst();
+  }
+
+  /** Detects SIGSTOP, which Java does not report to the parent. Call it periodically. */
+  public void checkProcessState() {
+    findRunning()
+        .ifPresent(
+            incarnation -> {
+              incarnation.sampleState();
+              Duration stopDuration = incarnation.getStops().getUnplannedStopDuration();
+              if (getRole() == Role.CONTROLLER
+                  && stopDuration.compareTo(CONTROLLER_STOP_TIMEOUT) > 0) {
+                incarnation.killProcess();
+              }
+            });
+  }
+
+  public ProcessStatus getStatus() {
+    incarnations.forEach(Incarnation::sampleUsage);
+    Optional<Incarnation> latest = findLatest();
+    return new ProcessStatus(
+        getName(),
+        getRole(),
+        latest.map(Incarnation::getPid).orElse(0L),
+        launcher.process().address(),
+        getFiles().dataDirectory().toString(),
+        getIncarnationNumber(),
+        latest.filter(Incarnation::isAlive).isPresent(),
+        latest.filter(Incarnation::isReady).isPresent(),
+        unplannedExits.get(),
+        incarnations.stream()
+            .map(Incarnation::getStops)
+            .anyMatch(StopTracker::wasUnplannedStopObserved),
+        findRunning().map(running -> running.getStops().getStopDuration().toMillis()).orElse(0L),
+        incarnations.stream().mapToLong(Incarnation::getCpuNanos).sum(),
+        incarnations.stream().mapToLong(Incarnation::getPeakResidentBytes).max().orElse(0));
+  }
+
+  public Optional<ProcessFailure> findFailure() {
+    return failures.findFailure();
+  }
+
+  public void recordEvent(String kind, Map<String, String> details) {
+    eventLog.record(kind, getName(), details);
+  }
+
+  public ProcessConfiguration getConfiguration() {
+    return launcher.createConfiguration(getIncarnationNumber());
+  }
+
+  public ProcessFiles getFiles() {
+    return launcher.files();
+  }
+
+  public String getName() {
+    return launcher.process().name();
+  }
+
+  public Role getRole() {
+    return launcher.process().role();
+  }
+
+  /** Returns whether the process is a native program, whose disk faults its adapter applies. */
+  public boolean isNative() {
+    return incarnations.stream().anyMatch(incarnation -> incarnation.findLinkControl().isEmpty());
+  }
+
+  private Optional<Incarnation> findLatest() {
+    return incarnations.stream().reduce((earlier, later) -> later);
+  }
+
+  private int getIncarnationNumber() {
+    return inheritedCount + incarnations.size();
+  }
+
+  private void handleExit(Incarnation incarnation, ProcessConfiguration configuration) {
+    if (!incarnation.isExitPlanned()) {
+      failures.recordExit(incarnation.getExitCode());
+      unplannedExits.incrementAndGet();
+    }
+    recordEvent(
+        EventKinds.PROCESS_EXIT, Map.of("planned", Boolean.toString(incarnation.isExitPlanned())));
+    exitListener.accept(configuration);
+    changeListener.run();
+    scheduleRestart(RESTART_INTERVAL.minus(incarnation.getAge()));
+  }
+
+  private Incarnation launchOrScheduleRetry() throws IOException {
+    failures.recordLaunch();
+    try {
+      return launcher.launchIncarnation(getIncarnationNumber() + 1);
+    } catch (IOException | RuntimeException e) {
+      unplannedExits.incrementAndGet();
+      String message = "cannot start " + getName() + ": " + e.getMessage();
+      failures.recordLaunchFailure(message);
+      scheduleRestart(RESTART_INTERVAL);
+      Files.writeString(
+          getFiles().getLogFile(),
+          message + "\n",
+          StandardOpenOption.CREATE,
+          StandardOpenOption.APPEND);
+      throw new IOException(message, e);
+    }
+  }
+
+  /** An attempt outlasts a ledger node's crash loop, so that node may still recover and rejoin. */
+  private void scheduleRestart(Duration delay) {
+    if (autoRestart && (findFailure().isEmpty() || getRole() == Role.LEDGER)) {
+      BlockingTasks.scheduleTask("restarting " + getName(), delay, this::restartIfEnabled);
+    }
+  }
+
+  /** A fault step may have disabled the restart since it was scheduled. */
+  private synchronized void restartIfEnabled() throws IOException {
+    if (autoRestart) {
+      startProcess();
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package org.lossmeter.agent.process;
+
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.adapter.LaunchCommand;
+import org.lossmeter.adapter.NodeLauncher;
+import org.lossmeter.agent.AgentOptions;
+import org.lossmeter.common.Json;
+import org.lossmeter.process.RoleProcessHandle;
+import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.ManagerKind;
+import org.lossmeter.settings.ProcessConfiguration;
+import org.lossmeter.settings.ProcessPlan;
+
+/** Starts the incarnations of one planned process. */
+public record ProcessLauncher(
+    AttemptPlan plan,
+    ProcessPlan process,
+    ProcessFiles files,
+    AgentOptions options,
+    NodeLauncher nodeLauncher,
+    OrphanWatchdog watchdog) {
+
+  /** Returns the number of the last incarnation that any agent started, or 0. */
+  int readLastIncarnation() throws IOException {
+    Path file = files.getConfigurationFile();
+    return Files.exists(file)
+        ? Json.fromBytes(Files.readAllBytes(file), ProcessConfiguration.class).incarnation()
+        : 0;
+  }
+
+  ProcessConfiguration createConfiguration(int incarnation) {
+    return new ProcessConfiguration(
+        plan,
+        process.name(),
+        incarnation,
+        options.listenAddress().host(),
+        files.dataDirectory().toString(),
+        files.runtimeDirectory().toString(),
+        formatPath(options.credentialsDirectory()),
+        formatPath(options.localConfigurationFile()));
+  }
+
+  /**
+   * The incarnation's number is durable before it starts, so that no stream name or client ID is
+   * used twice.
+   */
+  Incarnation launchIncarnation(int incarnation) throws IOException {
+    ProcessConfiguration configuration = createConfiguration(incarnation);
+    files.createDirectories();
+    ProcessFiles.writeSecret(files.getConfigurationFile(), configuration);
+    LaunchCommand launch = prepareCommand(configuration);
+    Redirect log = Redirect.appendTo(files.getLogFile().toFile());
+    ProcessBuilder builder = new ProcessBuilder().redirectError(log);
+    if (launch instanceof LaunchCommand.JavaMain main) {
+      JitMode jitMode = RoleCommands.selectJitMode(process.role(), plan.settings().load());
+      builder.command().addAll(JavaCommands.buildCommand(main, jitMode));
+      builder.command().add(files.getConfigurationFile().toString());
+    } else if (launch instanceof LaunchCommand.Native program) {
+      builder.command().addAll(program.arguments());
+      builder.redirectOutput(log).environment().putAll(program.environment());
+    }
+    boolean isNative = launch instanceof LaunchCommand.Native;
+    ProcessTree tree = ProcessTree.startTree(builder, isNative, watchdog);
+    return new Incarnation(
+        tree, isNative ? null : new RoleProcessHandle(tree.getRoot()), process.address());
+  }
+
+  private LaunchCommand prepareCommand(ProcessConfiguration configuration) throws IOException {
+    return switch (process.role()) {
+      case CONTROLLER -> RoleCommands.CONTROLLER;
+      case WORKER -> RoleCommands.createWorker(plan.settings().load());
+      case LEDGER -> RoleCommands.LEDGER;
+      case FAILOVER_MANAGER ->
+          plan.settings().failover().manager() == ManagerKind.BUILTIN
+              ? RoleCommands.FAILOVER_MANAGER
+              : nodeLauncher.prepareLaunch(configuration);
+      case DATABASE -> nodeLauncher.prepareLaunch(configuration);
+    };
+  }
+
+  private static @Nullable String formatPath(@Nullable Path path) {
+    return path == null ? null : path.toAbsolutePath().toString();
+  }
+}

@@ -1,0 +1,108 @@
+package org.lossmeter.agent.process;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
+import org.lossmeter.process.BlockingTasks;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A child process and its descendants. The root does not outlive the agent, and the descendants
+ * that {@link #listHandles} has seen do not outlive the root. Thread-safe.
+ */
+final class ProcessTree {
+  /**
+   * The kernel kills a child, even a stopped one, when its parent dies. That parent is the thread
+   * that started it, so one permanent thread starts them all.
+   */
+  private static final ExecutorService PARENT_THREAD =
+      Executors.newSingleThreadExecutor(new DefaultThreadFactory("process-parent", true));
+
+  static final List<String> KILL_WITH_PARENT = List.of("setpriv", "--pdeathsig", "KILL");
+  private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(3);
+  private static final Logger LOGGER = LoggerFactory.getLogger(ProcessTree.class);
+
+  private final Process root;
+  private final boolean hasDescendants;
+  private final OrphanWatchdog watchdog;
+  private final Set<ProcessHandle> members = new LinkedHashSet<>();
+  private final CompletableFuture<Void> exit;
+
+  private ProcessTree(Process root, boolean hasDescendants, OrphanWatchdog watchdog) {
+    this.root = root;
+    this.hasDescendants = hasDescendants;
+    this.watchdog = watchdog;
+    addMember(root.toHandle());
+    exit = root.onExit().thenRunAsync(this::removeMembers, BlockingTasks.EXECUTOR);
+  }
+
+  /**
+   * Starts the command of {@code builder}.
+   *
+   * @param hasDescendants false for a program that never forks, which saves scans of {@code /proc}
+   */
+  static ProcessTree startTree(
+      ProcessBuilder builder, boolean hasDescendants, OrphanWatchdog watchdog) throws IOException {
+    builder.command(Stream.concat(KILL_WITH_PARENT.stream(), builder.command().stream()).toList());
+    try {
+      return new ProcessTree(PARENT_THREAD.submit(builder::start).get(), hasDescendants, watchdog);
+    } catch (ExecutionException | InterruptedException e) {
+      throw new IOException("cannot start a process: " + e.getMessage(), e);
+    }
+  }
+
+  Process getRoot() {
+    return root;
+  }
+
+  /** Returns the live members, the root first. */
+  synchronized List<ProcessHandle> listHandles() {
+    if (hasDescendants && root.isAlive()) {
+      root.descendants().forEach(this::addMember);
+    }
+    return members.stream().filter(ProcessHandle::isAlive).toList();
+  }
+
+  void killTree() {
+    listHandles().forEach(ProcessHandle::destroyForcibly);
+  }
+
+  /** Completes when the root has exited and its descendants have been killed. */
+  CompletableFuture<Void> awaitExit() {
+    return exit.copy();
+  }
+
+  private void addMember(ProcessHandle handle) {
+    try {
+      if (members.add(handle)) {
+        watchdog.registerProcess(handle);
+      }
+    } catch (IOException e) {
+      LOGGER.warn("cannot register process {} with the orphan watchdog: {}", handle, e.toString());
+    }
+  }
+
+  private synchronized void removeMembers() {
+    killTree();
+    try {
+      // Members that outlast the timeout stay registered.
+      if (OsProcesses.waitForThreads(members, ProcessStat::hasExited, EXIT_TIMEOUT)) {
+        for (ProcessHandle member : members) {
+          watchdog.unregisterProcess(member);
+        }
+        members.clear();
+      }
+    } catch (IOException e) {
+      LOGGER.warn("cannot unregister the processes {} from the orphan watchdog", members, e);
+    }
+  }
+}

@@ -1,0 +1,61 @@
+package org.lossmeter.agent.process;
+
+import java.time.Duration;
+import org.lossmeter.adapter.LaunchCommand.JavaMain;
+import org.lossmeter.controller.ControllerMain;
+import org.lossmeter.ledger.LedgerNodeMain;
+import org.lossmeter.load.WorkerMain;
+import org.lossmeter.settings.LoadSettings;
+import org.lossmeter.settings.Role;
+
+/** The main class and the heap and direct memory limits of each harness role. */
+final class RoleCommands {
+  static final JavaMain CONTROLLER = new JavaMain(ControllerMain.class.getName(), 512, 256);
+  // The harness is not compiled against the system under test.
+  static final JavaMain FAILOVER_MANAGER =
+      new JavaMain("org.lossmeter.failover.FailoverManagerMain", 64, 32);
+
+  static final JavaMain LEDGER = new JavaMain(LedgerNodeMain.class.getName(), 96, 128);
+
+  private static final int WORKER_BASE_MIB = 256;
+  private static final long HEAP_BYTES_PER_CLIENT = 16 << 10;
+
+  /** A stalled connection buffers up to its high-water mark in each direction. */
+  private static final long DIRECT_BYTES_PER_CONNECTION = 128 << 10;
+
+  /** Below both limits the optimizing compiler uses more CPU than its code saves. */
+  private static final long MAX_UNOPTIMIZED_WRITES = 2_000_000;
+
+  private static final long MAX_UNOPTIMIZED_RATE = 30_000;
+
+  /** From this length on, optimizing the code that runs once per batch repays its cost. */
+  private static final Duration MIN_EAGER_DURATION = Duration.ofMinutes(3);
+
+  private RoleCommands() {}
+
+  static JitMode selectJitMode(Role role, LoadSettings load) {
+    Duration duration = load.computeDuration();
+    boolean handlesEachWrite = role == Role.WORKER || role == Role.DATABASE;
+    if ((handlesEachWrite || role == Role.LEDGER) && duration.compareTo(MIN_EAGER_DURATION) >= 0) {
+      return JitMode.EAGER;
+    }
+    boolean heavyLoad =
+        load.getPeakRate() > MAX_UNOPTIMIZED_RATE
+            || load.computeWriteCount() > MAX_UNOPTIMIZED_WRITES;
+    return handlesEachWrite && heavyLoad ? JitMode.OPTIMIZING : JitMode.QUICK;
+  }
+
+  static JavaMain createWorker(LoadSettings load) {
+    long clientCount = load.clients() / load.workers() + 1L;
+    long connectionCount = clientCount / load.clientsPerConnection() + 1;
+    long payloadBytes = load.computeMaxPayloadBytes();
+    return new JavaMain(
+        WorkerMain.class.getName(),
+        computeWorkerLimitMiB(clientCount * HEAP_BYTES_PER_CLIENT),
+        computeWorkerLimitMiB(connectionCount * (DIRECT_BYTES_PER_CONNECTION + payloadBytes)));
+  }
+
+  private static int computeWorkerLimitMiB(long additionalBytes) {
+    return Math.toIntExact(WORKER_BASE_MIB + (additionalBytes >> 20));
+  }
+}

@@ -1,0 +1,98 @@
+package org.lossmeter.agent.service;
+
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.io.ByteArrayOutputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import org.apache.commons.io.function.Uncheck;
+import org.lossmeter.agent.attempt.Attempt;
+import org.lossmeter.control.AttemptProgress;
+import org.lossmeter.control.AttemptStatus;
+import org.lossmeter.control.ProcessStatus;
+
+/** Formats an agent's state for Prometheus. */
+public final class AgentMetrics {
+  private final MetricSnapshots.Builder families = MetricSnapshots.builder();
+  private final Map<String, AttemptStatus> statuses = new HashMap<>();
+
+  private AgentMetrics() {}
+
+  public static String formatMetrics(Collection<Attempt> attempts) {
+    AgentMetrics metrics = new AgentMetrics();
+    attempts.stream()
+        .filter(Attempt::isActive)
+        .forEach(
+            attempt -> metrics.statuses.put(attempt.getListing().attemptId(), attempt.getStatus()));
+    metrics.addFamily("active_attempts", Map.of(Labels.EMPTY, metrics.statuses.size()));
+    metrics.addProgress("writes_sent_total", AttemptProgress::sent);
+    metrics.addProgress("writes_acknowledged_total", AttemptProgress::acknowledged);
+    metrics.addProgress("ledger_backlog_bytes", AttemptProgress::ledgerBacklogBytes);
+    metrics.addProcesses("process_running", process -> process.running() ? 1 : 0);
+    metrics.addProcesses("process_cpu_seconds_total", process -> process.cpuNanos() / 1e9);
+    metrics.addProcesses("process_peak_resident_bytes", ProcessStatus::peakResidentBytes);
+    metrics.addProcesses("process_unplanned_exits_total", ProcessStatus::unplannedExits);
+    ByteArrayOutputStream text = new ByteArrayOutputStream();
+    Uncheck.run(() -> PrometheusTextFormatWriter.create().write(text, metrics.families.build()));
+    return text.toString(StandardCharsets.UTF_8);
+  }
+
+  private void addProgress(String name, Function<AttemptProgress, Number> metric) {
+    Map<Labels, Number> samples = new HashMap<>();
+    statuses.forEach(
+        (id, status) ->
+            Optional.ofNullable(status.progress())
+                .ifPresent(
+                    progress -> samples.put(Labels.of("attempt", id), metric.apply(progress))));
+    addFamily(name, samples);
+  }
+
+  private void addProcesses(String name, Function<ProcessStatus, Number> metric) {
+    Map<Labels, Number> samples = new HashMap<>();
+    statuses.forEach(
+        (id, status) ->
+            status
+                .processes()
+                .forEach(
+                    process ->
+                        samples.put(
+                            Labels.of("attempt", id, "process", process.name()),
+                            metric.apply(process))));
+    addFamily(name, samples);
+  }
+
+  /** A {@code name} that ends in {@code _total} is a counter, and any other a gauge. */
+  private void addFamily(String name, Map<Labels, Number> samples) {
+    String familyName = "lossmeter_" + name.replaceFirst("_total$", "");
+    if (name.endsWith("_total")) {
+      CounterSnapshot.Builder counter = CounterSnapshot.builder().name(familyName);
+      samples.forEach(
+          (labels, value) ->
+              counter.dataPoint(
+                  CounterDataPointSnapshot.builder()
+                      .labels(labels)
+                      .value(value.doubleValue())
+                      .build()));
+      families.metricSnapshot(counter.build());
+    } else {
+      GaugeSnapshot.Builder gauge = GaugeSnapshot.builder().name(familyName);
+      samples.forEach(
+          (labels, value) ->
+              gauge.dataPoint(
+                  GaugeDataPointSnapshot.builder()
+                      .labels(labels)
+                      .value(value.doubleValue())
+                      .build()));
+      families.metricSnapshot(gauge.build());
+    }
+  }
+}

@@ -1,0 +1,256 @@
+package org.lossmeter.agent.service;
+
+import static org.lossmeter.process.BlockingTasks.callAsync;
+import static org.lossmeter.process.BlockingTasks.runAsync;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.lossmeter.adapter.Adapters;
+import org.lossmeter.agent.AgentOptions;
+import org.lossmeter.agent.MachineRequirements;
+import org.lossmeter.agent.attempt.Attempt;
+import org.lossmeter.agent.attempt.AttemptFiles;
+import org.lossmeter.agent.attempt.Deployment;
+import org.lossmeter.common.DurableFiles;
+import org.lossmeter.common.Endpoint;
+import org.lossmeter.common.Event;
+import org.lossmeter.common.Json;
+import org.lossmeter.control.AgentApi;
+import org.lossmeter.control.AttemptListing;
+import org.lossmeter.control.AttemptProgress;
+import org.lossmeter.control.AttemptStatus;
+import org.lossmeter.control.BoundStep;
+import org.lossmeter.control.FileArea;
+import org.lossmeter.control.MachineInfo;
+import org.lossmeter.recording.observation.StepEffect;
+import org.lossmeter.settings.AttachedCluster;
+import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.LocalConfiguration;
+import org.lossmeter.settings.TrialSettings;
+
+/** Checks the coordinator's generation and routes each operation to its attempt. */
+public final class AgentService implements AgentApi {
+  private static final int MAX_PORT_COUNT = 4096;
+
+  private final AgentOptions options;
+  private final AttemptRegistry attempts;
+  private final Path generationFile;
+  private volatile long highestGeneration;
+
+  public AgentService(AgentOptions options, AttemptRegistry attempts) throws IOException {
+    this.options = options;
+    this.attempts = attempts;
+    generationFile = options.dataDirectory().resolve("generation.json");
+    highestGeneration =
+        Files.exists(generationFile)
+            ? Json.fromBytes(Files.readAllBytes(generationFile), Long.class)
+            : 0;
+  }
+
+  @Override
+  public CompletableFuture<MachineInfo> getMachine() {
+    return callAsync(
+        () -> {
+          MachineInfo measured = MachineInfo.measure(options.dataDirectory());
+          return new MachineInfo(
+              Objects.requireNonNullElse(options.cores(), measured.cores()),
+              Objects.requireNonNullElse(options.memoryBytes(), measured.memoryBytes()),
+              measured.freeDiskBytes(),
+              measured.version(),
+              highestGeneration);
+        });
+  }
+
+  @Override
+  public CompletableFuture<Void> claim(long generation) {
+    return runAsync(() -> admitCoordinator(generation));
+  }
+
+  @Override
+  public CompletableFuture<List<Endpoint>> listClusterNodes(TrialSettings settings) {
+    return callAsync(
+        () ->
+            LocalConfiguration.load(options.localConfigurationFile())
+                .findCluster(settings)
+                .map(AttachedCluster::nodes)
+                .orElse(List.of()));
+  }
+
+  @Override
+  public CompletableFuture<List<Endpoint>> prepareAttempt(
+      long generation, String attemptId, TrialSettings settings, int portCount) {
+    return callAsync(
+        () -> {
+          if (portCount < 0 || portCount > MAX_PORT_COUNT) {
+            throw new IOException(
+                "portCount is " + portCount + "; expected 0 to " + MAX_PORT_COUNT);
+          }
+          MachineRequirements.checkOpenFileLimit(settings.load());
+          Adapters.checkMachine(
+              settings, LocalConfiguration.load(options.localConfigurationFile()));
+          return admitCoordinator(generation).addAttempt(attemptId).reservePorts(portCount);
+        });
+  }
+
+  @Override
+  public CompletableFuture<Void> startAttempt(long generation, AttemptPlan plan) {
+    return runAsync(
+        () -> admitCoordinator(generation).getAttempt(plan.attemptId()).applyPlan(plan));
+  }
+
+  @Override
+  public CompletableFuture<Void> stopAttempt(long generation, String attemptId, boolean keepData) {
+    return runAsync(() -> checkGeneration(generation).stopAttempt(attemptId, keepData));
+  }
+
+  @Override
+  public CompletableFuture<Void> deleteAttempt(long generation, String attemptId) {
+    return runAsync(() -> checkGeneration(generation).deleteAttempt(attemptId));
+  }
+
+  @Override
+  public CompletableFuture<List<AttemptListing>> listAttempts() {
+    return callAsync(() -> attempts.listAttempts().stream().map(Attempt::getListing).toList());
+  }
+
+  @Override
+  public CompletableFuture<AttemptStatus> getAttempt(String attemptId) {
+    return callAsync(
+        () -> {
+          Attempt attempt = attempts.getAttempt(attemptId);
+          attempt.renewLease();
+          return attempt.getStatus();
+        });
+  }
+
+  @Override
+  public CompletableFuture<Long> awaitChange(String attemptId, long knownChangeCount) {
+    return callAsync(() -> attempts.getAttempt(attemptId))
+        .thenCompose(attempt -> attempt.awaitChange(knownChangeCount));
+  }
+
+  @Override
+  public CompletableFuture<Map<String, Long>> getDiskUsage(String attemptId) {
+    return callAsync(() -> getDeployment(attemptId).measureDiskUsage());
+  }
+
+  @Override
+  public CompletableFuture<Void> confirmExternalStep(String attemptId, String step) {
+    return runAsync(() -> attempts.getAttempt(attemptId).confirmStep(step));
+  }
+
+  /** Runs on the event loop, so that reports keep their order. */
+  @Override
+  public CompletableFuture<Void> publishProgress(String attemptId, AttemptProgress progress) {
+    attempts.findAttempt(attemptId).ifPresent(attempt -> attempt.setProgress(progress));
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public CompletableFuture<Void> recordFaultStart(String attemptId) {
+    return runAsync(() -> attempts.getAttempt(attemptId).recordFaultStart());
+  }
+
+  @Override
+  public CompletableFuture<Void> applyFault(String attemptId, BoundStep step) {
+    return runAsync(() -> getDeployment(attemptId).getFaults().applyStep(step));
+  }
+
+  @Override
+  public CompletableFuture<Void> revertFaults(String attemptId, String idPrefix) {
+    return runAsync(() -> getDeployment(attemptId).getFaults().revertSteps(idPrefix));
+  }
+
+  @Override
+  public CompletableFuture<List<StepEffect>> listFaultEffects(String attemptId, String stepId) {
+    return callAsync(() -> getDeployment(attemptId).getFaults().listEffects(stepId));
+  }
+
+  @Override
+  public CompletableFuture<Void> discardFrom(String attemptId, String deadProcess) {
+    return runAsync(() -> getDeployment(attemptId).getLinks().discardFrom(deadProcess));
+  }
+
+  @Override
+  public CompletableFuture<Void> runHook(
+      String attemptId, String hook, Map<String, String> variables) {
+    return runAsync(
+        () ->
+            getDeployment(attemptId)
+                .getHooks()
+                .runHook(
+                    LocalConfiguration.load(options.localConfigurationFile()), hook, variables));
+  }
+
+  @Override
+  public CompletableFuture<Void> finishWorkers(String attemptId) {
+    return runAsync(() -> getDeployment(attemptId).finishWorkers());
+  }
+
+  @Override
+  public CompletableFuture<List<Event>> readEvents(String attemptId) {
+    return callAsync(() -> getFiles(attemptId).readEvents());
+  }
+
+  @Override
+  public CompletableFuture<String> exportRows(String attemptId, String node) {
+    return callAsync(() -> getFiles(attemptId).storeRows(getDeployment(attemptId).scanNode(node)));
+  }
+
+  @Override
+  public CompletableFuture<List<String>> listFiles(String attemptId, FileArea area) {
+    return callAsync(() -> getFiles(attemptId).listArea(area));
+  }
+
+  @Override
+  public CompletableFuture<byte[]> readChunk(
+      String attemptId, FileArea area, String name, long offset) {
+    return callAsync(() -> getFiles(attemptId).readChunk(area, name, offset));
+  }
+
+  @Override
+  public CompletableFuture<Void> stageChunk(
+      String attemptId, String digest, String name, long offset, byte[] chunk) {
+    return runAsync(() -> getFiles(attemptId).stageChunk(digest, name, offset, chunk));
+  }
+
+  @Override
+  public CompletableFuture<Void> commitRecording(String attemptId, String checksums) {
+    return runAsync(() -> attempts.getAttempt(attemptId).commitRecording(checksums));
+  }
+
+  /**
+   * Returns the attempts for a coordinator that is not fenced, and makes a new generation durable
+   * first.
+   */
+  private synchronized AttemptRegistry admitCoordinator(long generation) throws IOException {
+    checkGeneration(generation);
+    if (generation > highestGeneration) {
+      DurableFiles.replace(generationFile, Json.toBytes(generation));
+      highestGeneration = generation;
+    }
+    return attempts;
+  }
+
+  /** Returns the attempts for a coordinator that is not fenced. Works on a full disk. */
+  private AttemptRegistry checkGeneration(long generation) throws IOException {
+    if (generation < highestGeneration) {
+      throw new IOException(
+          "coordinator generation " + generation + " is fenced by generation " + highestGeneration);
+    }
+    return attempts;
+  }
+
+  private Deployment getDeployment(String attemptId) throws IOException {
+    return attempts.getAttempt(attemptId).getDeployment();
+  }
+
+  private AttemptFiles getFiles(String attemptId) throws IOException {
+    return attempts.getAttempt(attemptId).getFiles();
+  }
+}

@@ -1,0 +1,125 @@
+package org.lossmeter.agent.service;
+
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
+import org.lossmeter.agent.AgentOptions;
+import org.lossmeter.agent.attempt.Attempt;
+import org.lossmeter.agent.attempt.AttemptFiles;
+import org.lossmeter.agent.process.ClassArchive;
+import org.lossmeter.agent.process.OrphanWatchdog;
+import org.lossmeter.control.ProcessStatus;
+import org.lossmeter.process.BlockingTasks;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The attempts in an agent's data directory. Thread-safe. */
+public final class AttemptRegistry {
+  private static final Logger LOGGER = LoggerFactory.getLogger(AttemptRegistry.class);
+  private static final String ID_PATTERN = "[0-9a-f]{16}";
+
+  private final AgentContext context;
+  private final Path directory;
+  private final Map<String, Attempt> attempts = new ConcurrentHashMap<>();
+
+  /** Loads the attempts of earlier agents and kills the processes that those left behind. */
+  public AttemptRegistry(AgentOptions options, EventLoopGroup group) throws IOException {
+    this.context =
+        new AgentContext(
+            options, group, new OrphanWatchdog(options.dataDirectory().resolve("processes")));
+    this.directory = Files.createDirectories(options.dataDirectory().resolve("attempts"));
+    try (Stream<Path> directories = Files.list(directory)) {
+      for (Path attemptDirectory : directories.toList()) {
+        String name = attemptDirectory.getFileName().toString();
+        if (name.matches(ID_PATTERN)) {
+          recoverAttempt(name);
+        }
+      }
+    }
+  }
+
+  synchronized Attempt addAttempt(String attemptId) throws IOException {
+    if (!attemptId.matches(ID_PATTERN) || attempts.containsKey(attemptId)) {
+      throw new IOException(
+          "attemptId \"" + attemptId + "\" is in use or is not 16 hexadecimal digits");
+    }
+    Attempt attempt =
+        new Attempt(attemptId, new AttemptFiles(directory.resolve(attemptId)), context);
+    attempts.put(attemptId, attempt);
+    return attempt;
+  }
+
+  Optional<Attempt> findAttempt(String attemptId) {
+    return Optional.ofNullable(attempts.get(attemptId));
+  }
+
+  Attempt getAttempt(String attemptId) throws IOException {
+    return findAttempt(attemptId)
+        .orElseThrow(() -> new IOException("this agent has no attempt " + attemptId));
+  }
+
+  void stopAttempt(String attemptId, boolean keepData) throws IOException {
+    Attempt attempt = attempts.get(attemptId);
+    if (attempt != null) {
+      boolean classesLoaded =
+          attempt.getStatus().processes().stream().anyMatch(ProcessStatus::ready);
+      attempt.stopAttempt(keepData);
+      if (classesLoaded) {
+        ClassArchive.finishTraining();
+      }
+    }
+  }
+
+  void deleteAttempt(String attemptId) throws IOException {
+    stopAttempt(attemptId, false);
+    attempts.remove(attemptId);
+    // A set-up that failed on a full disk may have left a directory without an entry.
+    if (attemptId.matches(ID_PATTERN)) {
+      FileUtils.deleteDirectory(directory.resolve(attemptId).toFile());
+    }
+  }
+
+  public List<Attempt> listAttempts() {
+    return List.copyOf(attempts.values());
+  }
+
+  /**
+   * Kills all processes. Running attempts keep their data if the next agent resumes them; otherwise
+   * they are stopped and it is deleted.
+   */
+  public void shutDownAttempts() throws IOException {
+    try {
+      BlockingTasks.runAll(listAttempts().stream().map(attempt -> () -> shutDownAttempt(attempt)));
+
+    } finally {
+      context.watchdog().close();
+    }
+  }
+
+  private void shutDownAttempt(Attempt attempt) throws IOException {
+    if (context.options().resumeAttempts() || !attempt.isActive()) {
+      // For an inactive attempt, this only waits for a stop that is still deleting its data.
+      attempt.suspendAttempt();
+    } else {
+      attempt.stopAttempt(false);
+    }
+  }
+
+  /** One damaged attempt must not keep the agent from serving the recordings of all others. */
+  private void recoverAttempt(String attemptId) throws IOException {
+    Attempt attempt = addAttempt(attemptId);
+    try {
+      attempt.recoverFromDisk();
+    } catch (IOException | RuntimeException e) {
+      LOGGER.warn("attempt {} cannot be resumed; its files are kept", attemptId, e);
+      attempt.suspendAttempt();
+    }
+  }
+}

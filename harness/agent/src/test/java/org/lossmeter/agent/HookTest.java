@@ -1,0 +1,64 @@
+package org.lossmeter.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.lossmeter.control.Credentials;
+
+class HookTest extends AgentFixture {
+  private Path log;
+
+  @BeforeEach
+  void startAgentWithHooks() throws IOException {
+    Path configuration =
+        Files.writeString(
+            directory.resolve("local.yaml"),
+            """
+        hooks:
+          print: [printenv, LOSSMETER_TARGETS]
+          fail: [sh, -c, exit 3]
+          hang: [sh, -c, "echo $$; exec sleep 300"]
+        """);
+    startAgent(Credentials.loadToken(directory.resolve("token")), configuration);
+    startAttempt(SHELL);
+    log = getRuntimeDirectory("hooks").resolve("output.log");
+  }
+
+  @Test
+  void passesVariablesAsText() {
+    api.runHook(ATTEMPT_ID, "print", Map.of("targets", "a; $(echo b)")).join();
+
+    assertThat(log).hasContent("a; $(echo b)");
+  }
+
+  @Test
+  void reportsExitCodeUnknownHookAndUnknownVariable() {
+    assertThatThrownBy(api.runHook(ATTEMPT_ID, "fail", Map.of())::join)
+        .hasMessageContaining("exited with code 3");
+    assertThatThrownBy(api.runHook(ATTEMPT_ID, "true", Map.of())::join)
+        .hasMessageContaining("no hook");
+    assertThatThrownBy(api.runHook(ATTEMPT_ID, "print", Map.of("opts", "-Xmx1g"))::join)
+        .hasMessageContaining("not a hook variable");
+  }
+
+  @Test
+  void stoppingAttemptKillsRunningHook() throws IOException {
+    CompletableFuture<Void> result = api.runHook(ATTEMPT_ID, "hang", Map.of());
+    waitUntil(() -> log.toFile().length() > 0);
+    ProcessHandle hook =
+        ProcessHandle.of(Long.parseLong(Files.readString(log).strip())).orElseThrow();
+
+    api.stopAttempt(GENERATION, ATTEMPT_ID, false).join();
+
+    awaitExits(List.of(hook));
+    assertThatThrownBy(result::join).hasMessageContaining("exited with code");
+  }
+}

@@ -1,0 +1,239 @@
+package org.lossmeter.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.lossmeter.common.EventKinds;
+import org.lossmeter.control.BoundStep;
+import org.lossmeter.recording.observation.StepEffect;
+import org.lossmeter.settings.Action;
+import org.lossmeter.settings.FaultStep;
+import org.lossmeter.settings.Signal;
+
+class SupervisionTest extends AgentFixture {
+  /** Longer than the agent's interval between restarts. */
+  private static final Duration OBSERVATION_PERIOD = Duration.ofMillis(1500);
+
+  @BeforeEach
+  void setUp() throws IOException {
+    startAgent();
+  }
+
+  @Test
+  void restartsHarnessProcessAndCountsOnlyUnplannedExits() {
+    startAttempt(LEDGER);
+    ProcessHandle.of(awaitIncarnation(1).pid()).orElseThrow().destroyForcibly();
+    awaitIncarnation(2);
+
+    applyFault("kill", KILL);
+
+    assertThat(awaitIncarnation(3).unplannedExits()).isEqualTo(1);
+    assertThat(getProcess().cpuNanos()).isPositive();
+    assertThat(getProcess().peakResidentBytes()).isPositive();
+    assertThat(api.readEvents(ATTEMPT_ID).join())
+        .filteredOn(event -> event.kind().equals(EventKinds.PROCESS_EXIT))
+        .extracting(event -> event.details().get("planned"))
+        .containsExactly("false", "true");
+  }
+
+  @Test
+  void killWithoutAutoRestartCancelsScheduledRestart() {
+    startAttempt(LEDGER);
+    waitUntil(() -> getProcess().running());
+    applyFault("first", KILL);
+
+    applyFault("second", replaceField(KILL, "auto_restart", false));
+
+    await()
+        .during(OBSERVATION_PERIOD)
+        .atMost(OBSERVATION_PERIOD.multipliedBy(4))
+        .until(() -> !getProcess().running());
+    applyFault("restart", FaultStep.of(Action.RESTART));
+    assertThat(getEffect("restart")).isEqualTo(1);
+  }
+
+  @Test
+  void killsWholeTreeOfDatabaseNodeAndDoesNotRestartIt() {
+    List<ProcessHandle> tree = startShell();
+
+    applyFault("hit", KILL);
+
+    awaitExits(tree);
+    await().during(OBSERVATION_PERIOD).until(() -> !getProcess().running());
+    applyFault("miss", KILL);
+    assertThat(getEffect("hit")).isEqualTo(1);
+    assertThat(getEffect("miss")).isZero();
+  }
+
+  @Test
+  void continuesProcessAfterLastOverlappingStop() {
+    List<ProcessHandle> tree = startShell();
+    applyFault("first", STOP);
+    applyFault("second", STOP);
+
+    api.revertFaults(ATTEMPT_ID, "first").join();
+    waitUntil(() -> tree.stream().allMatch(handle -> readState(handle.pid()) == 'T'));
+
+    api.revertFaults(ATTEMPT_ID, "second").join();
+    assertThat(tree).noneMatch(handle -> readState(handle.pid()) == 'T');
+  }
+
+  @Test
+  void revertsStepAfterItsDuration() {
+    long pid = startShell().get(0).pid();
+
+    applyFault("pause", replaceField(STOP, "duration", "200ms"));
+
+    assertThat(getEffect("pause")).isEqualTo(1);
+    waitUntil(() -> readState(pid) == 'S');
+  }
+
+  @Test
+  void linkRuleIgnoresStoppedProcessAndReachesItsSuccessor() {
+    startAttempt(LEDGER);
+    awaitIncarnation(1);
+    applyFault("stop", STOP);
+
+    applyFault("stall", FaultStep.of(Action.LINK_STALL));
+    applyFault("kill", KILL);
+
+    awaitIncarnation(2);
+    waitUntil(() -> countLinkEffects("stall").getOrDefault(LEDGER, 0L) > 0);
+  }
+
+  @Test
+  void linkEffectIsCountedPerTargetAndOutlivesTheProcess() {
+    startAttempt(LEDGER);
+    awaitIncarnation(1);
+    api.applyFault(
+            ATTEMPT_ID,
+            new BoundStep(
+                "stall",
+                FaultStep.of(Action.LINK_STALL),
+                List.of("ledger-2", "ledger-3", "database-1"),
+                List.of(LEDGER)))
+        .join();
+    // A later rule on the same links shows the traffic without a read of the counts under test.
+    applyFault("probe", FaultStep.of(Action.LINK_STALL));
+    waitUntil(() -> countLinkEffects("probe").getOrDefault(LEDGER, 0L) > 0);
+
+    applyFault("kill", replaceField(KILL, "auto_restart", false));
+
+    Map<String, Long> counts = countLinkEffects("stall");
+    assertThat(counts).doesNotContainKey("database-1");
+    assertThat(counts.getOrDefault("ledger-2", 0L) + counts.getOrDefault("ledger-3", 0L))
+        .isPositive();
+  }
+
+  @Test
+  void linkStepReportsEndThatIsDownUntilItRestartsUnderTheRule() {
+    startAttempt(LEDGER);
+    awaitIncarnation(1);
+    applyFault("kill", replaceField(KILL, "auto_restart", false));
+    applyFault("ended", FaultStep.of(Action.LINK_STALL));
+    applyFault("lasting", FaultStep.of(Action.LINK_STALL));
+    api.revertFaults(ATTEMPT_ID, "ended").join();
+
+    applyFault("restart", FaultStep.of(Action.RESTART));
+
+    assertThat(api.listFaultEffects(ATTEMPT_ID, "ended").join())
+        .containsExactly(StepEffect.ofProcess(LEDGER, 0));
+    assertThat(api.listFaultEffects(ATTEMPT_ID, "lasting").join())
+        .contains(StepEffect.ofProcess(LEDGER, 1));
+  }
+
+  @Test
+  void confirmsSigtermBeforeTheExitAndRestartsAfterIt() {
+    startAttempt(LEDGER);
+    awaitIncarnation(1);
+    applyFault("stop", STOP);
+
+    applyFault(
+        "term",
+        replaceField(FaultStep.of(Action.SIGNAL).withSignal(Signal.TERM), "auto_restart", false));
+
+    assertThat(getProcess().running()).isTrue();
+    assertThat(getEffect("term")).isEqualTo(1);
+    api.revertFaults(ATTEMPT_ID, "stop").join();
+    applyFault("restart", FaultStep.of(Action.RESTART));
+    assertThat(getEffect("restart")).isEqualTo(1);
+  }
+
+  @Test
+  void diskStallThatBlocksNoThreadOfNativeServerHasNoEffect() {
+    startShell();
+
+    applyFault("stall", FaultStep.of(Action.DISK_STALL));
+
+    assertThat(getEffect("stall")).isZero();
+  }
+
+  @Test
+  void writesLaunchFailureToProcessLog() {
+    startAttempt("database-3");
+
+    Path log = getRuntimeDirectory("database-3").resolve("output.log");
+    waitUntil(() -> log.toFile().length() > 0);
+    assertThat(log).hasContent("cannot start database-3: the server binary is missing");
+    assertThat(getProcess().unplannedExits()).isEqualTo(1);
+  }
+
+  @Test
+  void stopsRestartingAProcessInACrashLoopAndReportsItsError() {
+    // The controller's classes are not on this module's class path.
+    startAttempt("controller");
+
+    waitUntil(() -> !api.getAttempt(ATTEMPT_ID).join().failures().isEmpty());
+
+    assertThat(api.getAttempt(ATTEMPT_ID).join().failures().get(0).description())
+        .contains("crash loop", "controller exited with code 1", "ClassNotFoundException");
+    int incarnation = getProcess().incarnation();
+    await().during(OBSERVATION_PERIOD).until(() -> getProcess().incarnation() == incarnation);
+  }
+
+  @Test
+  void faultStartSurvivesRestartAndIsRefusedAfterStop() throws IOException {
+    startAttempt(SHELL);
+    assertThat(api.getAttempt(ATTEMPT_ID).join().faultBegan()).isFalse();
+
+    api.recordFaultStart(ATTEMPT_ID).join();
+    api.stopAttempt(GENERATION, ATTEMPT_ID, true).join();
+    restartAgent();
+
+    assertThat(api.getAttempt(ATTEMPT_ID).join().faultBegan()).isTrue();
+    assertThatThrownBy(() -> api.recordFaultStart(ATTEMPT_ID).join())
+        .hasMessageContaining("has been stopped");
+  }
+
+  @Test
+  void deletesAttemptAlthoughNoFileCanBeWritten() throws IOException {
+    startShell();
+    Path attemptDirectory = getDataDirectory().resolve("attempts").resolve(ATTEMPT_ID);
+    // A directory at a temporary file's path fails each write of that file, as a full disk does.
+    Files.createDirectory(attemptDirectory.resolve("private/attempt.json.tmp"));
+    Files.createDirectory(getDataDirectory().resolve("generation.json.tmp"));
+
+    api.deleteAttempt(GENERATION + 1, ATTEMPT_ID).join();
+
+    assertThat(attemptDirectory).doesNotExist();
+  }
+
+  @Test
+  void restartedAgentResumesHarnessProcessWithHigherIncarnation() throws IOException {
+    startAttempt(LEDGER);
+    awaitIncarnation(1);
+
+    restartAgent();
+
+    assertThat(awaitIncarnation(2).unplannedExits()).isEqualTo(1);
+  }
+}

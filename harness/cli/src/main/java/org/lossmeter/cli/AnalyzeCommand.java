@@ -1,0 +1,46 @@
+package org.lossmeter.cli;
+
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.lossmeter.common.Json;
+import org.lossmeter.report.TrialAnalyzer;
+import org.lossmeter.report.TrialFiles;
+import org.lossmeter.report.TrialText;
+import org.lossmeter.rules.trial.TrialResult;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Recomputes a trial's result. Writes no file and exits with the verdict's code. */
+@Command(name = "analyze", description = "Recomputes a trial's result from its recording.")
+final class AnalyzeCommand implements Callable<Integer> {
+  enum Format {
+    TEXT,
+    JSON
+  }
+
+  @Parameters(paramLabel = "DIR", description = "A trial directory, or its recording directory.")
+  Path directory;
+
+  @Option(
+      names = "--format",
+      paramLabel = "FORMAT",
+      defaultValue = "text",
+      description = "text, or json for the exact bytes of result.json.")
+  Format format;
+
+  @Override
+  public Integer call() throws IOException {
+    TrialResult result = TrialAnalyzer.analyze(TrialFiles.locateRecording(directory));
+    if (format == Format.JSON) {
+      try (Writer output = StandardOutput.openWriter()) {
+        Json.writeIndented(result, output);
+      }
+    } else {
+      StandardOutput.printText(TrialText.format(result));
+    }
+    return VerdictExitCode.of(result.verdict());
+  }
+}

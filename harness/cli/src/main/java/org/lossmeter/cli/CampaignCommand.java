@@ -1,0 +1,86 @@
+package org.lossmeter.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.coordinator.CampaignRun;
+import org.lossmeter.coordinator.attempt.Cancellation;
+import org.lossmeter.coordinator.campaign.CampaignLimits;
+import org.lossmeter.report.CampaignResult;
+import org.lossmeter.report.CampaignText;
+import org.lossmeter.settings.CampaignLoader;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "campaign",
+    description = "Runs profiles x faults x repeats, as many trials at once as the machines allow.")
+final class CampaignCommand implements Callable<Integer> {
+  @Spec CommandSpec spec;
+
+  @Parameters(paramLabel = "FILE", description = "The campaign in YAML.")
+  Path campaignFile;
+
+  @Option(
+      names = "--output",
+      paramLabel = "DIR",
+      description = "A new or empty directory for the results. Required unless --dry-run is set.")
+  @Nullable Path outputDirectory;
+
+  @Option(
+      names = "--resume",
+      description = "Continue the campaign in DIR or, if DIR is empty, the one on the agents.")
+  boolean resume;
+
+  @Option(
+      names = "--deadline",
+      paramLabel = "DURATION",
+      description = "Stop with a partial result after this time, such as 8h.")
+  @Nullable Duration deadline;
+
+  @Option(
+      names = "--parallel",
+      paramLabel = "COUNT",
+      showDefaultValue = Visibility.NEVER,
+      description = "Run at most this many trials at once. Default: as many as fit.")
+  int maxParallel = Integer.MAX_VALUE;
+
+  @Option(names = "--dry-run", description = "Print the cores, disk and hours needed; run nothing.")
+  boolean dryRun;
+
+  @Mixin RunOptionsMixin runOptions;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (outputDirectory == null && !dryRun) {
+      throw new ParameterException(spec.commandLine(), "Missing required option: '--output=DIR'");
+    }
+    return ShutdownGuard.runCommand(this::runCampaign);
+  }
+
+  private int runCampaign(Cancellation cancellation) throws IOException, InterruptedException {
+    Path directory = Objects.requireNonNullElse(outputDirectory, Path.of("."));
+    CampaignRun run =
+        new CampaignRun(
+            CampaignLoader.load(campaignFile, runOptions.getSizingCores()),
+            runOptions.createOptions(directory, cancellation, spec.commandLine().getErr()),
+            new CampaignLimits(maxParallel, deadline));
+    if (dryRun) {
+      run.estimateCampaign().forEach(spec.commandLine().getOut()::println);
+      return ExitCode.OK;
+    }
+    CampaignResult result = run.runCampaign(resume);
+    ResultPrinter.printSummary(spec, CampaignText.format(result), directory);
+    return VerdictExitCode.of(result.verdict());
+  }
+}

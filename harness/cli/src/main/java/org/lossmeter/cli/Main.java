@@ -1,0 +1,81 @@
+package org.lossmeter.cli;
+
+import java.time.Duration;
+import org.lossmeter.common.BuildInfo;
+import org.lossmeter.common.Durations;
+import org.lossmeter.common.Endpoint;
+import org.lossmeter.common.UsageException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.TypeConversionException;
+
+/** The entry point. Subcommands inherit the help options and the list of exit codes. */
+@Command(
+    name = "lossmeter",
+    description = "Counts the acknowledged writes that a replicated database loses in a failover.",
+    scope = ScopeType.INHERIT,
+    mixinStandardHelpOptions = true,
+    versionProvider = Main.VersionProvider.class,
+    showDefaultValues = true,
+    sortOptions = false,
+    usageHelpWidth = 100,
+    exitCodeListHeading = "%nExit codes:%n",
+    exitCodeList = {
+      "0:success; as a verdict, zero_loss",
+      "1:internal error",
+      "2:usage error",
+      "3:loss: an acknowledged write is missing from the new primary",
+      "4:invalid: no count can be trusted",
+      "5:inconclusive: no loss was found, but the evidence does not prove zero loss"
+    },
+    subcommands = {
+      DemoCommand.class,
+      TrialCommand.class,
+      CampaignCommand.class,
+      StatusCommand.class,
+      ConfirmCommand.class,
+      AnalyzeCommand.class,
+      WritesCommand.class,
+      ReportCommand.class,
+      VerifyCommand.class,
+      LedgerCommand.class,
+      AgentCommand.class,
+      CredentialsCommand.class,
+      CompletionCommand.class,
+    })
+public final class Main {
+  private Main() {}
+
+  public static void main(String[] args) {
+    System.exit(createCommandLine().execute(args));
+  }
+
+  /** Returns the parser with its type converters and error handlers. */
+  public static CommandLine createCommandLine() {
+    ErrorReporter errorReporter = new ErrorReporter();
+    return new CommandLine(new Main())
+        .registerConverter(Duration.class, Main::parseDuration)
+        .registerConverter(Endpoint.class, Endpoint::parse)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .setParameterExceptionHandler(errorReporter)
+        .setExecutionExceptionHandler(errorReporter);
+  }
+
+  private static Duration parseDuration(String text) {
+    try {
+      return Durations.parse(text);
+    } catch (UsageException | IllegalArgumentException e) {
+      throw new TypeConversionException(e.getMessage());
+    }
+  }
+
+  static final class VersionProvider implements IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"lossmeter " + BuildInfo.getVersion()};
+    }
+  }
+}

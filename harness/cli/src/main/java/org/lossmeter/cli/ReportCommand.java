@@ -1,0 +1,126 @@
+package org.lossmeter.cli;
+
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.UsageException;
+import org.lossmeter.report.CampaignFiles;
+import org.lossmeter.report.CampaignPool;
+import org.lossmeter.report.CampaignReport;
+import org.lossmeter.report.CampaignResult;
+import org.lossmeter.report.ReportFormat;
+import org.lossmeter.report.Verification;
+import org.lossmeter.report.view.Phrases;
+import org.lossmeter.rules.campaign.ConfidenceBound;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Verifies and pools campaigns, and exits with the pooled verdict's code. */
+@Command(
+    name = "report",
+    description = {
+      "Reports on one or more campaigns.",
+      "Verifies each campaign, then pools attempts that have identical settings, servers and builds."
+    })
+final class ReportCommand implements Callable<Integer> {
+  private static final Pattern PERCENTAGE = Pattern.compile("([0-9]*\\.?[0-9]+)%");
+
+  @Parameters(
+      paramLabel = "DIR",
+      arity = "1..*",
+      description = "Campaign directories, in any order.")
+  List<Path> campaignDirectories;
+
+  @Option(
+      names = "--format",
+      paramLabel = "FORMAT",
+      defaultValue = "text",
+      description = "The format on stdout: text, json, html, markdown, csv or junit.")
+  ReportFormat format;
+
+  @Option(
+      names = "--output",
+      paramLabel = "DIR",
+      description = "Also writes every format into this directory, replacing an earlier report.")
+  @Nullable Path outputDirectory;
+
+  @Option(
+      names = "--bound",
+      paramLabel = "PERCENT",
+      defaultValue = "1%",
+      description = "The target for the 95%% bound on the share of failovers that lose writes.")
+  String bound;
+
+  @Override
+  public Integer call() throws IOException {
+    double targetBound = parseBound();
+    if (outputDirectory != null) {
+      checkOutputDirectory(outputDirectory);
+    }
+    CampaignPool pool = new CampaignPool(outputDirectory == null ? Path.of("") : outputDirectory);
+    for (Path directory : campaignDirectories) {
+      CampaignResult campaign = CampaignFiles.read(directory);
+      Verification verification = Verification.verifyCampaign(directory, campaign);
+      if (!verification.problems().isEmpty()) {
+        return VerifyCommand.reportProblems(directory, verification);
+      }
+      pool.addCampaign(directory, campaign);
+    }
+    CampaignReport report = pool.buildReport(targetBound);
+    StandardOutput.printText(format.renderReport(report));
+    if (outputDirectory != null) {
+      Files.createDirectories(outputDirectory);
+      for (ReportFormat fileFormat : ReportFormat.values()) {
+        fileFormat.writeFile(report);
+      }
+      System.err.println("Report: " + outputDirectory.resolve(ReportFormat.HTML.getFileName()));
+    }
+    return VerdictExitCode.of(report.result().verdict());
+  }
+
+  private double parseBound() {
+    Matcher matcher = PERCENTAGE.matcher(bound);
+    double probability =
+        matcher.matches() ? new BigDecimal(matcher.group(1)).movePointLeft(2).doubleValue() : 0;
+    if (probability < ConfidenceBound.MIN_TARGET || probability >= 1) {
+      throw new UsageException(
+          "--bound is '"
+              + bound
+              + "'; expected a percentage from "
+              + Phrases.formatPercent(ConfidenceBound.MIN_TARGET)
+              + " to below 100%, such as 1%");
+    }
+    return probability;
+  }
+
+  /** Accepts a new or empty directory, or one that holds only an earlier report. */
+  private static void checkOutputDirectory(Path directory) throws IOException {
+    if (!Files.exists(directory)) {
+      return;
+    }
+    if (!Files.isDirectory(directory)) {
+      throw new UsageException("--output " + directory + " is not a directory");
+    }
+    List<Path> reportFiles =
+        Arrays.stream(ReportFormat.values())
+            .map(format -> directory.resolve(format.getFileName()))
+            .toList();
+    try (Stream<Path> files = Files.list(directory)) {
+      if (!files.allMatch(reportFiles::contains)) {
+        throw new UsageException(
+            "--output "
+                + directory
+                + " holds files other than an earlier report; choose a new directory");
+      }
+    }
+  }
+}

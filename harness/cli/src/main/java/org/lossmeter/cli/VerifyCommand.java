@@ -1,0 +1,54 @@
+package org.lossmeter.cli;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.lossmeter.common.Numbers;
+import org.lossmeter.report.CampaignFiles;
+import org.lossmeter.report.Verification;
+import org.lossmeter.rules.trial.Verdict;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Parameters;
+
+/**
+ * Audits published results. The exit code says whether they match the recordings, whatever their
+ * verdict.
+ */
+@Command(
+    name = "verify",
+    description = {
+      "Checks a campaign's or a trial's results against its recordings.",
+      "Exits with 0 if everything matches, whatever the verdict, and otherwise with 4."
+    })
+final class VerifyCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "DIR", description = "A campaign directory or a trial directory.")
+  Path directory;
+
+  @Override
+  public Integer call() throws IOException {
+    Verification verification =
+        Files.exists(directory.resolve(CampaignFiles.CAMPAIGN_JSON))
+            ? Verification.verifyCampaign(directory, CampaignFiles.read(directory))
+            : Verification.verifyTrial(directory);
+    if (!verification.problems().isEmpty()) {
+      return reportProblems(directory, verification);
+    }
+    StandardOutput.printText(
+        "Verified "
+            + Numbers.formatCount(verification.recordingCount(), "recording")
+            + ": every checksum, result and total matches.\n");
+    for (String correction : verification.corrections()) {
+      StandardOutput.printText("Correction: " + correction + "\n");
+    }
+    return ExitCode.OK;
+  }
+
+  /** Prints the problems on stderr and returns the exit code of a failed verification. */
+  static int reportProblems(Path directory, Verification verification) {
+    System.err.println("lossmeter: " + directory + " failed verification:");
+    verification.problems().forEach(problem -> System.err.println("  " + problem));
+    return VerdictExitCode.of(Verdict.INVALID);
+  }
+}

@@ -1,0 +1,116 @@
+package org.lossmeter.control;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.lossmeter.common.Endpoint;
+import org.lossmeter.common.Event;
+import org.lossmeter.recording.observation.StepEffect;
+import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.TrialSettings;
+
+/**
+ * Everything that an agent does for others. No operation takes a command line or a path outside an
+ * attempt's directory. An operation with a {@code generation} is refused once a coordinator has
+ * claimed a higher one.
+ */
+public interface AgentApi {
+  CompletableFuture<MachineInfo> getMachine();
+
+  /** Durably fences every coordinator of a lower generation. */
+  CompletableFuture<Void> claim(long generation);
+
+  /** Returns the nodes of {@code database.cluster} in this agent's local configuration. */
+  CompletableFuture<List<Endpoint>> listClusterNodes(TrialSettings settings);
+
+  /**
+   * Checks that this machine can run {@code settings}, and reserves ports until the attempt stops.
+   */
+  CompletableFuture<List<Endpoint>> prepareAttempt(
+      long generation, String attemptId, TrialSettings settings, int portCount);
+
+  /**
+   * Starts the plan's local processes. Idempotent; a higher controller generation moves the
+   * controller.
+   */
+  CompletableFuture<Void> startAttempt(long generation, AttemptPlan plan);
+
+  /** Kills the processes and refuses later commits. The plan, logs and recording stay. */
+  CompletableFuture<Void> stopAttempt(long generation, String attemptId, boolean keepData);
+
+  CompletableFuture<Void> deleteAttempt(long generation, String attemptId);
+
+  CompletableFuture<List<AttemptListing>> listAttempts();
+
+  /** Also renews the attempt's lease. An attempt whose lease expires is stopped. */
+  CompletableFuture<AttemptStatus> getAttempt(String attemptId);
+
+  /**
+   * Waits up to a second for a change of the attempt's phase, activity or processes, and returns
+   * the number of changes so far. Returns at once if that is not {@code knownChangeCount}.
+   */
+  CompletableFuture<Long> awaitChange(String attemptId, long knownChangeCount);
+
+  /** Returns the size of each local process's data directory in bytes. */
+  CompletableFuture<Map<String, Long>> getDiskUsage(String attemptId);
+
+  CompletableFuture<Void> confirmExternalStep(String attemptId, String step);
+
+  CompletableFuture<Void> publishProgress(String attemptId, AttemptProgress progress);
+
+  /**
+   * Durably records that the trial's fault begins. The controller awaits this on its own agent
+   * before the first step. A stopped attempt refuses it, so its {@link AttemptStatus#faultBegan} is
+   * final.
+   */
+  CompletableFuture<Void> recordFaultStart(String attemptId);
+
+  /**
+   * Applies the local part of {@code step}, and reverts it after the step's duration, if it has
+   * one.
+   */
+  CompletableFuture<Void> applyFault(String attemptId, BoundStep step);
+
+  /** Ends the link, disk and SIGSTOP effects of the steps whose ID starts with {@code idPrefix}. */
+  CompletableFuture<Void> revertFaults(String attemptId, String idPrefix);
+
+  /** Returns what the step has done so far to this machine's processes and links. */
+  CompletableFuture<List<StepEffect>> listFaultEffects(String attemptId, String stepId);
+
+  /** Drops what stalled and delayed links hold from {@code deadProcess}. */
+  CompletableFuture<Void> discardFrom(String attemptId, String deadProcess);
+
+  /**
+   * Runs a hook of the agent's local configuration, with {@code variables} as {@code LOSSMETER_*}
+   * in its environment.
+   */
+  CompletableFuture<Void> runHook(String attemptId, String hook, Map<String, String> variables);
+
+  /**
+   * Kills the local workers for good, and waits briefly until their unsent reservations are
+   * released.
+   */
+  CompletableFuture<Void> finishWorkers(String attemptId);
+
+  CompletableFuture<List<Event>> readEvents(String attemptId);
+
+  /**
+   * Reads a database node's state and log into a file of {@link FileArea#ROWS}, and returns its
+   * name.
+   */
+  CompletableFuture<String> exportRows(String attemptId, String node);
+
+  CompletableFuture<List<String>> listFiles(String attemptId, FileArea area);
+
+  /** Returns the next chunk of a file; an empty one at its end. */
+  CompletableFuture<byte[]> readChunk(String attemptId, FileArea area, String name, long offset);
+
+  /** Durably writes a chunk of a file of the recording with {@code digest}. */
+  CompletableFuture<Void> stageChunk(
+      String attemptId, String digest, String name, long offset, byte[] chunk);
+
+  /**
+   * Verifies a staged recording and adds its {@code SHA256SUMS}. Fails if another one is committed.
+   */
+  CompletableFuture<Void> commitRecording(String attemptId, String checksums);
+}

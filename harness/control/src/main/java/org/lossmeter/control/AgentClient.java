@@ -1,0 +1,133 @@
+package org.lossmeter.control;
+
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.commons.io.file.PathUtils;
+import org.lossmeter.common.Endpoint;
+import org.lossmeter.process.BlockingTasks;
+import org.lossmeter.recording.RecordingWriter;
+import org.lossmeter.rpc.RpcClient;
+
+/** A connection to one agent, with the transfers that take several calls. Thread-safe. */
+public final class AgentClient implements AutoCloseable {
+  private static final long CHUNK_TIMEOUT_SECONDS = 60;
+
+  private final RpcClient<AgentApi> client;
+  private final AgentApi api;
+
+  /** A second connection, opened on first use, so that no heartbeat queues behind a file. */
+  private final RpcClient<AgentApi> transferClient;
+
+  public AgentClient(Endpoint endpoint, Credentials credentials, EventLoopGroup group) {
+    client =
+        RpcClient.create(
+            AgentApi.class, endpoint, credentials.clientContext(), credentials.handshake(), group);
+    api = client.getProxy();
+    transferClient =
+        RpcClient.create(
+            AgentApi.class, endpoint, credentials.clientContext(), credentials.handshake(), group);
+  }
+
+  public AgentApi getApi() {
+    return api;
+  }
+
+  /** Runs the final read on the agent's machine and downloads its ranges. */
+  public CompletableFuture<FinalRows> readRows(String attemptId, String node) {
+    return api.exportRows(attemptId, node)
+        .thenCompose(
+            name ->
+                BlockingTasks.callAsync(
+                    () -> {
+                      Path file = Files.createTempFile("lossmeter", ".rows");
+                      try {
+                        downloadFile(attemptId, FileArea.ROWS, name, file);
+                        return FinalRows.readFile(file);
+                      } finally {
+                        Files.delete(file);
+                      }
+                    }));
+  }
+
+  /**
+   * Durably uploads the files in {@code directory}, whose {@code SHA256SUMS} would be {@code
+   * checksums}.
+   */
+  public CompletableFuture<Void> stageRecording(
+      String attemptId, Path directory, String checksums) {
+    String digest = RecordingWriter.computeDigest(checksums);
+    return BlockingTasks.runAsync(
+        () -> {
+          for (String name : FileTransfer.listNames(directory)) {
+            try (InputStream input = Files.newInputStream(directory.resolve(name))) {
+              for (long offset = 0;
+                  offset <= Files.size(directory.resolve(name));
+                  offset += FileTransfer.CHUNK_BYTES) {
+                awaitReply(
+                    transferClient
+                        .getProxy()
+                        .stageChunk(
+                            attemptId,
+                            digest,
+                            name,
+                            offset,
+                            input.readNBytes(FileTransfer.CHUNK_BYTES)));
+              }
+            }
+          }
+        });
+  }
+
+  /** Downloads the committed recording, verifies it and makes it durable. */
+  public CompletableFuture<Void> fetchRecording(String attemptId, Path directory) {
+    return BlockingTasks.runAsync(
+        () -> {
+          downloadArea(attemptId, FileArea.RECORDING, directory);
+          RecordingWriter.commit(
+              directory, Files.readString(directory.resolve(FileTransfer.CHECKSUMS_FILE)));
+        });
+  }
+
+  /**
+   * Downloads a directory per process, with its output and whatever else it wrote for inspection.
+   */
+  public CompletableFuture<Void> fetchLogs(String attemptId, Path directory) {
+    return BlockingTasks.runAsync(() -> downloadArea(attemptId, FileArea.LOGS, directory));
+  }
+
+  @Override
+  public void close() {
+    client.close();
+    transferClient.close();
+  }
+
+  private void downloadArea(String attemptId, FileArea area, Path directory) throws IOException {
+    for (String name : awaitReply(api.listFiles(attemptId, area))) {
+      downloadFile(attemptId, area, name, FileTransfer.resolveInside(directory, name));
+    }
+  }
+
+  private void downloadFile(String attemptId, FileArea area, String name, Path file)
+      throws IOException {
+    PathUtils.createParentDirectories(file);
+    try (OutputStream output = Files.newOutputStream(file)) {
+      long offset = 0;
+      byte[] chunk;
+      do {
+        chunk = awaitReply(transferClient.getProxy().readChunk(attemptId, area, name, offset));
+        output.write(chunk);
+        offset += chunk.length;
+      } while (chunk.length == FileTransfer.CHUNK_BYTES);
+    }
+  }
+
+  private static <T> T awaitReply(CompletableFuture<T> reply) {
+    return reply.orTimeout(CHUNK_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
+  }
+}

@@ -1,0 +1,159 @@
+package org.lossmeter.controller;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.lossmeter.control.Phase;
+import org.lossmeter.controller.async.Futures;
+import org.lossmeter.controller.cluster.ClusterSetup;
+import org.lossmeter.controller.fault.HarnessFaults;
+import org.lossmeter.controller.load.LoadStart;
+import org.lossmeter.controller.log.LogKey;
+import org.lossmeter.controller.round.Round;
+import org.lossmeter.controller.round.RoundReport;
+import org.lossmeter.recording.observation.LoadObservation;
+import org.lossmeter.recording.observation.StepObservation;
+import org.lossmeter.settings.LoadSettings;
+import org.lossmeter.settings.TrialSettings;
+
+/** Runs the load, its round and the harness faults, and drains the workers. */
+final class LoadPhase {
+  private static final LogKey<Report> LOAD_END = new LogKey<>("load/end", Report.class);
+  private static final LogKey<LoadObservation> LOAD_DRAINED =
+      new LogKey<>("load/drained", LoadObservation.class);
+
+  private final TrialContext context;
+  private final ClusterSetup.Result setup;
+  private final MetricsRecorder metrics;
+  private final LoadStart loadStart;
+  private final HarnessFaults harnessFaults;
+  private final Round round;
+
+  /** What the controller observed until {@code endMillis}, when the load could stop. */
+  record Report(RoundReport round, List<StepObservation> harnessSteps, long endMillis) {}
+
+  /** {@code settings} has the rate that the load ran at. */
+  record Result(TrialSettings settings, Report report, LoadObservation totalLoad) {}
+
+  LoadPhase(TrialContext context, ClusterSetup.Result setup, MetricsRecorder metrics) {
+    this.context = context;
+    this.setup = setup;
+    this.metrics = metrics;
+    this.loadStart = new LoadStart(context);
+    this.harnessFaults = new HarnessFaults(context);
+    this.round = new Round(context, "fault/", setup.primary(), harnessFaults);
+  }
+
+  boolean hasFaultBegun() {
+    return round.hasFaultBegun();
+  }
+
+  /**
+   * Continues from wherever earlier controllers left the load.
+   *
+   * @param publishedMillis the last position that one of them published, in case no worker survived
+   * @param takeover whether one of them finished set-up
+   */
+  CompletableFuture<Result> runLoad(long publishedMillis, boolean takeover) {
+    Runnable startMonitor = () -> context.monitor().startPolling(setup.statuses(), takeover);
+    metrics.markLoadStart();
+    return loadStart
+        .recoverPosition()
+        .thenCompose(
+            recoveredMillis ->
+                continueLoad(Math.max(recoveredMillis, publishedMillis), startMonitor))
+        .thenCompose(
+            report ->
+                metrics
+                    .markLoadEnd()
+                    .thenCombine(
+                        drainLoad(report),
+                        (unused, totalLoad) ->
+                            new Result(loadStart.getSettings(), report, totalLoad)));
+  }
+
+  private CompletableFuture<Report> continueLoad(long elapsedMillis, Runnable startMonitor) {
+    Optional<Report> recovered = context.log().findRecovered(LOAD_END);
+    if (recovered.isPresent()) {
+      context.clock().startAt(elapsedMillis);
+      startMonitor.run();
+      return CompletableFuture.completedFuture(recovered.get());
+    }
+    return loadStart
+        .startLoad(
+            elapsedMillis,
+            () -> {
+              startMonitor.run();
+              context.progress().enterPhase(Phase.LOAD, "writing to " + setup.primary());
+            })
+        .thenCompose(unused -> runRound())
+        .thenCompose(
+            report -> {
+              context.monitor().saveObservations();
+              return context.log().decideValue(LOAD_END, report);
+            });
+  }
+
+  private CompletableFuture<Report> runRound() {
+    long originMillis = loadStart.getOriginMillis();
+    context.progress().setActivity("writing to " + setup.primary());
+    harnessFaults.scheduleFaults(setup.primary(), originMillis, round.hasFaultBegun());
+    return round
+        .runFault(
+            originMillis, originMillis + loadStart.getSettings().computeFaultOffset().toMillis())
+        .thenCompose(
+            injected -> {
+              context
+                  .progress()
+                  .setActivity(
+                      injected.degraded()
+                          ? "degraded before the fault"
+                          : "writing until the end of the load");
+              return harnessFaults
+                  .awaitSteps()
+                  .thenCompose(
+                      harnessSteps ->
+                          (injected.degraded()
+                                  ? Futures.createCompleted()
+                                  : awaitConfiguredLength())
+                              .thenCompose(unused -> round.awaitSettled(injected))
+                              .thenApply(
+                                  settled ->
+                                      new Report(
+                                          settled, harnessSteps, context.clock().getMillis())));
+            });
+  }
+
+  private CompletableFuture<Void> awaitConfiguredLength() {
+    LoadSettings load = loadStart.getSettings().load();
+    long durationMillis = load.computeDuration().toMillis();
+    long writeCount = Objects.requireNonNullElse(load.writes(), 0L);
+    return context
+        .clock()
+        .awaitTime(loadStart.getOriginMillis() + durationMillis)
+        .thenCompose(
+            unused -> {
+              // Slots skipped during the failover issue no write, so load.writes takes longer than
+              // its schedule.
+              long deadlineMillis =
+                  context.clock().getMillis()
+                      + durationMillis
+                      + context.getFailoverSettings().deadline().toMillis();
+              return context
+                  .timers()
+                  .waitUntil(
+                      () ->
+                          load.writes() == null
+                              || context.workers().getKnownCounters().sent() >= writeCount
+                              || context.clock().getMillis() >= deadlineMillis);
+            });
+  }
+
+  /** The workers' counters end with their processes, so a successor reads them from the ledger. */
+  private CompletableFuture<LoadObservation> drainLoad(Report report) {
+    return context
+        .log()
+        .computeOnce(LOAD_DRAINED, () -> context.workers().stopLoad(report.endMillis()));
+  }
+}

@@ -1,0 +1,94 @@
+package org.lossmeter.controller.cluster;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.controller.async.Futures;
+import org.lossmeter.controller.log.ControllerLog;
+import org.lossmeter.controller.log.LogKey;
+import org.lossmeter.recording.observation.RoleObservation;
+import org.lossmeter.rules.trial.RoleHistory;
+
+/** The role observations of all of an attempt's controllers, stored in the ledger in batches. */
+final class RoleLog {
+  private final ControllerLog log;
+  private final List<RoleObservation> observations = new ArrayList<>();
+  private final Map<String, RoleObservation> latestByNode = new TreeMap<>();
+  private @Nullable RoleHistory history;
+  private CompletableFuture<?> lastDecision = Futures.createCompleted();
+  private int batchCount;
+  private int savedCount;
+
+  /** The changes after the previous batch. No other change was seen until {@code untilMillis}. */
+  record Batch(List<RoleObservation> observations, long untilMillis) {}
+
+  RoleLog(ControllerLog log) {
+    this.log = log;
+  }
+
+  /**
+   * Appends the predecessors' batches to {@code setupRoles}, and returns the time that they cover.
+   */
+  long recoverObservations(List<RoleObservation> setupRoles) {
+    setupRoles.forEach(this::appendChange);
+    long untilMillis = 0;
+    for (Optional<Batch> batch = log.findRecovered(getNextKey());
+        batch.isPresent();
+        batch = log.findRecovered(getNextKey())) {
+      batch.get().observations().forEach(this::appendChange);
+      untilMillis = batch.get().untilMillis();
+      batchCount++;
+    }
+    savedCount = observations.size();
+    return untilMillis;
+  }
+
+  /** Ignores an {@code observation} that repeats its node's state. */
+  void appendChange(RoleObservation observation) {
+    RoleObservation latest = latestByNode.get(observation.node());
+    if (latest == null || !latest.hasSameState(observation)) {
+      latestByNode.put(observation.node(), observation);
+      observations.add(observation);
+      history = null;
+    }
+  }
+
+  /** Returns whether there are unsaved changes and no batch is in flight. */
+  boolean isBatchDue() {
+    return savedCount < observations.size() && lastDecision.isDone();
+  }
+
+  /** Batches are decided one after the other, so a successor recovers a prefix of them. */
+  CompletableFuture<?> saveBatch(long untilMillis) {
+    Batch batch =
+        new Batch(List.copyOf(observations.subList(savedCount, observations.size())), untilMillis);
+    LogKey<Batch> key = getNextKey();
+    savedCount = observations.size();
+    batchCount++;
+    lastDecision = lastDecision.thenCompose(unused -> log.decideValue(key, batch));
+    return lastDecision;
+  }
+
+  List<RoleObservation> listObservations() {
+    return List.copyOf(observations);
+  }
+
+  RoleHistory getHistory() {
+    if (history == null) {
+      history = new RoleHistory(observations);
+    }
+    return history;
+  }
+
+  long getLastChangeMillis() {
+    return observations.get(observations.size() - 1).millis();
+  }
+
+  private LogKey<Batch> getNextKey() {
+    return new LogKey<>("roles/" + batchCount, Batch.class);
+  }
+}

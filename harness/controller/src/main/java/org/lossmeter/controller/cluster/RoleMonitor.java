@@ -1,0 +1,297 @@
+package org.lossmeter.controller.cluster;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.adapter.NodeStatus;
+import org.lossmeter.controller.async.Futures;
+import org.lossmeter.controller.async.LoadClock;
+import org.lossmeter.controller.async.Timers;
+import org.lossmeter.controller.log.ControllerLog;
+import org.lossmeter.controller.port.ClusterPort;
+import org.lossmeter.recording.observation.NodeRole;
+import org.lossmeter.recording.observation.RoleObservation;
+import org.lossmeter.rules.trial.RoleHistory;
+import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.ManagerKind;
+import org.lossmeter.settings.Role;
+
+/**
+ * Polls each database node independently, and records every change of its role. Time in which no
+ * controller ran is recorded as {@link NodeRole#UNOBSERVED}.
+ */
+public final class RoleMonitor {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
+
+  /** A longer interval between two of this monitor's tasks means that its process was stopped. */
+  private static final long GAP_MILLIS = 1_000;
+
+  private final ClusterPort cluster;
+  private final Timers timers;
+  private final LoadClock clock;
+  private final RoleLog roleLog;
+  private final boolean nodesReportTerms;
+  private final List<NodeState> nodes;
+  private boolean toolElecting;
+  private long lastTaskMillis;
+  private long lastGapEndMillis;
+  private long requestCount;
+  private boolean running;
+
+  private static final class NodeState {
+    final String name;
+    NodeRole role = NodeRole.UNOBSERVED;
+    @Nullable NodeStatus status;
+
+    /** The results of requests with a lower number are out of date. */
+    long minRequestNumber;
+
+    NodeState(String name) {
+      this.name = name;
+    }
+  }
+
+  public RoleMonitor(
+      AttemptPlan plan, ClusterPort cluster, Timers timers, LoadClock clock, ControllerLog log) {
+    this.cluster = cluster;
+    this.timers = timers;
+    this.clock = clock;
+    this.roleLog = new RoleLog(log);
+    this.nodesReportTerms = plan.settings().failover().manager() == ManagerKind.BUILTIN;
+    this.nodes =
+        plan.getProcesses(Role.DATABASE).stream().map(node -> new NodeState(node.name())).toList();
+  }
+
+  /**
+   * Requires a running clock. {@code takeover} is true if an earlier controller finished set-up.
+   */
+  public void startPolling(List<NodeStatus> setupStatuses, boolean takeover) {
+    long observedMillis =
+        roleLog.recoverObservations(
+            setupStatuses.stream().map(status -> createObservation(0, status, false)).toList());
+    running = true;
+    lastTaskMillis = clock.getMillis();
+    if (takeover) {
+      recordGap(observedMillis);
+    }
+    nodes.forEach(node -> repeatTask(() -> probeNode(node)));
+    if (!nodesReportTerms) {
+      repeatTask(this::pollFailoverTool);
+    }
+    repeatTask(
+        () -> {
+          detectGap();
+          if (roleLog.isBatchDue()) {
+            saveObservations();
+          }
+          return Futures.createCompleted();
+        });
+  }
+
+  /** Ends the observation, and returns all of it. */
+  public List<RoleObservation> stopPolling() {
+    running = false;
+    return roleLog.listObservations();
+  }
+
+  /** Records in the ledger that the roles were observed until now. */
+  public void saveObservations() {
+    detectGap();
+    timers.superviseTask(roleLog.saveBatch(lastTaskMillis));
+  }
+
+  public RoleHistory getHistory() {
+    detectGap();
+    return roleLog.getHistory();
+  }
+
+  /** Returns the promotion of each node that is writable now. */
+  public List<RoleObservation> listPrimaries() {
+    return getHistory().listPrimaries(Long.MAX_VALUE);
+  }
+
+  /** Returns the latest reply of each reachable node. */
+  public List<NodeStatus> listStatuses() {
+    return nodes.stream().map(node -> node.status).filter(Objects::nonNull).toList();
+  }
+
+  public boolean isElectionUnderWay() {
+    return nodesReportTerms ? NodeStatus.hasTermWithoutPrimary(listStatuses()) : toolElecting;
+  }
+
+  long getLastChangeMillis() {
+    detectGap();
+    return Math.max(roleLog.getLastChangeMillis(), lastGapEndMillis);
+  }
+
+  /**
+   * Returns the last promotion after {@code afterMillis} that the failover tool made. A primary
+   * that is writable again after its restart is no such promotion.
+   */
+  public Optional<RoleObservation> findElectedPrimary(long afterMillis) {
+    RoleHistory history = getHistory();
+    List<RoleObservation> earlier = history.listPromotions(Long.MIN_VALUE, afterMillis);
+    long oldTerm = earlier.stream().mapToLong(RoleObservation::term).max().orElse(0);
+    Optional<String> oldPrimary =
+        earlier.stream().map(RoleObservation::node).reduce((first, second) -> second);
+    return history.listPromotions(afterMillis, Long.MAX_VALUE).stream()
+        .filter(
+            promotion ->
+                nodesReportTerms
+                    ? promotion.term() > oldTerm
+                    : !oldPrimary.equals(Optional.of(promotion.node()))
+                        && wasReplicaBefore(promotion))
+        .reduce((first, second) -> second);
+  }
+
+  /** Completes once the history holds the result of a new request to every node. */
+  public CompletableFuture<Void> probeAllNodes() {
+    return Futures.awaitAll(nodes.stream().map(this::probeNode));
+  }
+
+  /** Like {@link #probeAllNodes}, without waiting for nodes that are known to be unreachable. */
+  public CompletableFuture<Void> probeReachableNodes() {
+    return Futures.awaitAll(
+        nodes.stream().filter(node -> node.role != NodeRole.UNREACHABLE).map(this::probeNode));
+  }
+
+  /**
+   * Returns whether {@code condition} held within {@code timeout}. A gap in the observations
+   * restarts the timeout.
+   */
+  public CompletableFuture<Boolean> waitUntil(Duration timeout, BooleanSupplier condition) {
+    long startMillis = clock.getMillis();
+    return timers
+        .waitUntil(
+            () -> {
+              detectGap();
+              return condition.getAsBoolean()
+                  || lastTaskMillis - Math.max(startMillis, lastGapEndMillis) >= timeout.toMillis();
+            })
+        .thenApply(unused -> condition.getAsBoolean());
+  }
+
+  /** Only a node that was last seen as a primary can have kept that role over a restart. */
+  private boolean wasReplicaBefore(RoleObservation promotion) {
+    return roleLog.listObservations().stream()
+            .takeWhile(observation -> !observation.equals(promotion))
+            .filter(observation -> observation.node().equals(promotion.node()))
+            .map(RoleObservation::role)
+            .filter(role -> role == NodeRole.PRIMARY || role == NodeRole.REPLICA)
+            .reduce(NodeRole.REPLICA, (first, second) -> second)
+        == NodeRole.REPLICA;
+  }
+
+  private void repeatTask(Supplier<CompletableFuture<?>> task) {
+    timers.superviseTask(
+        timers.repeatUntil(
+            POLL_INTERVAL,
+            () ->
+                running
+                    ? task.get().thenApply(unused -> false)
+                    : CompletableFuture.completedFuture(true)));
+  }
+
+  /** An unreachable tool counts as electing, because nothing shows that it is not. */
+  private CompletableFuture<?> pollFailoverTool() {
+    long requestMillis = clock.getMillis();
+    return timers
+        .awaitReply(cluster.isElectionUnderWay(), STATUS_TIMEOUT)
+        .exceptionally(failure -> true)
+        .thenAccept(
+            electing -> {
+              detectGap();
+              if (requestMillis >= lastGapEndMillis) {
+                toolElecting = electing;
+                recordChanges();
+              }
+            });
+  }
+
+  /** Records the node as unreachable at the timeout, and records a later reply all the same. */
+  private CompletableFuture<?> probeNode(NodeState node) {
+    detectGap();
+    long requestNumber = ++requestCount;
+    CompletableFuture<NodeStatus> reply = cluster.getStatus(node.name);
+    return timers
+        .awaitReply(reply, STATUS_TIMEOUT)
+        .handle(
+            (status, failure) -> {
+              recordStatus(node, requestNumber, status);
+              if (!reply.isDone()) {
+                reply.thenAccept(lateStatus -> recordStatus(node, requestNumber, lateStatus));
+              }
+              return true;
+            });
+  }
+
+  private void recordStatus(NodeState node, long requestNumber, @Nullable NodeStatus status) {
+    detectGap();
+    if (requestNumber >= node.minRequestNumber) {
+      node.minRequestNumber = requestNumber;
+      node.status = status;
+      node.role = status == null ? NodeRole.UNREACHABLE : getRole(status);
+      recordChanges();
+    }
+  }
+
+  /** Whether a node is in an election depends on the other nodes, so any reply can change it. */
+  private void recordChanges() {
+    List<NodeStatus> primaries = listStatuses().stream().filter(NodeStatus::primary).toList();
+    for (NodeState node : nodes) {
+      NodeStatus status = node.status;
+      if (status != null) {
+        List<NodeStatus> compared = new ArrayList<>(primaries);
+        compared.add(status);
+        boolean electing =
+            nodesReportTerms
+                ? NodeStatus.hasTermWithoutPrimary(compared)
+                : (toolElecting && status.primary());
+        roleLog.appendChange(createObservation(lastTaskMillis, status, electing));
+      } else if (node.role == NodeRole.UNREACHABLE) {
+        roleLog.appendChange(
+            new RoleObservation(lastTaskMillis, node.name, node.role, 0, "", null, toolElecting));
+      }
+    }
+  }
+
+  private void detectGap() {
+    long previousMillis = lastTaskMillis;
+    lastTaskMillis = clock.getMillis();
+    if (running && lastTaskMillis - previousMillis > GAP_MILLIS) {
+      recordGap(previousMillis);
+    }
+  }
+
+  private void recordGap(long startMillis) {
+    lastGapEndMillis = lastTaskMillis;
+    for (NodeState node : nodes) {
+      node.role = NodeRole.UNOBSERVED;
+      node.status = null;
+      node.minRequestNumber = requestCount + 1;
+      roleLog.appendChange(RoleObservation.ofRole(startMillis, node.name, node.role));
+    }
+  }
+
+  private RoleObservation createObservation(long millis, NodeStatus status, boolean electing) {
+    return new RoleObservation(
+        millis,
+        status.node(),
+        getRole(status),
+        nodesReportTerms ? status.term() : 0,
+        status.processIdentity(),
+        status.upstream(),
+        electing);
+  }
+
+  private static NodeRole getRole(NodeStatus status) {
+    return status.primary() ? NodeRole.PRIMARY : NodeRole.REPLICA;
+  }
+}

@@ -1,0 +1,338 @@
+package org.lossmeter.controller.fault;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.Durations;
+import org.lossmeter.common.Failures;
+import org.lossmeter.control.BoundStep;
+import org.lossmeter.controller.TrialContext;
+import org.lossmeter.controller.async.Futures;
+import org.lossmeter.recording.observation.StepObservation;
+import org.lossmeter.settings.Action;
+import org.lossmeter.settings.FaultStep;
+import org.lossmeter.settings.Signal;
+import org.lossmeter.settings.TargetBinding;
+
+/** Runs the steps of one fault in order, ends their effects, and collects their observations. */
+public final class FaultRun {
+  /** Neither a stalled ledger nor a silent node may change the timing between steps by more. */
+  private static final Duration PREPARATION_TIMEOUT = Duration.ofMillis(100);
+
+  private final TrialContext context;
+  private final String idPrefix;
+  private final List<StepRun> steps = new ArrayList<>();
+  private final int leadingStepCount;
+  private final StepWrapper wrapper;
+  private final ReactionWatch reaction;
+  private @Nullable StepRun lastInjection;
+  private boolean lastWaitSawPromotion;
+
+  /** Surrounds the injection of each step, for example with markers. */
+  public interface StepWrapper {
+    /** Calls {@code injection} once. Its result is whether the step was confirmed. */
+    CompletableFuture<?> wrapInjection(
+        FaultStep step, Supplier<CompletableFuture<Boolean>> injection);
+  }
+
+  /**
+   * Binds the targets of all steps to the roles under {@code primary}. {@code idPrefix} is unique
+   * in the attempt.
+   */
+  public FaultRun(
+      TrialContext context,
+      String idPrefix,
+      List<FaultStep> faultSteps,
+      String primary,
+      StepWrapper wrapper) {
+    this.context = context;
+    this.idPrefix = idPrefix;
+    this.wrapper = wrapper;
+    this.reaction = new ReactionWatch(context);
+    TargetBinding binding = new TargetBinding(context.plan().settings(), primary);
+    List<ApplyStall> activeStalls = new ArrayList<>();
+    for (FaultStep step : faultSteps) {
+      steps.add(
+          new StepRun(
+              context,
+              new BoundStep(
+                  idPrefix + steps.size() + "/",
+                  step,
+                  binding.resolveTargets(step),
+                  binding.resolvePeers(step)),
+              activeStalls));
+    }
+    this.leadingStepCount = (int) steps.stream().takeWhile(step -> !step.injectsFault()).count();
+  }
+
+  /** Returns the planned length of the steps before the first injection. */
+  public Duration computeLeadingDuration() {
+    return steps.subList(0, leadingStepCount).stream()
+        .map(StepRun::getStep)
+        .filter(step -> step.action() == Action.WAIT)
+        .map(this::getWaitDuration)
+        .reduce(Duration.ZERO, Duration::plus);
+  }
+
+  /** Runs the steps before the first injection, which disturb no process. */
+  public CompletableFuture<Void> runLeadingSteps() {
+    return Futures.runInOrder(steps.subList(0, leadingStepCount), this::runStep);
+  }
+
+  /** Runs the other steps, and completes when every step's {@code duration} has passed. */
+  public CompletableFuture<Void> runRemainingSteps() {
+    return Futures.runInOrder(steps.subList(leadingStepCount, steps.size()), this::runStep)
+        .thenCompose(unused -> Futures.awaitAll(steps.stream().map(StepRun::awaitExpiry)));
+  }
+
+  /** Completes once the ledger holds the intent to inject the first step. */
+  public CompletableFuture<?> saveFirstIntent() {
+    return steps.get(leadingStepCount).saveIntent();
+  }
+
+  public long getFirstInjectionMillis() {
+    return steps.get(leadingStepCount).getStartMillis();
+  }
+
+  /** Returns false if no step can disturb a process. */
+  public boolean hasInjection() {
+    return leadingStepCount < steps.size();
+  }
+
+  /** Adopts the steps that an earlier controller began. */
+  public void recoverSteps() {
+    for (StepRun step : steps) {
+      step.recoverState();
+      if (step.wasInjected()) {
+        reaction.recordInjection(step.getStep(), step.getStartMillis());
+      }
+    }
+  }
+
+  /** Returns whether a step may have reached its targets. */
+  public boolean hasBegun() {
+    return steps.stream().anyMatch(StepRun::wasInjected);
+  }
+
+  /**
+   * Returns whether an effect awaits the failover tool's reaction. The effect of an external step
+   * cannot be seen to end, so it awaits a promotion.
+   */
+  public boolean hasOpenEffects() {
+    return steps.stream().anyMatch(StepRun::isEffectActive)
+        || steps.stream()
+            .filter(step -> step.wasInjected() && step.getStep().action() == Action.EXTERNAL)
+            .limit(1)
+            .anyMatch(
+                step ->
+                    context
+                        .monitor()
+                        .getHistory()
+                        .listPromotions(step.getStartMillis(), Long.MAX_VALUE)
+                        .isEmpty());
+  }
+
+  /**
+   * Waits until the failover tool has reacted to the last step, and to the end of every effect so
+   * far, or {@code failover.deadline} has passed.
+   */
+  public CompletableFuture<Boolean> awaitReaction(long harnessEndMillis) {
+    return reaction.awaitFinalReaction(
+        steps.stream()
+            .filter(StepRun::wasInjected)
+            .mapToLong(StepRun::getLatestMillis)
+            .reduce(harnessEndMillis, Math::max));
+  }
+
+  /** Ends the effects that still last, and fails unless that is confirmed. */
+  public CompletableFuture<Void> liftEffects() {
+    return liftEffects(StepRun::isEffectActive);
+  }
+
+  /** A stopped or stalled node can resume its applier only after the other effects have ended. */
+  private CompletableFuture<Void> liftEffects(Predicate<StepRun> selected) {
+    Predicate<StepRun> applyStall = step -> step.getStep().action() == Action.APPLY_STALL;
+    CompletableFuture<Void> others =
+        Futures.awaitAll(
+            steps.stream().filter(selected.and(applyStall.negate())).map(StepRun::liftEffect));
+    return CompletableFuture.allOf(
+        others,
+        others
+            .exceptionally(failure -> null)
+            .thenCompose(
+                unused ->
+                    Futures.awaitAll(
+                        steps.stream().filter(selected.and(applyStall)).map(StepRun::liftEffect))));
+  }
+
+  /**
+   * Ends an interrupted fault. It lifts every effect, also of a step whose intent did not reach the
+   * ledger, and restarts the dead targets of the steps that {@code restored} selects.
+   */
+  CompletableFuture<Void> revertSteps(Predicate<StepRun> restored) {
+    StepInjector injector = new StepInjector(context);
+    return CompletableFuture.allOf(
+        liftEffects(StepRun::hasLastingEffect),
+        injector.cancelPowerCuts(
+            idPrefix, listTargets(step -> step.getStep().action() == Action.POWER_CUT)),
+        injector.restoreProcesses(idPrefix + "restore/", listTargets(restored)));
+  }
+
+  private List<String> listTargets(Predicate<StepRun> selected) {
+    return steps.stream()
+        .filter(selected)
+        .flatMap(step -> step.getBoundStep().targets().stream())
+        .distinct()
+        .toList();
+  }
+
+  /**
+   * Ends an interrupted fault, and restarts only the processes that its remaining steps would have
+   * restarted.
+   */
+  public CompletableFuture<Void> abandonSteps() {
+    return revertSteps(step -> step.isPending() && step.getStep().action() == Action.RESTART);
+  }
+
+  public CompletableFuture<List<StepObservation>> collectObservations() {
+    return (lastInjection == null
+            ? Futures.createCompleted()
+            : lastInjection.observeExternalEffects())
+        .thenCompose(
+            observed -> {
+              List<CompletableFuture<StepObservation>> observations =
+                  steps.stream()
+                      .filter(StepRun::hasBegun)
+                      .map(StepRun::collectObservation)
+                      .toList();
+              return Futures.collectResults(observations);
+            });
+  }
+
+  private CompletableFuture<Void> runStep(StepRun step) {
+    if (step.getStep().unless() != null && lastWaitSawPromotion) {
+      step.skipStep();
+      return Futures.createCompleted();
+    }
+    return (step.injectsFault() ? prepareInjection(step) : Futures.createCompleted())
+        .thenCompose(unused -> wrapper.wrapInjection(step.getStep(), () -> injectStep(step)))
+        .thenRun(() -> {});
+  }
+
+  /**
+   * Brings the role history up to date, so that no earlier change is attributed to {@code step}.
+   */
+  private CompletableFuture<Void> prepareInjection(StepRun step) {
+    return observeLastInjection()
+        .thenCompose(
+            unused ->
+                context
+                    .timers()
+                    .awaitReply(
+                        CompletableFuture.allOf(
+                            step.hasBegun() ? Futures.createCompleted() : step.saveIntent(),
+                            context.monitor().probeReachableNodes()),
+                        PREPARATION_TIMEOUT)
+                    .exceptionally(failure -> null));
+  }
+
+  /** No agent reports the effect of these steps, so it must be seen before the next one begins. */
+  private CompletableFuture<?> observeLastInjection() {
+    if (lastInjection == null) {
+      return Futures.createCompleted();
+    }
+    return switch (lastInjection.getStep().action()) {
+      case SWITCHOVER ->
+          lastInjection.isPending() ? Futures.createCompleted() : reaction.awaitSwitchover();
+      case EXTERNAL ->
+          CompletableFuture.allOf(
+              context.monitor().probeAllNodes(), lastInjection.observeExternalEffects());
+      default -> Futures.createCompleted();
+    };
+  }
+
+  private CompletableFuture<Boolean> injectStep(StepRun step) {
+    step.markStart();
+    return performAction(step)
+        .handle(
+            (detail, failure) -> {
+              if (failure == null) {
+                step.recordResult(StepObservation.Status.APPLIED, detail);
+              } else {
+                step.recordResult(
+                    StepObservation.Status.UNCONFIRMED, Failures.describeFailure(failure));
+              }
+              if (step.injectsFault()) {
+                lastInjection = step;
+                reaction.recordInjection(step.getStep(), step.getStartMillis());
+              }
+              return failure == null;
+            });
+  }
+
+  /** Returns a remark for the step's observation. */
+  private CompletableFuture<String> performAction(StepRun run) {
+    FaultStep step = run.getStep();
+    return switch (step.action()) {
+      case WAIT -> awaitCondition(step);
+      case HEAL -> liftEffects().thenApply(unused -> "ended the effects of the earlier steps");
+      case SWITCHOVER ->
+          context
+              .timers()
+              .awaitReply(
+                  context.cluster().requestSwitchover(), context.getFailoverSettings().deadline())
+              .thenApply(unused -> "the failover manager accepted the switchover");
+      case EXTERNAL ->
+          run.applyStep()
+              .thenApply(
+                  unused ->
+                      step.hook() == null
+                          ? "an operator confirmed the step"
+                          : "the hook succeeded");
+      default ->
+          run.applyStep()
+              .thenRun(() -> recordEndedStops(run.getBoundStep()))
+              .thenApply(unused -> "");
+    };
+  }
+
+  private void recordEndedStops(BoundStep applied) {
+    FaultStep step = applied.step();
+    if (step.signal() == Signal.CONT
+        || step.signal() == Signal.KILL
+        || step.action() == Action.POWER_CUT) {
+      steps.stream()
+          .filter(earlier -> earlier.getStep().signal() == Signal.STOP)
+          .forEach(earlier -> earlier.recordEffectEnd(applied.targets()));
+    }
+  }
+
+  /** A promotion that does not come is no miss of the step: the verdict names it as no_failover. */
+  private CompletableFuture<String> awaitCondition(FaultStep step) {
+    Duration duration = getWaitDuration(step);
+    if (step.until() == null) {
+      return context
+          .timers()
+          .awaitDelay(duration)
+          .thenApply(unused -> "waited " + Durations.format(duration));
+    }
+    return reaction
+        .awaitPromotion(duration)
+        .thenApply(
+            promotion -> {
+              lastWaitSawPromotion = promotion.isPresent();
+              return promotion
+                  .map(primary -> primary.node() + " was promoted")
+                  .orElse("no promotion within " + Durations.format(duration));
+            });
+  }
+
+  private Duration getWaitDuration(FaultStep step) {
+    return Objects.requireNonNullElse(step.duration(), context.getFailoverSettings().deadline());
+  }
+}

@@ -1,0 +1,161 @@
+package org.lossmeter.controller.fault;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.controller.TrialContext;
+import org.lossmeter.controller.async.Futures;
+import org.lossmeter.controller.log.LogKey;
+import org.lossmeter.recording.observation.StepObservation;
+import org.lossmeter.settings.HarnessFault;
+import org.lossmeter.settings.Role;
+import org.lossmeter.settings.TargetBinding;
+
+/** Runs the faults that are aimed at the harness, concurrently and at most once per attempt. */
+public final class HarnessFaults {
+  private final TrialContext context;
+  private final List<ScheduledFault> faults = new ArrayList<>();
+  private final CompletableFuture<Void> referenceStep = new CompletableFuture<>();
+  private final CompletableFuture<Void> cancellation = new CompletableFuture<>();
+
+  record Report(List<StepObservation> steps) {}
+
+  /**
+   * {@code affectsFailover} is true if the fault can delay a promotion, or hide one from the
+   * controller.
+   */
+  private record ScheduledFault(
+      String idPrefix, boolean affectsFailover, CompletableFuture<Report> report) {}
+
+  public HarnessFaults(TrialContext context) {
+    this.context = context;
+  }
+
+  /**
+   * Schedules the faults that no earlier controller started, and reverts those that one left
+   * unfinished.
+   *
+   * @param originMillis the time from which the faults' offsets count
+   * @param databaseFaultBegan whether an earlier controller began the database fault, and so may
+   *     have started the faults timed with it
+   */
+  public void scheduleFaults(String primary, long originMillis, boolean databaseFaultBegan) {
+    for (HarnessFault fault : context.plan().settings().harnessFaults()) {
+      String idPrefix = "harness/" + faults.size() + "/";
+      FaultRun run =
+          new FaultRun(
+              context, idPrefix, fault.steps(), primary, (step, injection) -> injection.get());
+      LogKey<Boolean> startKey = new LogKey<>(idPrefix + "start", Boolean.class);
+      Duration offset = fault.at();
+      boolean interrupted =
+          offset == null ? databaseFaultBegan : context.log().findRecovered(startKey).isPresent();
+      CompletableFuture<Report> report =
+          context
+              .log()
+              .computeOnce(
+                  new LogKey<>(idPrefix + "end", Report.class),
+                  () ->
+                      (interrupted
+                              ? revertFault(run)
+                              : runFault(run, awaitStart(startKey, originMillis, offset)))
+                          .thenCompose(unused -> run.collectObservations())
+                          .thenApply(Report::new));
+      context.timers().superviseTask(report);
+      faults.add(new ScheduledFault(idPrefix, affectsFailover(fault, primary), report));
+    }
+  }
+
+  /** Starts the faults that are timed with the database fault's reference step. */
+  public void signalReferenceStep() {
+    referenceStep.complete(null);
+  }
+
+  /** Drops the faults that have not started. */
+  public void cancelPendingFaults() {
+    cancellation.complete(null);
+  }
+
+  /** Waits for the last step of every fault, and returns all steps. */
+  public CompletableFuture<List<StepObservation>> awaitSteps() {
+    return collectSteps(faults.stream());
+  }
+
+  /** Like {@link #awaitSteps}, for the faults on the failover manager or the controller's links. */
+  public CompletableFuture<List<StepObservation>> awaitFailoverSteps() {
+    return collectSteps(faults.stream().filter(ScheduledFault::affectsFailover));
+  }
+
+  /**
+   * Ends the effects that the steps of {@link #awaitFailoverSteps} left, and fails unless that is
+   * confirmed.
+   */
+  public CompletableFuture<Void> liftFailoverEffects() {
+    return Futures.awaitAll(
+        faults.stream()
+            .filter(ScheduledFault::affectsFailover)
+            .map(
+                fault ->
+                    fault
+                        .report()
+                        .thenCompose(
+                            report ->
+                                new StepInjector(context)
+                                    .healProcesses(
+                                        fault.idPrefix(),
+                                        report.steps().stream()
+                                            .flatMap(step -> step.targets().stream())
+                                            .distinct()
+                                            .toList()))));
+  }
+
+  /** Returns false if the fault was cancelled. */
+  private CompletableFuture<Boolean> awaitStart(
+      LogKey<Boolean> startKey, long originMillis, @Nullable Duration offset) {
+    CompletableFuture<Void> due =
+        offset == null
+            ? referenceStep
+            : context.clock().awaitTime(originMillis + offset.toMillis());
+    return CompletableFuture.anyOf(due, cancellation)
+        .thenCompose(
+            unused ->
+                cancellation.isDone() || offset == null
+                    ? CompletableFuture.completedFuture(!cancellation.isDone())
+                    : context.log().decideValue(startKey, true));
+  }
+
+  private static CompletableFuture<Void> runFault(FaultRun run, CompletableFuture<Boolean> start) {
+    return start.thenCompose(
+        started ->
+            started
+                ? run.runLeadingSteps().thenCompose(unused -> run.runRemainingSteps())
+                : Futures.createCompleted());
+  }
+
+  /** A process that cannot be restored shows as missing load or as a lost ledger majority. */
+  private static CompletableFuture<Void> revertFault(FaultRun run) {
+    run.recoverSteps();
+    return run.revertSteps(step -> true).exceptionally(failure -> null);
+  }
+
+  private boolean affectsFailover(HarnessFault fault, String primary) {
+    TargetBinding binding = new TargetBinding(context.plan().settings(), primary);
+    return fault.steps().stream()
+        .anyMatch(
+            step -> {
+              List<Role> targets =
+                  binding.resolveTargets(step).stream().map(binding::getRole).toList();
+              List<Role> peers = binding.resolvePeers(step).stream().map(binding::getRole).toList();
+              return targets.contains(Role.FAILOVER_MANAGER)
+                  || (targets.contains(Role.CONTROLLER) && peers.contains(Role.DATABASE));
+            });
+  }
+
+  private static CompletableFuture<List<StepObservation>> collectSteps(
+      Stream<ScheduledFault> selected) {
+    return Futures.collectResults(selected.map(ScheduledFault::report).toList())
+        .thenApply(reports -> reports.stream().flatMap(report -> report.steps().stream()).toList());
+  }
+}

@@ -1,0 +1,289 @@
+package org.lossmeter.controller.load;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import org.lossmeter.adapter.PermanentSetupException;
+import org.lossmeter.controller.async.Futures;
+import org.lossmeter.controller.async.LoadClock;
+import org.lossmeter.controller.async.Timers;
+import org.lossmeter.load.RateSchedule;
+import org.lossmeter.load.WorkerApi;
+import org.lossmeter.load.WorkerStatus;
+import org.lossmeter.recording.Marker;
+import org.lossmeter.recording.observation.LoadObservation;
+import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.LoadSettings;
+import org.lossmeter.settings.Role;
+
+/** Starts, polls, marks and stops the attempt's load workers. */
+public final class WorkerGroup {
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration MARKER_TIMEOUT = Duration.ofSeconds(2);
+
+  /** A worker that a harness fault has stopped must not delay the fault past that stop. */
+  private static final Duration HARNESS_FAULT_MARKER_TIMEOUT = Duration.ofMillis(500);
+
+  /** How long a worker may take to commit its last outcomes, beyond {@code load.timeout}. */
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(20);
+
+  private final LoadSettings load;
+  private final Duration markerTimeout;
+  private final Timers timers;
+  private final LoadClock clock;
+  private final Map<String, WorkerApi> workers = new LinkedHashMap<>();
+  private final LoadHistory history = new LoadHistory();
+  private RateSchedule schedule = RateSchedule.UNCHANGED;
+  private LoadObservation baseline = LoadObservation.ZERO;
+
+  /** Whether idle workers are told to start. It is false before and after the load. */
+  private boolean running;
+
+  public WorkerGroup(
+      AttemptPlan plan, Timers timers, LoadClock clock, Function<String, WorkerApi> connector) {
+    this.load = plan.settings().load();
+    this.markerTimeout =
+        plan.settings().harnessFaults().isEmpty() ? MARKER_TIMEOUT : HARNESS_FAULT_MARKER_TIMEOUT;
+    this.timers = timers;
+    this.clock = clock;
+    plan.getProcesses(Role.WORKER)
+        .forEach(worker -> workers.put(worker.name(), connector.apply(worker.name())));
+  }
+
+  public LoadHistory getHistory() {
+    return history;
+  }
+
+  /** Fails unless every worker holds its reservations and connections. */
+  public CompletableFuture<Void> checkReady() {
+    return requestStatuses(STATUS_TIMEOUT, WorkerApi::getStatus)
+        .thenCompose(
+            replies -> {
+              for (WorkerStatus status : replies.values()) {
+                if (status.state() == WorkerStatus.State.CONNECTING
+                    && status.setupFailure() != null) {
+                  return CompletableFuture.failedFuture(
+                      new PermanentSetupException(status.setupFailure()));
+                }
+              }
+              replies.values().removeIf(status -> status.state() == WorkerStatus.State.CONNECTING);
+              List<String> waiting =
+                  workers.keySet().stream().filter(worker -> !replies.containsKey(worker)).toList();
+              return waiting.isEmpty()
+                  ? Futures.createCompleted()
+                  : CompletableFuture.failedFuture(
+                      new IOException("the workers " + waiting + " are not ready"));
+            });
+  }
+
+  /**
+   * Adopts the rate schedule of an earlier controller from the workers, and returns their position
+   * in it; 0 if the load has not started.
+   */
+  public CompletableFuture<Long> recoverPosition() {
+    return requestStatuses(STATUS_TIMEOUT, WorkerApi::getStatus)
+        .thenApply(
+            replies -> {
+              schedule =
+                  replies.values().stream()
+                      .map(WorkerStatus::rateSchedule)
+                      .max(Comparator.comparingInt(known -> known.changes().size()))
+                      .orElse(schedule);
+              // A clock ahead of any worker's would count slots as due that the worker never
+              // missed.
+              long elapsedMillis =
+                  replies.values().stream()
+                      .mapToLong(WorkerStatus::elapsedMillis)
+                      .filter(millis -> millis > 0)
+                      .min()
+                      .orElse(0);
+              return schedule.changes().stream()
+                  .mapToLong(RateSchedule.Change::elapsedMillis)
+                  .reduce(elapsedMillis, Math::max);
+            });
+  }
+
+  /**
+   * Starts the workers and the clock at {@code elapsedMillis}, and polls until {@link #stopLoad}.
+   */
+  CompletableFuture<Void> startLoad(long elapsedMillis) {
+    running = true;
+    return startWorkers(workers.keySet(), () -> Math.max(elapsedMillis, clock.getMillis()))
+        .thenRun(
+            () -> {
+              clock.startAt(elapsedMillis);
+              Duration pollInterval = Duration.ofMillis(Math.max(250, 2L * workers.size()));
+              timers.superviseTask(
+                  timers.repeatUntil(
+                      pollInterval, () -> observeLoad().thenApply(unused -> !running)));
+            });
+  }
+
+  RateSchedule getSchedule() {
+    return schedule;
+  }
+
+  void setSchedule(RateSchedule newSchedule) {
+    boolean changed = !schedule.equals(newSchedule);
+    schedule = newSchedule;
+    if (changed && running) {
+      startWorkers(workers.keySet(), clock::getMillis);
+    }
+  }
+
+  /** Makes every later observation count from {@code newBaseline}. */
+  void setBaseline(LoadObservation newBaseline) {
+    baseline = newBaseline;
+  }
+
+  /** Returns the sums of the latest replies, without a request. */
+  public LoadObservation getKnownCounters() {
+    return createObservation(clock.getMillis(), 0, Map.of());
+  }
+
+  /** Requests every worker's counters, and starts the load on workers that were restarted. */
+  public CompletableFuture<LoadObservation> observeLoad() {
+    long millis = clock.getMillis();
+    return requestStatuses(STATUS_TIMEOUT, WorkerApi::getStatus)
+        .thenApply(
+            replies -> {
+              history.recordSample(clock.getMillis());
+              if (running) {
+                startWorkers(
+                    replies.entrySet().stream()
+                        .filter(
+                            reply ->
+                                reply.getValue().state() == WorkerStatus.State.READY
+                                    || !reply.getValue().rateSchedule().equals(schedule))
+                        .map(Map.Entry::getKey)
+                        .toList(),
+                    clock::getMillis);
+              }
+              return createObservation(millis, countDueSlots(millis), replies);
+            });
+  }
+
+  /**
+   * Records the marker {@link Marker#WINDOW_STEP}, and returns the counters at it. They are absent
+   * if a worker did not reply, because its older counters would credit the window with earlier
+   * writes.
+   */
+  public CompletableFuture<Optional<LoadObservation>> markWindowStart() {
+    long millis = clock.getMillis();
+    return requestStatuses(
+            markerTimeout,
+            worker ->
+                worker
+                    .markBefore(Marker.WINDOW_STEP)
+                    .thenCompose(
+                        status -> worker.markAfter(Marker.WINDOW_STEP).thenApply(unused -> status)))
+        .thenApply(
+            replies ->
+                replies.size() < workers.size()
+                    ? Optional.empty()
+                    : Optional.of(createObservation(millis, 0, replies)));
+  }
+
+  /**
+   * Runs {@code injection} between the two markers of {@code step}. A worker whose first reply is
+   * late may have taken its marker after the injection, so it gets no second marker and records
+   * none.
+   *
+   * @param injection takes the counters at the first marker, and returns whether it was confirmed;
+   *     without that, no marker is known to follow it
+   */
+  public CompletableFuture<Void> injectBetweenMarkers(
+      String step, Function<LoadObservation, CompletableFuture<Boolean>> injection) {
+    long millis = clock.getMillis();
+    return requestStatuses(markerTimeout, worker -> worker.markBefore(step))
+        .thenCompose(
+            replies ->
+                injection
+                    .apply(createObservation(millis, countDueSlots(millis), replies))
+                    .thenCompose(
+                        confirmed ->
+                            timers.collectConfirmations(
+                                confirmed ? replies.keySet() : Set.<String>of(),
+                                markerTimeout,
+                                worker -> getWorker(worker).markAfter(step)))
+                    .thenRun(() -> {}));
+  }
+
+  /**
+   * Lets every reachable worker drain and commit, and returns the counters of a load that was due
+   * until {@code endMillis}.
+   */
+  public CompletableFuture<LoadObservation> stopLoad(long endMillis) {
+    running = false;
+    return requestStatuses(load.timeout().plus(DRAIN_TIMEOUT), WorkerApi::stopLoad)
+        .thenApply(
+            replies -> {
+              history.recordSample(clock.getMillis());
+              return createObservation(endMillis, countDueSlots(endMillis), replies);
+            });
+  }
+
+  private LoadObservation createObservation(
+      long millis, long dueSlots, Map<String, WorkerStatus> replies) {
+    LoadObservation total = history.createObservation(millis, dueSlots, replies);
+    Map<String, Long> acknowledgedByNode = new TreeMap<>(total.acknowledgedByNode());
+    acknowledgedByNode.replaceAll((node, count) -> count - baseline.countAcknowledgedBy(node));
+    return new LoadObservation(
+        millis,
+        total.scheduled() - baseline.scheduled(),
+        total.sent() - baseline.sent(),
+        total.skipped() - baseline.skipped(),
+        total.stalled() - baseline.stalled(),
+        total.ledgerStallMillis() - baseline.ledgerStallMillis(),
+        acknowledgedByNode);
+  }
+
+  private long countDueSlots(long millis) {
+    return (long) schedule.computeSlotsThrough(load, TimeUnit.MILLISECONDS.toNanos(millis));
+  }
+
+  private CompletableFuture<Map<String, WorkerStatus>> requestStatuses(
+      Duration timeout, Function<WorkerApi, CompletableFuture<WorkerStatus>> request) {
+    return timers.collectReplies(
+        workers.keySet(),
+        timeout,
+        worker ->
+            request
+                .apply(getWorker(worker))
+                .thenApply(
+                    status -> {
+                      history.recordStatus(worker, status);
+                      return status;
+                    }));
+  }
+
+  private CompletableFuture<?> startWorkers(Collection<String> names, LongSupplier elapsedMillis) {
+    return timers.collectConfirmations(
+        names,
+        STATUS_TIMEOUT,
+        name -> {
+          WorkerApi worker = getWorker(name);
+          CompletableFuture<Void> scheduled =
+              schedule.equals(RateSchedule.UNCHANGED)
+                  ? Futures.createCompleted()
+                  : worker.setRateSchedule(schedule);
+          return scheduled.thenCompose(unused -> worker.startLoad(elapsedMillis.getAsLong()));
+        });
+  }
+
+  private WorkerApi getWorker(String name) {
+    return Objects.requireNonNull(workers.get(name), name);
+  }
+}

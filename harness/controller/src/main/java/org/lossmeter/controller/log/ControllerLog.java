@@ -1,0 +1,79 @@
+package org.lossmeter.controller.log;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.lossmeter.common.Json;
+import org.lossmeter.controller.async.LoadClock;
+import org.lossmeter.controller.port.LedgerPort;
+
+/**
+ * The attempt's progress, as single-decree decisions of the ledger. A successor adopts every entry
+ * that its predecessors may have decided.
+ */
+public final class ControllerLog {
+  /** Separates these entries from the decisions of the ledger itself, such as its seal. */
+  private static final String KEY_PREFIX = "controller/";
+
+  private final LedgerPort ledger;
+  private final LoadClock clock;
+  private final Map<String, Entry> recovered = new TreeMap<>();
+
+  /** {@code millis} is the time of the proposal, which no time inside {@code value} exceeds. */
+  record Entry(long millis, JsonNode value) {}
+
+  public ControllerLog(LedgerPort ledger, LoadClock clock) {
+    this.ledger = ledger;
+    this.clock = clock;
+  }
+
+  /** Must complete before any other call. */
+  public CompletableFuture<Void> recoverEntries() {
+    return ledger
+        .recoverDecisions()
+        .thenAccept(
+            decisions ->
+                decisions.forEach(
+                    (name, bytes) -> {
+                      if (name.startsWith(KEY_PREFIX)) {
+                        recovered.put(
+                            name.substring(KEY_PREFIX.length()),
+                            Json.fromBytes(bytes, Entry.class));
+                      }
+                    }));
+  }
+
+  /** Returns the time of the predecessors' last entry, or 0. */
+  public long getRecoveredMillis() {
+    return recovered.values().stream().mapToLong(Entry::millis).max().orElse(0);
+  }
+
+  /** Returns the value that an earlier controller decided for {@code key}. */
+  public <T> Optional<T> findRecovered(LogKey<T> key) {
+    return Optional.ofNullable(recovered.get(key.name())).map(entry -> decodeValue(entry, key));
+  }
+
+  /** The result differs from {@code proposal} if an earlier proposal won. */
+  public <T> CompletableFuture<T> decideValue(LogKey<T> key, T proposal) {
+    Entry entry = new Entry(clock.getMillis(), Json.getMapper().valueToTree(proposal));
+    return ledger
+        .decideValue(KEY_PREFIX + key.name(), Json.toBytes(entry))
+        .thenApply(bytes -> decodeValue(Json.fromBytes(bytes, Entry.class), key));
+  }
+
+  /**
+   * Returns the recovered value of {@code key}, or else runs {@code task} and decides its result.
+   */
+  public <T> CompletableFuture<T> computeOnce(LogKey<T> key, Supplier<CompletableFuture<T>> task) {
+    return findRecovered(key)
+        .map(CompletableFuture::completedFuture)
+        .orElseGet(() -> task.get().thenCompose(value -> decideValue(key, value)));
+  }
+
+  private static <T> T decodeValue(Entry entry, LogKey<T> key) {
+    return Json.getMapper().convertValue(entry.value(), key.type());
+  }
+}

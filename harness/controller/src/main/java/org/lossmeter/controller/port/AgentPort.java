@@ -1,0 +1,30 @@
+package org.lossmeter.controller.port;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.lossmeter.common.Event;
+import org.lossmeter.control.AttemptStatus;
+import org.lossmeter.control.BoundStep;
+import org.lossmeter.recording.observation.StepEffect;
+
+/** One machine's {@link org.lossmeter.control.AgentApi} operations on the controller's attempt. */
+public interface AgentPort {
+  CompletableFuture<AttemptStatus> getAttempt();
+
+  CompletableFuture<Void> recordFaultStart();
+
+  CompletableFuture<Void> applyFault(BoundStep step);
+
+  CompletableFuture<Void> revertFaults(String idPrefix);
+
+  CompletableFuture<List<StepEffect>> listFaultEffects(String stepId);
+
+  CompletableFuture<Void> discardFrom(String deadProcess);
+
+  CompletableFuture<Void> runHook(String hook, Map<String, String> variables);
+
+  CompletableFuture<Void> finishWorkers();
+
+  CompletableFuture<List<Event>> readEvents();
+}

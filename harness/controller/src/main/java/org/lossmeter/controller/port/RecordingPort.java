@@ -1,0 +1,30 @@
+package org.lossmeter.controller.port;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.lossmeter.common.Event;
+import org.lossmeter.recording.SealEvidence;
+import org.lossmeter.recording.TrialRecord;
+
+/** Builds and stores the recording. Rows and outcomes never pass through the state machine. */
+public interface RecordingPort {
+  /** Replays the sealed streams, and keeps their outcomes and markers for the recording. */
+  CompletableFuture<Void> replayStreams(SealEvidence seal);
+
+  /**
+   * Reads every row of {@code node}, which replace those of an earlier call. Returns whether the
+   * node's log was readable.
+   */
+  CompletableFuture<Boolean> readRows(String node);
+
+  /**
+   * Stores the recording uncommitted, and returns its checksums.
+   *
+   * @param includeRows false if no read succeeded, so that the state and the log stay empty
+   */
+  CompletableFuture<String> stageRecording(
+      TrialRecord trial, List<Event> events, boolean includeRows);
+
+  /** Commits the recording that this controller or an earlier one staged. */
+  CompletableFuture<Void> commitRecording(String checksums);
+}

@@ -1,0 +1,224 @@
+package org.lossmeter.controller.round;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.controller.TrialContext;
+import org.lossmeter.controller.fault.FaultRun;
+import org.lossmeter.controller.fault.HarnessFaults;
+import org.lossmeter.controller.log.LogKey;
+import org.lossmeter.recording.Marker;
+import org.lossmeter.recording.observation.LoadObservation;
+import org.lossmeter.recording.observation.RoundObservation;
+import org.lossmeter.recording.observation.StepObservation;
+import org.lossmeter.recording.observation.UnplannedFault;
+import org.lossmeter.settings.FaultStep;
+
+/**
+ * The first part of a round: steady load, the markers, the fault's steps and the end of their
+ * effects.
+ */
+final class FaultStage {
+  private static final int MAX_WINDOW_REPEAT_COUNT = 2;
+
+  private final TrialContext context;
+  private final HarnessFaults harnessFaults;
+  private final FaultRun run;
+  private final HealthWatch health;
+  private final LoadWindow window;
+  private final LogKey<WindowCounters> windowKey;
+  private final LongConsumer injectionListener;
+  private WindowCounters counters = new WindowCounters(null, null);
+
+  /** The counters at the window's marker and at the marker of the first injection. */
+  record WindowCounters(@Nullable LoadObservation start, @Nullable LoadObservation end) {}
+
+  /** {@code injectionListener} gets a time just before the first injection. */
+  FaultStage(
+      TrialContext context,
+      String idPrefix,
+      String primary,
+      HarnessFaults harnessFaults,
+      LongConsumer injectionListener) {
+    this.context = context;
+    this.harnessFaults = harnessFaults;
+    this.health = new HealthWatch(context, primary);
+    this.window = new LoadWindow(context);
+    this.windowKey = new LogKey<>(idPrefix + "window", WindowCounters.class);
+    this.injectionListener = injectionListener;
+    this.run =
+        new FaultRun(
+            context,
+            idPrefix,
+            context.plan().settings().fault().steps(),
+            primary,
+            this::injectBetweenMarkers);
+    run.recoverSteps();
+  }
+
+  /** Returns whether this controller or an earlier one may have injected a step. */
+  boolean hasBegun() {
+    return run.hasBegun();
+  }
+
+  /**
+   * The load is steady from {@code steadyMillis}, and the first step is due at {@code dueMillis}.
+   */
+  CompletableFuture<RoundReport> runStage(long steadyMillis, long dueMillis) {
+    if (run.hasBegun()) {
+      return finishInterruptedFault();
+    }
+    return awaitFirstInjection(steadyMillis, dueMillis)
+        .thenCompose(
+            degradation ->
+                degradation.isEmpty() && run.hasInjection()
+                    ? injectFault()
+                    : withholdFault(degradation));
+  }
+
+  /**
+   * Runs everything before the first injection. Returns early, with a value, if the trial is
+   * degraded.
+   */
+  private CompletableFuture<Optional<List<UnplannedFault>>> awaitFirstInjection(
+      long steadyMillis, long dueMillis) {
+    long startMillis = Math.max(dueMillis, context.clock().getMillis());
+    CompletableFuture<Void> windowEnd =
+        window.runWindow(steadyMillis, startMillis + run.computeLeadingDuration().toMillis());
+    CompletableFuture<List<UnplannedFault>> degradation =
+        run.hasInjection() ? health.awaitDegradation() : new CompletableFuture<>();
+    return CompletableFuture.anyOf(degradation, context.clock().awaitTime(startMillis))
+        .thenCompose(
+            first -> {
+              health.stopWatching();
+              return degradation.isDone()
+                  ? degradation.thenApply(Optional::of)
+                  : run.runLeadingSteps()
+                      .thenCompose(unused -> windowEnd)
+                      .thenCompose(unused -> checkHealth(MAX_WINDOW_REPEAT_COUNT));
+            });
+  }
+
+  /** Repeats a window whose load fell short, up to {@code repeatCount} times. */
+  private CompletableFuture<Optional<List<UnplannedFault>>> checkHealth(int repeatCount) {
+    return health
+        .checkWindow(window.getStartCounters(context.clock().getMillis()))
+        .thenCompose(
+            loadFit ->
+                health
+                    .checkCluster()
+                    .thenCompose(
+                        degradation -> {
+                          if (loadFit || degradation.isPresent()) {
+                            return CompletableFuture.completedFuture(degradation);
+                          }
+                          return repeatCount == 0
+                              ? CompletableFuture.completedFuture(Optional.of(List.of()))
+                              : window
+                                  .repeatWindow()
+                                  .thenCompose(unused -> checkHealth(repeatCount - 1));
+                        }));
+  }
+
+  private CompletableFuture<RoundReport> withholdFault(Optional<List<UnplannedFault>> degradation) {
+    boolean degraded = degradation.isPresent() && run.hasInjection();
+    window.cancelMarker();
+    if (degraded) {
+      harnessFaults.cancelPendingFaults();
+    }
+    LoadObservation start = health.getIntervalStart();
+    return run.collectObservations()
+        .thenCombine(
+            context.workers().observeLoad(),
+            (steps, end) ->
+                new RoundReport(
+                    new RoundObservation(steps, true, null, start, end, end, null, null),
+                    degraded,
+                    degradation.orElse(List.of())));
+  }
+
+  private CompletableFuture<RoundReport> injectFault() {
+    context.monitor().saveObservations();
+    return CompletableFuture.allOf(context.agents().recordFaultStart(), run.saveFirstIntent())
+        .thenCompose(unused -> window.renewIfTooLong())
+        .thenCompose(unused -> run.runRemainingSteps())
+        .thenCompose(unused -> endEffects(true, run::liftEffects));
+  }
+
+  /** The remaining steps are dropped, because their timing is lost. */
+  private CompletableFuture<RoundReport> finishInterruptedFault() {
+    counters = context.log().findRecovered(windowKey).orElse(counters);
+    injectionListener.accept(run.getFirstInjectionMillis());
+    return endEffects(false, run::abandonSteps);
+  }
+
+  private CompletableFuture<RoundReport> endEffects(
+      boolean completed, Supplier<CompletableFuture<Void>> lift) {
+    harnessFaults.signalReferenceStep();
+    return harnessFaults
+        .awaitFailoverSteps()
+        .thenCompose(this::awaitReaction)
+        .thenCompose(
+            unused ->
+                CompletableFuture.allOf(lift.get(), harnessFaults.liftFailoverEffects())
+                    .handle((lifted, failure) -> failure == null))
+        .thenCompose(
+            confirmed -> {
+              Long effectsEndMillis = confirmed ? Long.valueOf(context.clock().getMillis()) : null;
+              return run.collectObservations()
+                  .thenApply(
+                      steps ->
+                          new RoundReport(
+                              new RoundObservation(
+                                  steps,
+                                  completed,
+                                  effectsEndMillis,
+                                  counters.start(),
+                                  counters.end(),
+                                  null,
+                                  null,
+                                  null),
+                              false,
+                              List.of()));
+            });
+  }
+
+  private CompletableFuture<Boolean> awaitReaction(List<StepObservation> harnessSteps) {
+    if (!run.hasOpenEffects() && harnessSteps.stream().allMatch(step -> step.endMillis() != null)) {
+      return CompletableFuture.completedFuture(true);
+    }
+    context.progress().setActivity("waiting for the failover tool to react");
+    return run.awaitReaction(
+        harnessSteps.stream()
+            .map(StepObservation::endMillis)
+            .filter(Objects::nonNull)
+            .reduce(0L, Math::max));
+  }
+
+  private CompletableFuture<Void> injectBetweenMarkers(
+      FaultStep step, Supplier<CompletableFuture<Boolean>> injection) {
+    context
+        .progress()
+        .setActivity("fault step " + step.name() + " (" + step.action().getLabel() + ")");
+    return context
+        .workers()
+        .injectBetweenMarkers(
+            step.name(),
+            marked -> {
+              if (counters.end() == null
+                  && StepObservation.injectsFault(step.action().getLabel())) {
+                counters = new WindowCounters(window.getStartCounters(marked.millis()), marked);
+                context.timers().superviseTask(context.log().decideValue(windowKey, counters));
+                injectionListener.accept(marked.millis());
+              }
+              if (step.name().equals(Marker.REFERENCE_STEP)) {
+                harnessFaults.signalReferenceStep();
+              }
+              return injection.get();
+            });
+  }
+}

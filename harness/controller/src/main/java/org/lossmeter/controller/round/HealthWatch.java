@@ -1,0 +1,181 @@
+package org.lossmeter.controller.round;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.Failures;
+import org.lossmeter.controller.TrialContext;
+import org.lossmeter.controller.async.Timers;
+import org.lossmeter.recording.observation.LoadObservation;
+import org.lossmeter.recording.observation.UnplannedFault;
+
+/** Detects that a trial is degraded before its fault, so that it can end and queue again. */
+final class HealthWatch {
+  private static final Duration LOAD_CHECK_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration CLUSTER_CHECK_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(10);
+
+  /** The shares of the scheduled writes that the verdict requires around the fault. */
+  private static final int MIN_OFFERED_PERCENT = 97;
+
+  private static final int MIN_ACKNOWLEDGED_PERCENT = 90;
+
+  private static final long HISTORY_MILLIS = 20_000;
+
+  /**
+   * Less shortfall within the history is only recorded, because the load may recover before the
+   * fault.
+   */
+  private static final long SUSTAINED_SHORTFALL_MILLIS = 12_000;
+
+  private final TrialContext context;
+  private final String primary;
+  private final CompletableFuture<List<UnplannedFault>> degradation = new CompletableFuture<>();
+  private final List<LoadObservation> history = new ArrayList<>();
+  private boolean stopped;
+
+  HealthWatch(TrialContext context, String primary) {
+    this.context = context;
+    this.primary = primary;
+  }
+
+  /**
+   * Checks the trial until {@link #stopWatching}, and completes if it is degraded. The result lacks
+   * what the role history and the counters show.
+   */
+  CompletableFuture<List<UnplannedFault>> awaitDegradation() {
+    repeatCheck(
+        LOAD_CHECK_INTERVAL,
+        () ->
+            context
+                .workers()
+                .observeLoad()
+                .thenApply(
+                    counters ->
+                        recordCounters(counters) || hasUnplannedPromotion()
+                            ? Optional.of(List.of())
+                            : Optional.empty()));
+    // A harness fault can make a healthy cluster look unreachable.
+    if (context.plan().settings().harnessFaults().isEmpty()) {
+      repeatCheck(CLUSTER_CHECK_INTERVAL, this::checkCluster);
+    }
+    return degradation;
+  }
+
+  void stopWatching() {
+    stopped = true;
+  }
+
+  /** Returns the counters at the start of the interval that the last load check covered. */
+  LoadObservation getIntervalStart() {
+    return history.isEmpty() ? LoadObservation.ZERO : history.get(0);
+  }
+
+  /**
+   * Returns whether the load since {@code windowStart}, which is null if it was not observed, is
+   * fit for the fault.
+   */
+  CompletableFuture<Boolean> checkWindow(@Nullable LoadObservation windowStart) {
+    if (!canQueueAgain() || windowStart == null) {
+      return CompletableFuture.completedFuture(!canQueueAgain());
+    }
+    return context
+        .workers()
+        .observeLoad()
+        .thenApply(
+            counters -> {
+              history.clear();
+              history.add(windowStart);
+              return !hasShortfall(windowStart, counters);
+            });
+  }
+
+  /**
+   * Returns a value, as {@link #awaitDegradation} does, if the cluster is not fit for the fault.
+   */
+  CompletableFuture<Optional<List<UnplannedFault>>> checkCluster() {
+    CompletableFuture<List<UnplannedFault>> replication =
+        context
+            .timers()
+            .callWithRetries(
+                "confirming replication",
+                context.getFailoverSettings().detectionTimeout(),
+                () ->
+                    context
+                        .timers()
+                        .awaitReply(context.cluster().confirmReplication(primary), REPLY_TIMEOUT))
+            .handle(
+                (unused, failure) ->
+                    failure == null
+                        ? List.of()
+                        : List.of(
+                            new UnplannedFault(
+                                UnplannedFault.Kind.REPLICATION_DOWN,
+                                primary,
+                                Failures.describeFailure(failure))));
+    return replication.thenApply(
+        faults ->
+            faults.isEmpty() && !hasUnplannedPromotion() ? Optional.empty() : Optional.of(faults));
+  }
+
+  private void repeatCheck(
+      Duration interval, Supplier<CompletableFuture<Optional<List<UnplannedFault>>>> check) {
+    Timers timers = context.timers();
+    timers.superviseTask(
+        timers
+            .awaitDelay(interval)
+            .thenCompose(
+                unused ->
+                    timers.repeatUntil(
+                        interval,
+                        () ->
+                            stopped
+                                ? CompletableFuture.completedFuture(true)
+                                : check
+                                    .get()
+                                    .thenApply(
+                                        faults -> {
+                                          faults.ifPresent(degradation::complete);
+                                          return faults.isPresent();
+                                        }))));
+  }
+
+  private boolean hasUnplannedPromotion() {
+    return context.monitor().getHistory().listPromotions(Long.MIN_VALUE, Long.MAX_VALUE).size() > 1;
+  }
+
+  /** Returns whether the load has fallen short for a sustained time without a planned cause. */
+  private boolean recordCounters(LoadObservation counters) {
+    history.removeIf(old -> counters.millis() - old.millis() > HISTORY_MILLIS);
+    history.add(counters);
+    long shortfallMillis =
+        IntStream.range(1, history.size())
+            .filter(index -> hasShortfall(history.get(index - 1), history.get(index)))
+            .mapToLong(index -> history.get(index).millis() - history.get(index - 1).millis())
+            .sum();
+    return shortfallMillis >= SUSTAINED_SHORTFALL_MILLIS
+        && context.plan().settings().harnessFaults().isEmpty();
+  }
+
+  private boolean hasShortfall(LoadObservation start, LoadObservation end) {
+    long scheduled = end.scheduled() - start.scheduled();
+    long expectedAcks = scheduled - (end.stalled() - start.stalled());
+    long acknowledged = end.countAcknowledgedBy(primary) - start.countAcknowledgedBy(primary);
+    return (end.countOffered() - start.countOffered()) * 100 < scheduled * MIN_OFFERED_PERCENT
+        || (canQueueAgain() && acknowledged * 100 < expectedAcks * MIN_ACKNOWLEDGED_PERCENT);
+  }
+
+  /**
+   * Only a campaign runs a trial again, and a planned harness fault would recur. Any other trial
+   * gets its fault on an overloaded database too, since it can still find a loss.
+   */
+  private boolean canQueueAgain() {
+    return !context.plan().labels().isEmpty()
+        && context.plan().settings().harnessFaults().isEmpty();
+  }
+}

@@ -1,0 +1,144 @@
+package org.lossmeter.controller.round;
+
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.controller.TrialContext;
+import org.lossmeter.controller.cluster.SettleCondition;
+import org.lossmeter.controller.fault.HarnessFaults;
+import org.lossmeter.controller.log.LogKey;
+import org.lossmeter.recording.observation.LoadObservation;
+import org.lossmeter.recording.observation.RoleObservation;
+import org.lossmeter.recording.observation.RoundObservation;
+
+/**
+ * One injection of the trial's fault under a running load, until the cluster has settled and its
+ * primary can be read.
+ */
+public final class Round {
+  /** How long clients may need to find a new primary, beyond {@code load.timeout}. */
+  private static final Duration RECONNECT_TIMEOUT = Duration.ofSeconds(2);
+
+  private final TrialContext context;
+  private final String idPrefix;
+  private final HarnessFaults harnessFaults;
+  private final FaultStage faultStage;
+  private @Nullable PromotionCounters promotionCounters;
+
+  /**
+   * Adopts what earlier controllers decided under {@code idPrefix}, which is unique in the attempt.
+   */
+  public Round(TrialContext context, String idPrefix, String primary, HarnessFaults harnessFaults) {
+    this.context = context;
+    this.idPrefix = idPrefix;
+    this.harnessFaults = harnessFaults;
+    this.faultStage =
+        new FaultStage(context, idPrefix, primary, harnessFaults, this::watchPromotions);
+  }
+
+  /** Returns the condition that must hold before the primary of {@code round} is read. */
+  public static SettleCondition createSettleCondition(
+      TrialContext context, RoundObservation round) {
+    Duration settleTime = context.getFailoverSettings().settleTime();
+    if (round.findFirstInjection().isEmpty()) {
+      return new SettleCondition(context, 0, Duration.ZERO);
+    }
+    return new SettleCondition(
+        context,
+        Objects.requireNonNullElseGet(round.effectsEndMillis(), context.clock()::getMillis),
+        settleTime);
+  }
+
+  /** Returns whether this controller or an earlier one may have injected a step. */
+  public boolean hasFaultBegun() {
+    return faultStage.hasBegun();
+  }
+
+  /**
+   * The load is steady from {@code steadyMillis}, and the first step is due at {@code dueMillis}.
+   */
+  public CompletableFuture<RoundReport> runFault(long steadyMillis, long dueMillis) {
+    return context
+        .log()
+        .computeOnce(
+            new LogKey<>(idPrefix + "end", RoundReport.class),
+            () -> faultStage.runStage(steadyMillis, dueMillis))
+        .thenApply(
+            report -> {
+              harnessFaults.signalReferenceStep();
+              report
+                  .observation()
+                  .findFirstInjection()
+                  .ifPresent(step -> watchPromotions(step.startMillis()));
+              if (promotionCounters != null) {
+                promotionCounters.updateCounters();
+              }
+              return report;
+            });
+  }
+
+  /**
+   * Waits until the cluster has settled and its primary has acknowledged writes, or that has timed
+   * out. Returns {@code report} with the counters at the last promotion.
+   */
+  public CompletableFuture<RoundReport> awaitSettled(RoundReport report) {
+    PromotionCounters counters = promotionCounters;
+    if (counters == null) {
+      return CompletableFuture.completedFuture(report);
+    }
+    context.progress().setActivity("waiting for the cluster to settle");
+    SettleCondition condition = createSettleCondition(context, report.observation());
+    return condition
+        .awaitSettled()
+        .thenCompose(
+            settled ->
+                settled
+                    ? awaitAcknowledgment(condition, counters)
+                    : CompletableFuture.completedFuture(false))
+        .thenCompose(
+            acknowledged -> {
+              counters.stopWatching();
+              return counters.updateCounters();
+            })
+        .thenApply(report::withPromotion);
+  }
+
+  private void watchPromotions(long faultMillis) {
+    if (promotionCounters == null) {
+      promotionCounters = new PromotionCounters(context, idPrefix + "promotion/", faultMillis);
+      promotionCounters.startWatching();
+    }
+  }
+
+  /**
+   * A primary may need {@code failover.deadline} for a replica to catch up, but only if one is
+   * reachable.
+   */
+  private CompletableFuture<Boolean> awaitAcknowledgment(
+      SettleCondition condition, PromotionCounters counters) {
+    long reconnectedMillis =
+        context.clock().getMillis()
+            + context.plan().settings().load().timeout().plus(RECONNECT_TIMEOUT).toMillis();
+    return context
+        .monitor()
+        .waitUntil(
+            context.getFailoverSettings().deadline(),
+            () -> {
+              CompletableFuture<LoadObservation> atPromotion = counters.updateCounters();
+              boolean acknowledged =
+                  atPromotion.isDone()
+                      && condition
+                          .findPrimary()
+                          .map(RoleObservation::node)
+                          .filter(
+                              node ->
+                                  context.workers().getKnownCounters().countAcknowledgedBy(node)
+                                      > atPromotion.join().countAcknowledgedBy(node))
+                          .isPresent();
+              return acknowledged
+                  || (context.monitor().listStatuses().size() <= 1
+                      && context.clock().getMillis() >= reconnectedMillis);
+            });
+  }
+}

@@ -1,0 +1,79 @@
+package org.lossmeter.controller.shell;
+
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.lossmeter.adapter.AdapterContext;
+import org.lossmeter.adapter.Adapters;
+import org.lossmeter.adapter.ClusterAdmin;
+import org.lossmeter.adapter.ManagerApi;
+import org.lossmeter.common.Endpoint;
+import org.lossmeter.control.AgentClient;
+import org.lossmeter.control.Credentials;
+import org.lossmeter.controller.port.AgentPort;
+import org.lossmeter.controller.port.ClusterPort;
+import org.lossmeter.controller.port.ControllerPorts;
+import org.lossmeter.controller.port.LedgerPort;
+import org.lossmeter.controller.port.RecordingPort;
+import org.lossmeter.ledger.LedgerSession;
+import org.lossmeter.load.WorkerApi;
+import org.lossmeter.network.Dialer;
+import org.lossmeter.network.EventLoops;
+import org.lossmeter.process.ProcessContext;
+import org.lossmeter.rpc.RpcClient;
+import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.ProcessConfiguration;
+import org.lossmeter.settings.Role;
+
+/** Connects the controller's ports to the attempt's real processes. */
+public final class ProcessPorts {
+  private ProcessPorts() {}
+
+  /** {@code controllerId} must be higher than that of every earlier controller process. */
+  public static ControllerPorts createPorts(
+      ProcessContext context, long controllerId, ControllerThread thread) throws IOException {
+    AttemptPlan plan = context.getPlan();
+    ProcessConfiguration configuration = context.getConfiguration();
+    Dialer dialer = context.getDialer();
+    LedgerSession ledger = LedgerSession.open(plan, dialer, controllerId);
+    EventLoopGroup group = EventLoops.createGroup(1, "rpc");
+    Credentials credentials =
+        Credentials.load(
+            Optional.ofNullable(configuration.credentialsDirectory()).map(Path::of).orElse(null));
+    Map<Endpoint, AgentClient> clients =
+        plan.getAgents().stream()
+            .collect(
+                Collectors.toMap(
+                    agent -> agent, agent -> new AgentClient(agent, credentials, group)));
+    Function<Endpoint, AgentClient> agents = agent -> Objects.requireNonNull(clients.get(agent));
+    ClusterAdmin admin =
+        Adapters.find(plan.settings().database().type())
+            .createClusterAdmin(AdapterContext.of(context));
+    ManagerApi manager =
+        RpcClient.create(ManagerApi.class, dialer, Role.FAILOVER_MANAGER.formatName(1), group)
+            .getProxy();
+    Path stagingDirectory = Path.of(configuration.dataDirectory(), "recording-" + controllerId);
+    return new ControllerPorts(
+        thread,
+        thread.confineReplies(LedgerPort.class, new RemoteLedger(ledger)),
+        thread.confineReplies(ClusterPort.class, new RemoteCluster(admin, manager)),
+        agent ->
+            thread.confineReplies(
+                AgentPort.class, new RemoteAgent(agents.apply(agent).getApi(), plan.attemptId())),
+        worker ->
+            thread.confineReplies(
+                WorkerApi.class,
+                RpcClient.create(WorkerApi.class, dialer, worker, group).getProxy()),
+        thread.confineReplies(
+            RecordingPort.class, new StoredRecording(plan, agents, ledger, stagingDirectory)),
+        new AgentProgress(
+            agents.apply(plan.getProcess(context.getName()).agent()).getApi(),
+            plan.attemptId(),
+            context.getEventLog()));
+  }
+}

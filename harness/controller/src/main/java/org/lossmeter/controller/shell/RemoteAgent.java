@@ -1,0 +1,67 @@
+package org.lossmeter.controller.shell;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.lossmeter.common.Event;
+import org.lossmeter.control.AgentApi;
+import org.lossmeter.control.AttemptStatus;
+import org.lossmeter.control.BoundStep;
+import org.lossmeter.controller.port.AgentPort;
+import org.lossmeter.recording.observation.StepEffect;
+
+/** An agent's RPC interface, bound to one attempt. */
+final class RemoteAgent implements AgentPort {
+  private final AgentApi agent;
+  private final String attemptId;
+
+  RemoteAgent(AgentApi agent, String attemptId) {
+    this.agent = agent;
+    this.attemptId = attemptId;
+  }
+
+  @Override
+  public CompletableFuture<AttemptStatus> getAttempt() {
+    return agent.getAttempt(attemptId);
+  }
+
+  @Override
+  public CompletableFuture<Void> recordFaultStart() {
+    return agent.recordFaultStart(attemptId);
+  }
+
+  @Override
+  public CompletableFuture<Void> applyFault(BoundStep step) {
+    return agent.applyFault(attemptId, step);
+  }
+
+  @Override
+  public CompletableFuture<Void> revertFaults(String idPrefix) {
+    return agent.revertFaults(attemptId, idPrefix);
+  }
+
+  @Override
+  public CompletableFuture<List<StepEffect>> listFaultEffects(String stepId) {
+    return agent.listFaultEffects(attemptId, stepId);
+  }
+
+  @Override
+  public CompletableFuture<Void> discardFrom(String deadProcess) {
+    return agent.discardFrom(attemptId, deadProcess);
+  }
+
+  @Override
+  public CompletableFuture<Void> runHook(String hook, Map<String, String> variables) {
+    return agent.runHook(attemptId, hook, variables);
+  }
+
+  @Override
+  public CompletableFuture<Void> finishWorkers() {
+    return agent.finishWorkers(attemptId);
+  }
+
+  @Override
+  public CompletableFuture<List<Event>> readEvents() {
+    return agent.readEvents(attemptId);
+  }
+}

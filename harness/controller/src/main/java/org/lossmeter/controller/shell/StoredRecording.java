@@ -1,0 +1,169 @@
+package org.lossmeter.controller.shell;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.lossmeter.common.Endpoint;
+import org.lossmeter.common.Event;
+import org.lossmeter.common.Polling;
+import org.lossmeter.control.AgentClient;
+import org.lossmeter.control.FinalRows;
+import org.lossmeter.controller.port.RecordingPort;
+import org.lossmeter.ledger.LedgerSession;
+import org.lossmeter.load.StreamReplay;
+import org.lossmeter.process.BlockingTasks;
+import org.lossmeter.recording.Recording;
+import org.lossmeter.recording.RecordingWriter;
+import org.lossmeter.recording.SealEvidence;
+import org.lossmeter.recording.TrialRecord;
+import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.Role;
+
+/**
+ * Builds a recording from the ledger and the final read, and makes it durable on a majority of the
+ * attempt's ledger machines. Calls come from one thread; futures complete on any.
+ */
+public final class StoredRecording implements RecordingPort {
+  private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(2);
+  private static final long RETRY_INTERVAL_MILLIS = 100;
+  private static final long COMMIT_TIMEOUT_SECONDS = 60;
+
+  /** How long the remaining machines may take once a majority has confirmed. */
+  private static final Duration MINORITY_TIMEOUT = Duration.ofSeconds(2);
+
+  private final AttemptPlan plan;
+  private final Function<Endpoint, AgentClient> agents;
+  private final List<AgentClient> ledgerMachines;
+  private final LedgerSession ledger;
+  private final Path stagingDirectory;
+  private CompletableFuture<StreamReplay> latestReplay =
+      CompletableFuture.completedFuture(new StreamReplay());
+  private CompletableFuture<FinalRows> latestRead =
+      CompletableFuture.failedFuture(new IllegalStateException("readRows was not called"));
+
+  public StoredRecording(
+      AttemptPlan plan,
+      Function<Endpoint, AgentClient> agents,
+      LedgerSession ledger,
+      Path stagingDirectory) {
+    this.plan = plan;
+    this.agents = agents;
+    this.ledgerMachines =
+        plan.getProcesses(Role.LEDGER).stream()
+            .map(node -> node.agent())
+            .distinct()
+            .map(agents)
+            .toList();
+    this.ledger = ledger;
+    this.stagingDirectory = stagingDirectory;
+  }
+
+  @Override
+  public CompletableFuture<Void> replayStreams(SealEvidence seal) {
+    StreamReplay replay = new StreamReplay();
+    CompletableFuture<Void> reads =
+        CompletableFuture.allOf(
+            seal.streams().stream()
+                .map(
+                    stream ->
+                        ledger.readStream(
+                            stream, entry -> replay.acceptEntry(stream.name(), entry)))
+                .toArray(CompletableFuture<?>[]::new));
+    latestReplay = reads.thenApply(unused -> replay);
+    return reads;
+  }
+
+  @Override
+  public CompletableFuture<Boolean> readRows(String node) {
+    latestRead = agents.apply(plan.getProcess(node).agent()).readRows(plan.attemptId(), node);
+    return latestRead.thenApply(FinalRows::logReadable);
+  }
+
+  @Override
+  public CompletableFuture<String> stageRecording(
+      TrialRecord trial, List<Event> events, boolean includeRows) {
+    CompletableFuture<StreamReplay> replay = latestReplay;
+    CompletableFuture<FinalRows> read = latestRead;
+    return BlockingTasks.callAsync(
+        () -> {
+          StreamReplay sealed = replay.join();
+          Recording recording =
+              includeRows
+                  ? assembleRecording(trial, events, sealed, read.join())
+                  : Recording.createInvalid(
+                      trial, events, sealed.buildOutcomes(), sealed.buildMarkers());
+          String checksums = RecordingWriter.writeFiles(recording, stagingDirectory);
+          retryUntilMajority(
+              "staging the recording",
+              agent -> agent.stageRecording(plan.attemptId(), stagingDirectory, checksums));
+          return checksums;
+        });
+  }
+
+  @Override
+  public CompletableFuture<Void> commitRecording(String checksums) {
+    return BlockingTasks.runAsync(
+        () ->
+            retryUntilMajority(
+                "committing the recording",
+                agent ->
+                    agent
+                        .getApi()
+                        .commitRecording(plan.attemptId(), checksums)
+                        .orTimeout(COMMIT_TIMEOUT_SECONDS, TimeUnit.SECONDS)));
+  }
+
+  private static Recording assembleRecording(
+      TrialRecord trial, List<Event> events, StreamReplay sealed, FinalRows rows) {
+    return new Recording(
+        rows.logPurged() ? trial.markLogPurged() : trial,
+        events,
+        sealed.buildOutcomes(),
+        sealed.buildMarkers(),
+        rows.state(),
+        rows.log());
+  }
+
+  /**
+   * {@code request} has its own timeout, so that a large transfer continues while it progresses.
+   */
+  private void retryUntilMajority(
+      String description, Function<AgentClient, CompletableFuture<Void>> request)
+      throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    while (true) {
+      List<CompletableFuture<Void>> replies = ledgerMachines.stream().map(request).toList();
+      CompletableFuture<Void> all =
+          CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new));
+      Polling.waitUntil(
+          Duration.ofNanos(Long.MAX_VALUE), () -> all.isDone() || hasMajority(replies));
+      if (hasMajority(replies)) {
+        Polling.waitUntil(MINORITY_TIMEOUT, all::isDone);
+        return;
+      }
+      try {
+        all.get();
+      } catch (ExecutionException e) {
+        if (System.nanoTime() - startNanos > RETRY_TIMEOUT.toNanos()) {
+          throw new IOException(
+              description + " succeeded on no majority of the ledger machines: " + e.getMessage(),
+              e);
+        }
+      }
+      Thread.sleep(RETRY_INTERVAL_MILLIS);
+    }
+  }
+
+  private static boolean hasMajority(List<CompletableFuture<Void>> replies) {
+    long confirmedCount =
+        replies.stream()
+            .filter(reply -> reply.isDone() && !reply.isCompletedExceptionally())
+            .count();
+    return 2 * confirmedCount > replies.size();
+  }
+}

@@ -1,0 +1,155 @@
+package org.lossmeter.controller;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.Event;
+import org.lossmeter.control.AttemptProgress;
+import org.lossmeter.control.AttemptStatus;
+import org.lossmeter.control.BoundStep;
+import org.lossmeter.control.ProcessStatus;
+import org.lossmeter.controller.async.Futures;
+import org.lossmeter.controller.port.AgentPort;
+import org.lossmeter.recording.observation.StepEffect;
+import org.lossmeter.settings.Action;
+import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.ProcessPlan;
+import org.lossmeter.settings.Role;
+import org.lossmeter.settings.Signal;
+
+/** Hosts every process. SIGKILL makes a node unreachable; the test scripts every other effect. */
+final class FakeAgent implements AgentPort {
+  /** The time of each injection, by step name. */
+  final Map<String, Long> appliedMillis = new TreeMap<>();
+
+  /** The time of each step's first reversal, by step name. */
+  final Map<String, Long> revertedMillis = new TreeMap<>();
+
+  final Set<String> exitedProcesses = new TreeSet<>();
+  boolean reachable = true;
+  boolean faultBegan;
+
+  /** Requests for this action never arrive. */
+  @Nullable Action droppedAction;
+
+  @Nullable AttemptProgress progress;
+  private final AttemptPlan plan;
+  private final FakeScheduler scheduler;
+  private final FakeCluster cluster;
+  private final List<BoundStep> steps = new ArrayList<>();
+
+  FakeAgent(AttemptPlan plan, FakeScheduler scheduler, FakeCluster cluster) {
+    this.plan = plan;
+    this.scheduler = scheduler;
+    this.cluster = cluster;
+  }
+
+  @Override
+  public CompletableFuture<AttemptStatus> getAttempt() {
+    List<ProcessStatus> processes =
+        plan.processes().stream()
+            .filter(
+                process ->
+                    process.role() != Role.DATABASE || plan.settings().database().cluster() == null)
+            .map(this::createStatus)
+            .toList();
+    return handleRequest(() -> {})
+        .thenApply(
+            unused ->
+                new AttemptStatus(
+                    true, progress, processes, null, Set.of(), 0, 0, faultBegan, List.of()));
+  }
+
+  @Override
+  public CompletableFuture<Void> recordFaultStart() {
+    return handleRequest(() -> faultBegan = true);
+  }
+
+  @Override
+  public CompletableFuture<Void> applyFault(BoundStep bound) {
+    if (bound.step().action() == droppedAction) {
+      return new CompletableFuture<>();
+    }
+    return handleRequest(
+        () -> {
+          steps.add(bound);
+          appliedMillis.put(bound.step().name(), scheduler.getMillis());
+          if (bound.step().signal() == Signal.KILL) {
+            bound.targets().forEach(cluster::removeNode);
+          }
+        });
+  }
+
+  @Override
+  public CompletableFuture<Void> revertFaults(String idPrefix) {
+    return handleRequest(
+        () ->
+            steps.stream()
+                .filter(bound -> bound.id().startsWith(idPrefix))
+                .forEach(
+                    bound ->
+                        revertedMillis.putIfAbsent(bound.step().name(), scheduler.getMillis())));
+  }
+
+  @Override
+  public CompletableFuture<List<StepEffect>> listFaultEffects(String stepId) {
+    return handleRequest(() -> {})
+        .thenApply(
+            unused ->
+                steps.stream()
+                    .filter(bound -> bound.id().equals(stepId))
+                    .flatMap(bound -> bound.targets().stream())
+                    .map(target -> StepEffect.ofProcess(target, 1))
+                    .toList());
+  }
+
+  @Override
+  public CompletableFuture<Void> discardFrom(String deadProcess) {
+    return handleRequest(() -> {});
+  }
+
+  @Override
+  public CompletableFuture<Void> runHook(String hook, Map<String, String> variables) {
+    return handleRequest(() -> {});
+  }
+
+  @Override
+  public CompletableFuture<Void> finishWorkers() {
+    return handleRequest(() -> {});
+  }
+
+  @Override
+  public CompletableFuture<List<Event>> readEvents() {
+    return handleRequest(() -> {}).thenApply(unused -> List.of());
+  }
+
+  private ProcessStatus createStatus(ProcessPlan process) {
+    boolean exited = exitedProcesses.contains(process.name());
+    return new ProcessStatus(
+        process.name(),
+        process.role(),
+        1,
+        process.address(),
+        "",
+        1,
+        !exited,
+        !exited,
+        exited ? 1 : 0,
+        false,
+        0,
+        0,
+        0);
+  }
+
+  private CompletableFuture<Void> handleRequest(Runnable action) {
+    return reachable
+        ? Futures.createCompleted().thenRun(action)
+        : CompletableFuture.failedFuture(new IOException("the agent refused the connection"));
+  }
+}

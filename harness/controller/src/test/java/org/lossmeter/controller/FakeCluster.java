@@ -1,0 +1,128 @@
+package org.lossmeter.controller;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.adapter.NodeStatus;
+import org.lossmeter.adapter.Position;
+import org.lossmeter.controller.async.Futures;
+import org.lossmeter.controller.port.ClusterPort;
+import org.lossmeter.recording.observation.ServerObservation;
+
+/** Nodes whose roles the test sets. A node without a status is unreachable. */
+final class FakeCluster implements ClusterPort {
+  final Set<String> stalledNodes = new TreeSet<>();
+  final Set<String> silentNodes = new TreeSet<>();
+  @Nullable IOException replicationFailure;
+  int confirmationCount;
+  boolean electing;
+  String version = "1";
+  private final Map<String, NodeStatus> statuses = new TreeMap<>();
+
+  FakeCluster() {
+    setPrimary("database-1", 1, "first");
+    setReplica("database-2", 1, "database-1");
+    setReplica("database-3", 1, "database-1");
+  }
+
+  void setPrimary(String node, long term, String processIdentity) {
+    setStatus(node, processIdentity, true, term, null);
+  }
+
+  /** A replica without an {@code upstream} is fenced. */
+  void setReplica(String node, long term, @Nullable String upstream) {
+    setStatus(node, "first", false, term, upstream);
+  }
+
+  /** Promotes {@code primary} and repoints every other reachable node. */
+  void electPrimary(String primary, long term) {
+    List.copyOf(statuses.keySet()).forEach(node -> setReplica(node, term, primary));
+    setPrimary(primary, term, "first");
+  }
+
+  void removeNode(String node) {
+    statuses.remove(node);
+  }
+
+  Optional<String> findPrimary() {
+    return statuses.values().stream().filter(NodeStatus::primary).map(NodeStatus::node).findFirst();
+  }
+
+  @Override
+  public CompletableFuture<Void> initializeCluster() {
+    return Futures.createCompleted();
+  }
+
+  @Override
+  public CompletableFuture<Void> confirmReplication(String primary) {
+    confirmationCount++;
+    return replicationFailure == null
+        ? Futures.createCompleted()
+        : CompletableFuture.failedFuture(replicationFailure);
+  }
+
+  @Override
+  public CompletableFuture<NodeStatus> getStatus(String node) {
+    NodeStatus status = statuses.get(node);
+    if (silentNodes.contains(node)) {
+      return new CompletableFuture<>();
+    }
+    return status == null
+        ? CompletableFuture.failedFuture(new IOException(node + " refused the connection"))
+        : CompletableFuture.completedFuture(status);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> isElectionUnderWay() {
+    return CompletableFuture.completedFuture(electing);
+  }
+
+  @Override
+  public CompletableFuture<ServerObservation> describeServer(String node) {
+    return CompletableFuture.completedFuture(new ServerObservation(node, version, new TreeMap<>()));
+  }
+
+  @Override
+  public CompletableFuture<Void> setApplyStalled(String node, boolean stalled) {
+    if (stalled) {
+      stalledNodes.add(node);
+    } else {
+      stalledNodes.remove(node);
+    }
+    return Futures.createCompleted();
+  }
+
+  @Override
+  public CompletableFuture<Void> requestSwitchover() {
+    return Futures.createCompleted();
+  }
+
+  @Override
+  public CompletableFuture<Void> prepareFinalRead(String node, Duration timeout) {
+    return Futures.createCompleted();
+  }
+
+  private void setStatus(
+      String node, String processIdentity, boolean primary, long term, @Nullable String upstream) {
+    Position position = new Position(term, 0);
+    statuses.put(
+        node,
+        new NodeStatus(
+            node,
+            processIdentity,
+            primary,
+            term,
+            upstream,
+            List.of(),
+            position,
+            position,
+            position));
+  }
+}

@@ -1,0 +1,210 @@
+package org.lossmeter.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.Endpoint;
+import org.lossmeter.common.Event;
+import org.lossmeter.control.AttemptProgress;
+import org.lossmeter.controller.async.Futures;
+import org.lossmeter.controller.port.ControllerPorts;
+import org.lossmeter.controller.port.LedgerPort;
+import org.lossmeter.controller.port.ProgressPort;
+import org.lossmeter.controller.port.RecordingPort;
+import org.lossmeter.controller.port.Scheduler;
+import org.lossmeter.recording.Invalidity;
+import org.lossmeter.recording.SealEvidence;
+import org.lossmeter.recording.TrialRecord;
+import org.lossmeter.recording.observation.Observations;
+import org.lossmeter.recording.observation.ReadObservation;
+import org.lossmeter.recording.observation.RoundObservation;
+import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.ProcessPlan;
+import org.lossmeter.settings.Role;
+import org.lossmeter.settings.SettingsLoader;
+import org.lossmeter.settings.TrialSettings;
+
+/**
+ * Runs a {@link TrialController} in virtual time. Set-up takes no time, so the scheduler's time is
+ * the load's. By default the primary is killed at 10 s of a 12 s load; detection takes 3 s,
+ * settling 5 s, and the deadline is 30 s.
+ */
+final class FakeTrial implements LedgerPort, RecordingPort, ProgressPort {
+  final FakeScheduler scheduler = new FakeScheduler();
+  final FakeCluster cluster = new FakeCluster();
+  final FakeWorker worker;
+  final FakeAgent agent;
+  final List<String> readNodes = new ArrayList<>();
+  final CompletableFuture<String> majorityLoss = new CompletableFuture<>();
+
+  /** Runs during each read, which takes 1 s. An exception fails the read. */
+  Runnable readListener = () -> {};
+
+  boolean streamsReplayed;
+  boolean rowsIncluded;
+  private final AttemptPlan plan;
+  private final Map<String, byte[]> decisions = new TreeMap<>();
+  private CompletableFuture<AttemptProgress> result = new CompletableFuture<>();
+  private Scheduler controllerScheduler = scheduler.replaceController();
+  private @Nullable TrialRecord stagedRecord;
+
+  FakeTrial(String... overrides) {
+    this(Map.of(), overrides);
+  }
+
+  /** {@code labels} is not empty for a trial of a campaign. */
+  FakeTrial(Map<String, String> labels, String... overrides) {
+    TrialSettings settings =
+        SettingsLoader.load(
+            null,
+            Stream.concat(
+                    Stream.of(
+                        "seed=1",
+                        "load.workers=1",
+                        "load.rate=1000",
+                        "load.duration=12s",
+                        "fault.at=10s",
+                        "failover.detection_timeout=3s",
+                        "failover.settle_time=5s",
+                        "failover.deadline=30s"),
+                    Stream.of(overrides))
+                .toList(),
+            2);
+    Endpoint unusedAddress = new Endpoint("fake.invalid", 1);
+    List<ProcessPlan> processes =
+        Stream.of(Role.values())
+            .flatMap(
+                role ->
+                    IntStream.rangeClosed(1, settings.countProcesses(role))
+                        .mapToObj(
+                            number ->
+                                new ProcessPlan(
+                                    role.formatName(number),
+                                    role,
+                                    number,
+                                    unusedAddress,
+                                    unusedAddress)))
+            .toList();
+    plan = new AttemptPlan("attempt", "token", labels, settings, processes, List.of(), 0);
+    worker = new FakeWorker(scheduler, cluster, settings.load());
+    agent = new FakeAgent(plan, scheduler, cluster);
+  }
+
+  void runAt(long millis, Runnable action) {
+    scheduler.runAt(millis, action);
+  }
+
+  void electAt(long millis, String node, long term) {
+    runAt(millis, () -> cluster.electPrimary(node, term));
+  }
+
+  /** Starts a controller, which replaces the running one. */
+  void startController() {
+    controllerScheduler = scheduler.replaceController();
+    result =
+        new TrialController(
+                plan,
+                new ControllerPorts(
+                    controllerScheduler,
+                    this,
+                    cluster,
+                    endpoint -> agent,
+                    name -> worker,
+                    this,
+                    this))
+            .runAttempt();
+  }
+
+  /** Runs the attempt, which must end with a committed recording. */
+  TrialRecord runToRecording() {
+    assertThat(runAttempt().abort()).isNull();
+    return Objects.requireNonNull(stagedRecord);
+  }
+
+  RoundObservation runRound() {
+    runToRecording();
+    return getObservations().rounds().get(0);
+  }
+
+  Invalidity runToAbort() {
+    return Objects.requireNonNull(runAttempt().abort());
+  }
+
+  Observations getObservations() {
+    return Objects.requireNonNull(Objects.requireNonNull(stagedRecord).observations());
+  }
+
+  ReadObservation getRead() {
+    return Objects.requireNonNull(getObservations().rounds().get(0).read());
+  }
+
+  @Override
+  public CompletableFuture<Map<String, byte[]>> recoverDecisions() {
+    return CompletableFuture.completedFuture(new TreeMap<>(decisions));
+  }
+
+  @Override
+  public CompletableFuture<byte[]> decideValue(String key, byte[] proposal) {
+    return CompletableFuture.completedFuture(decisions.computeIfAbsent(key, unused -> proposal));
+  }
+
+  @Override
+  public CompletableFuture<SealEvidence> sealStreams() {
+    return CompletableFuture.completedFuture(new SealEvidence(1, List.of(), 10_000, 0));
+  }
+
+  @Override
+  public CompletableFuture<String> awaitMajorityLoss() {
+    return majorityLoss;
+  }
+
+  @Override
+  public CompletableFuture<Void> replayStreams(SealEvidence seal) {
+    streamsReplayed = true;
+    return Futures.createCompleted();
+  }
+
+  @Override
+  public CompletableFuture<Boolean> readRows(String node) {
+    readNodes.add(node);
+    CompletableFuture<Void> finished = new CompletableFuture<>();
+    controllerScheduler.scheduleTask(Duration.ofSeconds(1), () -> finished.complete(null));
+    return finished.thenRun(readListener).thenApply(unused -> true);
+  }
+
+  @Override
+  public CompletableFuture<String> stageRecording(
+      TrialRecord trial, List<Event> events, boolean includeRows) {
+    stagedRecord = trial;
+    rowsIncluded = includeRows;
+    return CompletableFuture.completedFuture("checksums");
+  }
+
+  @Override
+  public CompletableFuture<Void> commitRecording(String checksums) {
+    return Futures.createCompleted();
+  }
+
+  @Override
+  public void publishProgress(AttemptProgress progress) {
+    agent.progress = progress;
+  }
+
+  @Override
+  public void recordEvent(String kind, String node, Map<String, String> details) {}
+
+  private AttemptProgress runAttempt() {
+    startController();
+    scheduler.runUntil(() -> result.isDone());
+    return result.join();
+  }
+}

@@ -1,0 +1,191 @@
+package org.lossmeter.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.recording.StepEvidence;
+import org.lossmeter.recording.observation.RoundObservation;
+import org.lossmeter.recording.observation.StepEffect;
+import org.lossmeter.recording.observation.StepObservation;
+
+class FaultStepsTest {
+  private static final String KILL = "{name: fault, action: signal, signal: kill, target: primary}";
+  private static final String STALL =
+      "{name: stall, action: link-stall, target: database-2, peers: peers}";
+  private static final String WAIT = "{action: wait, until: promotion, duration: 8s}";
+  private static final String RESTART = "{name: restart, action: restart, target: primary}";
+
+  @Test
+  void openEffectLastsUntilThePromotion() {
+    FakeTrial trial = createTrial("{action: apply-stall, target: replicas}", STALL, KILL);
+    trial.runAt(20_000, () -> assertThat(trial.cluster.stalledNodes).hasSize(2));
+    trial.electAt(20_000, "database-3", 2);
+
+    RoundObservation round = trial.runRound();
+
+    assertThat(trial.cluster.stalledNodes).isEmpty();
+    assertThat(trial.agent.revertedMillis.get("stall"))
+        .isBetween(20_000L, 20_200L)
+        .isEqualTo(round.effectsEndMillis());
+    assertThat(trial.getRead().startMillis()).isGreaterThanOrEqualTo(25_000);
+  }
+
+  @Test
+  void earlierPromotionDoesNotEndTheEffectOfALaterStep() {
+    FakeTrial trial = createTrial(KILL, "{action: wait, duration: 5s}", STALL);
+    trial.electAt(13_000, "database-2", 2);
+
+    trial.runToRecording();
+
+    assertThat(trial.agent.revertedMillis.get("stall"))
+        .as("failover.deadline after the step")
+        .isEqualTo(45_000);
+  }
+
+  @Test
+  void earlierPromotionDoesNotSatisfyALaterWait() {
+    FakeTrial trial = createTrial(KILL, WAIT, WAIT, "{action: wait, duration: 3s}", STALL, WAIT);
+    trial.electAt(13_000, "database-2", 2);
+    trial.electAt(23_000, "database-3", 3);
+
+    assertThat(trial.runRound().steps())
+        .extracting(StepObservation::detail)
+        .containsExactly(
+            "",
+            "database-2 was promoted",
+            "no promotion within 8s",
+            "waited 3s",
+            "",
+            "no promotion within 8s");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"builtin", "external"})
+  void restartOfThePrimaryIsNoReaction(String manager) {
+    FakeTrial trial =
+        new FakeTrial(
+            "failover.manager=" + manager, "fault.steps=" + List.of(STALL, KILL, RESTART));
+    trial.runAt(11_000, () -> trial.cluster.setPrimary("database-1", 1, "second"));
+    trial.electAt(25_000, "database-3", 2);
+
+    trial.runToRecording();
+
+    assertThat(trial.agent.revertedMillis.get("stall")).isBetween(25_000L, 25_200L);
+    assertThat(trial.readNodes).containsExactly("database-3");
+  }
+
+  @Test
+  void openEffectLastsWhileARestartedNodeIsASecondPrimary() {
+    FakeTrial trial = createTrial(STALL, KILL, WAIT, RESTART);
+    trial.electAt(13_000, "database-3", 2);
+    trial.runAt(14_000, () -> trial.cluster.setPrimary("database-1", 1, "second"));
+    trial.runAt(30_000, () -> trial.cluster.setReplica("database-1", 2, "database-3"));
+
+    trial.runToRecording();
+
+    assertThat(trial.agent.revertedMillis.get("stall")).isBetween(35_000L, 35_200L);
+  }
+
+  @Test
+  void timedApplyStallDoesNotEndAnOverlappingOne() {
+    FakeTrial trial =
+        createTrial(
+            "{action: apply-stall, target: replicas, duration: 1s}",
+            "{action: apply-stall, target: database-2}",
+            KILL);
+    trial.runAt(12_000, () -> assertThat(trial.cluster.stalledNodes).containsExactly("database-2"));
+
+    trial.runToRecording();
+
+    assertThat(trial.cluster.stalledNodes).isEmpty();
+  }
+
+  @Test
+  void timedEffectOutlastsThePromotion() {
+    FakeTrial trial =
+        createTrial("{name: fault, action: link-stall, target: primary, duration: 1m}");
+    trial.electAt(13_000, "database-3", 2);
+
+    assertThat(trial.runRound().effectsEndMillis()).isEqualTo(70_000);
+  }
+
+  @Test
+  void effectsEndAfterAHarnessFaultOnTheFailoverManager() {
+    FakeTrial trial =
+        new FakeTrial(
+            "harness_faults=[{at: 8s, steps: [{action: signal, signal: stop, target: failover-manager, duration: 1m}]}]");
+    trial.electAt(71_000, "database-3", 2);
+
+    assertThat(trial.runRound().effectsEndMillis()).isEqualTo(68_000);
+    assertThat(trial.readNodes).containsExactly("database-3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {13_000, 20_000})
+  void stepIsSkippedIfTheWaitSawAPromotion(long promotionMillis) {
+    FakeTrial trial =
+        createTrial(
+            KILL, WAIT, "{name: restart, action: restart, target: primary, unless: promotion}");
+    trial.electAt(promotionMillis, "database-2", 2);
+    boolean expectedSkip = promotionMillis < 18_000;
+
+    assertThat(trial.runRound().steps().get(2).status())
+        .isEqualTo(expectedSkip ? StepObservation.Status.SKIPPED : StepObservation.Status.APPLIED);
+    assertThat(trial.agent.appliedMillis.containsKey("restart")).isNotEqualTo(expectedSkip);
+  }
+
+  @Test
+  void injectionAfterASwitchoverWaitsForItsPromotion() {
+    FakeTrial trial = createTrial("{action: switchover}", KILL);
+    trial.electAt(12_000, "database-2", 2);
+
+    trial.runToRecording();
+
+    assertThat(trial.agent.appliedMillis.get("fault")).isBetween(12_000L, 12_200L);
+  }
+
+  @Test
+  void hookThatChangesNothingIsNotEffective() {
+    FakeTrial trial =
+        createTrial("{action: external, hook: noop, targets: [replica-1, failover-manager]}", KILL);
+    trial.electAt(13_000, "database-2", 2);
+
+    assertThat(trial.runToRecording().faultEvidence().steps())
+        .extracting(StepEvidence::effective)
+        .containsExactly(false, true);
+  }
+
+  @Test
+  void externalStepOnTheFailoverManagerIsObservedThroughItsAgent() {
+    FakeTrial trial =
+        createTrial(
+            "{action: external, hook: kill, target: failover-manager}",
+            "{action: wait, duration: 1s}",
+            KILL);
+    trial.runAt(10_500, () -> trial.agent.exitedProcesses.add("failover-manager"));
+
+    assertThat(trial.runRound().steps().get(0).effects())
+        .containsExactly(StepEffect.ofProcess("failover-manager", 1));
+  }
+
+  @Test
+  void unconfirmedHealGetsNoSecondMarkerAndEndsNoEffect() {
+    FakeTrial trial = createTrial(STALL, KILL, WAIT, "{name: heal, action: heal}");
+    trial.runAt(11_000, () -> trial.agent.reachable = false);
+    trial.electAt(13_000, "database-3", 2);
+
+    RoundObservation round = trial.runRound();
+
+    assertThat(round.steps().get(3).status()).isEqualTo(StepObservation.Status.UNCONFIRMED);
+    assertThat(round.steps().get(3).detail()).endsWith("did not confirm the heal");
+    assertThat(trial.worker.closedMarkers).contains("fault").doesNotContain("heal");
+    assertThat(round.effectsEndMillis()).isNull();
+  }
+
+  private static FakeTrial createTrial(String... steps) {
+    return new FakeTrial("fault.steps=" + List.of(steps));
+  }
+}

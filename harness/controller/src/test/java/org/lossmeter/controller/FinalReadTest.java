@@ -1,0 +1,178 @@
+package org.lossmeter.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.recording.Invalidity;
+import org.lossmeter.recording.Reason;
+import org.lossmeter.recording.TrialRecord;
+import org.lossmeter.recording.observation.UnplannedFault;
+import org.lossmeter.rules.trial.RoleHistory;
+
+class FinalReadTest {
+  private final FakeTrial trial = new FakeTrial();
+
+  @Test
+  void waitsForASecondPromotionWithinTheSettleTime() {
+    trial.electAt(13_000, "database-2", 2);
+    trial.electAt(17_000, "database-3", 3);
+
+    assertThat(trial.runRound().promotion().millis()).isBetween(17_000L, 17_200L);
+    assertThat(trial.readNodes).containsExactly("database-3");
+    assertThat(trial.getRead().startMillis()).isBetween(22_000L, 22_200L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"builtin", "external"})
+  void waitsForAnElectionThatIsUnderWay(String manager) {
+    FakeTrial electing = new FakeTrial("failover.manager=" + manager);
+    electing.electAt(13_000, "database-2", 2);
+    electing.runAt(
+        15_000,
+        () -> {
+          electing.cluster.setReplica("database-3", 3, null);
+          electing.cluster.electing = true;
+        });
+    electing.electAt(30_000, "database-3", 3);
+    electing.runAt(30_000, () -> electing.cluster.electing = false);
+
+    electing.runToRecording();
+
+    assertThat(electing.readNodes).containsExactly("database-3");
+  }
+
+  @Test
+  void readsAFormerPrimaryOfALowerTermAndRecordsItsSuccessor() {
+    trial.electAt(13_000, "database-2", 2);
+    trial.runAt(
+        15_000,
+        () -> {
+          trial.cluster.removeNode("database-2");
+          trial.cluster.setPrimary("database-1", 1, "second");
+        });
+
+    assertThat(trial.runToRecording().invalidity()).isNull();
+    assertThat(trial.readNodes).containsExactly("database-1");
+    assertThat(
+            new RoleHistory(trial.getObservations().roles()).listSuccession(10_000, Long.MAX_VALUE))
+        .containsExactly("database-1", "database-2", "database-1");
+  }
+
+  @Test
+  void twoWritableNodesOfDifferentTermsAreNotRead() {
+    trial.electAt(13_000, "database-2", 2);
+    trial.runAt(15_000, () -> trial.cluster.setPrimary("database-1", 1, "second"));
+
+    assertOutcomesRecordedWith(trial, Reason.MULTIPLE_PRIMARIES);
+    assertThat(trial.readNodes).isEmpty();
+  }
+
+  @Test
+  void primaryThatReturnsWhileARequestToItHangsIsSeen() {
+    trial.runAt(10_001, () -> trial.cluster.silentNodes.add("database-1"));
+    trial.electAt(13_000, "database-2", 2);
+    trial.runAt(
+        14_000,
+        () -> {
+          trial.cluster.silentNodes.clear();
+          trial.cluster.setPrimary("database-1", 1, "first");
+        });
+
+    assertOutcomesRecordedWith(trial, Reason.MULTIPLE_PRIMARIES);
+  }
+
+  @Test
+  void repeatsAReadThatAPromotionOverlapped() {
+    trial.electAt(13_000, "database-2", 2);
+    trial.readListener = () -> trial.cluster.electPrimary("database-3", 3);
+
+    trial.runToRecording();
+
+    assertThat(trial.readNodes).containsExactly("database-2", "database-3");
+    assertThat(trial.getRead().node()).isEqualTo("database-3");
+  }
+
+  @Test
+  void failsIfThePrimaryRestartsDuringEveryRead() {
+    trial.electAt(13_000, "database-2", 2);
+    trial.readListener =
+        () -> trial.cluster.setPrimary("database-2", 2, "process " + trial.readNodes.size());
+
+    assertOutcomesRecordedWith(trial, Reason.FINAL_READ_FAILED);
+  }
+
+  @Test
+  void failedReadNamesItsCause() {
+    trial.electAt(13_000, "database-2", 2);
+    trial.readListener =
+        () -> {
+          throw new IllegalStateException("the table is missing");
+        };
+
+    assertThat(assertOutcomesRecordedWith(trial, Reason.FINAL_READ_FAILED).detail())
+        .endsWith("reading database-2 failed: the table is missing");
+  }
+
+  @Test
+  void missingPrimaryOfAnAttachedClusterIsNoHarnessFailure() {
+    FakeTrial attached =
+        new FakeTrial(
+            "database.type=postgresql",
+            "database.cluster=staging",
+            "failover.manager=external",
+            "fault.steps=[{action: external, hook: stop, target: primary}]");
+    attached.runAt(
+        10_001,
+        () ->
+            List.of("database-1", "database-2", "database-3")
+                .forEach(attached.cluster::removeNode));
+
+    assertOutcomesRecordedWith(attached, Reason.NO_PRIMARY);
+  }
+
+  @Test
+  void unreachableAgentOfReachableNodesIsNoHarnessFailure() {
+    trial.runAt(11_000, () -> trial.agent.reachable = false);
+
+    assertOutcomesRecordedWith(trial, Reason.NO_PRIMARY);
+  }
+
+  @Test
+  void lostMachineIsAHarnessFailure() {
+    trial.runAt(
+        11_000,
+        () -> {
+          trial.agent.reachable = false;
+          List.of("database-2", "database-3").forEach(trial.cluster::removeNode);
+        });
+
+    assertThat(assertOutcomesRecordedWith(trial, Reason.HARNESS_FAILED).cause())
+        .isEqualTo(Invalidity.Cause.AGENT_LOST);
+  }
+
+  @Test
+  void exitWithoutAStepIsAnUnplannedFault() {
+    trial.electAt(13_000, "database-2", 2);
+    trial.runAt(14_000, () -> trial.agent.exitedProcesses.add("database-3"));
+
+    trial.runToRecording();
+
+    assertThat(trial.getObservations().unplannedFaults())
+        .containsExactly(new UnplannedFault(UnplannedFault.Kind.EXITED, "database-3", ""));
+  }
+
+  private static Invalidity assertOutcomesRecordedWith(FakeTrial trial, Reason expectedReason) {
+    TrialRecord record = trial.runToRecording();
+    Invalidity invalidity = Objects.requireNonNull(record.invalidity());
+    assertThat(invalidity.reason()).isEqualTo(expectedReason);
+    assertThat(invalidity.beforeFault()).isFalse();
+    assertThat(record.seal()).isNotNull();
+    assertThat(trial.streamsReplayed).isTrue();
+    assertThat(trial.rowsIncluded).isFalse();
+    return invalidity;
+  }
+}

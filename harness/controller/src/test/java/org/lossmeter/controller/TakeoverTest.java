@@ -1,0 +1,135 @@
+package org.lossmeter.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.common.Json;
+import org.lossmeter.recording.TrialRecord;
+import org.lossmeter.recording.observation.NodeRole;
+import org.lossmeter.recording.observation.RoleObservation;
+import org.lossmeter.recording.observation.RoundObservation;
+import org.lossmeter.recording.observation.StepEffect;
+import org.lossmeter.recording.observation.StepObservation;
+import org.lossmeter.rules.trial.RoleHistory;
+import org.lossmeter.settings.Action;
+
+class TakeoverTest {
+  private static final String STEPS =
+      "fault.steps=[{name: stall, action: link-stall, target: database-2}, {name: fault, action: signal, signal: kill, target: primary},"
+          + " {name: hold, action: wait, duration: 4s}, {name: heal, action: heal}]";
+
+  @Test
+  void successorKeepsTheInjectedStepsAndHoldsTheirEffectsUntilThePromotion() {
+    FakeTrial trial = new FakeTrial(STEPS);
+    trial.runAt(12_000, trial::startController);
+    trial.electAt(20_000, "database-3", 2);
+
+    RoundObservation round = trial.runRound();
+
+    assertThat(round.completed()).isFalse();
+    assertThat(round.steps()).extracting(StepObservation::name).containsExactly("stall", "fault");
+    assertThat(round.steps().get(1).effects())
+        .containsExactly(StepEffect.ofProcess("database-1", 1));
+    assertThat(round.faultStart().millis()).isEqualTo(10_000);
+    assertThat(trial.agent.revertedMillis.get("stall")).isBetween(20_000L, 20_200L);
+    assertThat(trial.agent.appliedMillis)
+        .as("no step is repeated, and no node is restarted")
+        .isEqualTo(Map.of("stall", 10_000L, "fault", 10_000L));
+  }
+
+  @Test
+  void stopOfTheControllerDoesNotCountTowardsTheSettleTime() {
+    FakeTrial trial = new FakeTrial();
+    trial.electAt(13_000, "database-2", 2);
+    trial.runAt(14_000, () -> trial.scheduler.stopController(90_000));
+
+    trial.runToRecording();
+
+    assertThat(trial.getObservations().roles())
+        .filteredOn(role -> role.role() == NodeRole.UNOBSERVED)
+        .hasSize(3)
+        .allMatch(role -> role.millis() <= 14_000);
+    assertThat(trial.getRead().startMillis()).isGreaterThanOrEqualTo(95_000);
+  }
+
+  @Test
+  void takeoverAtAnyTimeInjectsOnceAndReadsTheSettledPrimary() {
+    for (long takeoverMillis = 105; takeoverMillis < 20_000; takeoverMillis += 300) {
+      FakeTrial trial = new FakeTrial(STEPS);
+      trial.runAt(takeoverMillis, trial::startController);
+      // A successor that starts within the window repeats it, which delays the fault.
+      long faultMillis =
+          takeoverMillis < 10_000 ? Math.max(10_000, takeoverMillis + 5_000) : 10_000;
+      trial.electAt(faultMillis + 3_000, "database-3", 2);
+
+      RoundObservation round = trial.runRound();
+
+      List<RoleObservation> roles = trial.getObservations().roles();
+      assertThat(round.completed())
+          .as("takeover at %d ms", takeoverMillis)
+          .isEqualTo(takeoverMillis < 10_000 || takeoverMillis > 14_000);
+      assertThat(round.steps().get(1).effects()).hasSize(1);
+      assertThat(round.faultStart().millis() - round.windowStart().millis()).isEqualTo(5_000);
+      assertThat(round.promotion().millis() - faultMillis).isBetween(2_900L, 3_300L);
+      assertThat(roles).extracting(RoleObservation::millis).isSorted();
+      assertThat(
+              new RoleHistory(roles)
+                  .findSettledPrimary(
+                      round.effectsEndMillis(), trial.getRead().startMillis(), 5_000)
+                  .map(RoleObservation::node))
+          .contains("database-3");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {2_005, 9_005})
+  void successorContinuesWithTheMeasuredRate(long takeoverMillis) {
+    FakeTrial trial = new FakeTrial("load.rate=auto");
+    trial.worker.capacity = 4_000;
+    trial.runAt(takeoverMillis, trial::startController);
+
+    long rate = trial.runToRecording().settings().at("/load/rate").asLong();
+
+    assertThat(rate).isBetween(1_000L, 4_000L);
+    assertThat(trial.getObservations().rounds().get(0).faultStart().sent())
+        .isBetween(rate * 99 / 10, rate * 101 / 10);
+  }
+
+  @Test
+  void successorObservesAFullWindowBeforeAnEarlyFault() {
+    FakeTrial trial = new FakeTrial("fault.at=2s");
+    trial.runAt(1_500, trial::startController);
+
+    RoundObservation round = trial.runRound();
+
+    assertThat(round.faultStart().millis() - round.windowStart().millis()).isEqualTo(5_000);
+  }
+
+  @Test
+  void successorReconnectsANodeThatAnInterruptedPowerCutLeftRunning() {
+    FakeTrial trial = new FakeTrial("fault.type=power-cut");
+    trial.agent.droppedAction = Action.POWER_CUT;
+    trial.runAt(10_500, trial::startController);
+
+    assertThat(trial.runRound().completed()).isFalse();
+    assertThat(trial.agent.revertedMillis).containsOnlyKeys("signal", "link-stall");
+  }
+
+  @Test
+  void equalInputsGiveAnEqualRecord() {
+    Supplier<TrialRecord> run =
+        () -> {
+          FakeTrial trial = new FakeTrial(STEPS);
+          trial.electAt(13_000, "database-3", 2);
+          trial.runAt(15_000, trial::startController);
+          return trial.runToRecording();
+        };
+
+    assertThat(Json.toBytes(run.get())).isEqualTo(Json.toBytes(run.get()));
+  }
+}

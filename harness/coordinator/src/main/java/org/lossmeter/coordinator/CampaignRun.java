@@ -1,0 +1,137 @@
+package org.lossmeter.coordinator;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import org.lossmeter.adapter.Adapters;
+import org.lossmeter.common.UsageException;
+import org.lossmeter.coordinator.attempt.AttemptContext;
+import org.lossmeter.coordinator.attempt.DataRetention;
+import org.lossmeter.coordinator.campaign.CampaignContext;
+import org.lossmeter.coordinator.campaign.CampaignEstimate;
+import org.lossmeter.coordinator.campaign.CampaignIdentity;
+import org.lossmeter.coordinator.campaign.CampaignLimits;
+import org.lossmeter.coordinator.campaign.CampaignPlan;
+import org.lossmeter.coordinator.campaign.CampaignScheduler;
+import org.lossmeter.coordinator.campaign.OutputLock;
+import org.lossmeter.coordinator.fleet.Fleet;
+import org.lossmeter.coordinator.fleet.Preflight;
+import org.lossmeter.coordinator.fleet.StoredAttempt;
+import org.lossmeter.report.CampaignResult;
+import org.lossmeter.settings.CampaignSettings;
+import org.lossmeter.settings.LocalConfiguration;
+
+/** Starts, resumes or estimates a campaign. */
+public final class CampaignRun {
+  private final CampaignPlan plan;
+  private final RunOptions options;
+  private final CampaignLimits limits;
+  private final Path directory;
+
+  public CampaignRun(CampaignSettings settings, RunOptions options, CampaignLimits limits) {
+    this.plan = CampaignPlan.of(settings);
+    this.options = options;
+    // Concurrent trials on an attached cluster would suffer each other's faults.
+    boolean attached =
+        plan.trials().stream().anyMatch(trial -> trial.settings().database().cluster() != null);
+    this.limits = attached ? new CampaignLimits(1, limits.deadline()) : limits;
+    this.directory = options.outputDirectory();
+  }
+
+  /** Describes the cores, disk and time needed. Starts no process and writes no file. */
+  public List<String> estimateCampaign() throws IOException {
+    plan.listRowSettings().forEach(Adapters::validateSettings);
+    if (options.fleet().isLocal()) {
+      return new CampaignEstimate(plan, List.of(Fleet.measureLocalMachine(directory)), limits)
+          .formatLines();
+    }
+    try (Fleet fleet = options.openFleet()) {
+      return new CampaignEstimate(plan, fleet.listAvailableMachines(), limits).formatLines();
+    }
+  }
+
+  /**
+   * Blocks until the campaign ends. With {@code resume}, continues the campaign in the output
+   * directory, or else the one on the agents, or else starts a new one.
+   *
+   * @throws UsageException if the campaign is refused
+   */
+  public CampaignResult runCampaign(boolean resume) throws IOException, InterruptedException {
+    String planDigest = plan.computeDigest();
+    Preflight.checkSettings(plan.listRowSettings(), options.fleet());
+    checkOutputDirectory(resume, planDigest);
+    OutputLock lock = OutputLock.acquire(directory);
+    try (lock) {
+      CampaignIdentity fresh = CampaignIdentity.generate(planDigest);
+      Optional<CampaignIdentity> saved = CampaignIdentity.readFrom(directory);
+      if (saved.isEmpty() && options.fleet().isLocal()) {
+        // Precedes the agent's files, so that the directory is resumable whenever it is not empty.
+        fresh.writeTo(directory);
+      }
+      try (Fleet fleet = options.openFleet()) {
+        Collection<StoredAttempt> stored = StoredAttempt.listAttempts(fleet).values();
+        CampaignIdentity identity =
+            resume
+                ? saved.or(() -> CampaignIdentity.findLatest(stored, planDigest)).orElse(fresh)
+                : fresh;
+        StoredAttempt.requireInactive(
+            stored.stream().filter(attempt -> !identity.ownsAttempt(attempt)));
+        if (identity.equals(fresh)) {
+          Preflight.checkMachines(
+              plan.listRowSettings(), fleet.listAvailableMachines(), options.log());
+          options.log().accept("Starting campaign " + identity.campaignId() + ".");
+        } else {
+          options.log().accept("Resuming the campaign of " + identity.startedAt() + ".");
+        }
+        return scheduleTrials(fleet, identity);
+      }
+    } catch (IOException | UncheckedIOException e) {
+      options
+          .log()
+          .accept(
+              "An I/O error stopped the campaign in "
+                  + directory
+                  + ". Fix its cause, then continue with --resume.");
+      throw e;
+    }
+  }
+
+  private CampaignResult scheduleTrials(Fleet fleet, CampaignIdentity identity)
+      throws IOException, InterruptedException {
+    identity.writeTo(directory);
+    fleet.claimAgents();
+    CampaignContext context =
+        new CampaignContext(
+            directory,
+            identity,
+            new AttemptContext(
+                fleet,
+                LocalConfiguration.load(options.fleet().localConfigurationFile()),
+                options.cancellation(),
+                options.log()),
+            new DataRetention(options.keepData(), options.dataBudgetBytes()));
+    return new CampaignScheduler(context, plan, limits).runTrials();
+  }
+
+  private void checkOutputDirectory(boolean resume, String planDigest) throws IOException {
+    OutputLock.requireUnlocked(directory);
+    Optional<CampaignIdentity> identity = CampaignIdentity.readFrom(directory);
+    if (!resume) {
+      OutputLock.requireEmpty(
+          directory, "choose another --output, or continue its campaign with --resume");
+    } else if (identity.isEmpty()) {
+      OutputLock.requireEmpty(directory, "it holds no campaign to resume");
+    } else if (!identity.get().planDigest().equals(planDigest)) {
+      throw new UsageException(
+          "cannot resume %s: it was started with other settings or another build of lossmeter"
+              .formatted(directory));
+    }
+    // An interrupted campaign's own data may fill the disk until the resumed one deletes it.
+    if (identity.isEmpty()) {
+      Preflight.checkLocalCapacity(plan.listRowSettings(), options.fleet(), directory);
+    }
+  }
+}

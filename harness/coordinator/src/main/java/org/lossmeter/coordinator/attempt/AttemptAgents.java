@@ -1,0 +1,167 @@
+package org.lossmeter.coordinator.attempt;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.Endpoint;
+import org.lossmeter.common.Event;
+import org.lossmeter.control.AgentApi;
+import org.lossmeter.control.AttemptProgress;
+import org.lossmeter.control.AttemptStatus;
+import org.lossmeter.control.Phase;
+import org.lossmeter.coordinator.fleet.Fleet;
+import org.lossmeter.coordinator.fleet.Replies;
+import org.lossmeter.coordinator.placement.Placement;
+import org.lossmeter.recording.Invalidity;
+import org.lossmeter.rpc.RpcException;
+import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.TrialSettings;
+
+/**
+ * Blocking operations on the agents of one attempt. Each runs on all its agents at once. A machine
+ * that fails to start, stop, read or delete an attempt gets no trial for a while.
+ */
+public final class AttemptAgents {
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration OPERATION_TIMEOUT = Duration.ofMinutes(3);
+  private static final Duration TRANSFER_TIMEOUT = Duration.ofMinutes(10);
+
+  /** A transfer occupies a thread, unlike every other operation. */
+  private static final int CONCURRENT_TRANSFERS = 8;
+
+  private final Fleet fleet;
+  private final String attemptId;
+  private final Collection<Endpoint> agents;
+
+  public AttemptAgents(Fleet fleet, String attemptId, Collection<Endpoint> agents) {
+    this.fleet = fleet;
+    this.attemptId = attemptId;
+    this.agents = agents;
+  }
+
+  public Replies<Void> stopAttempt(boolean keepData) {
+    return runOperation(agents, api -> api.stopAttempt(fleet.getGeneration(), attemptId, keepData));
+  }
+
+  public Replies<Void> deleteAttempt() {
+    return runOperation(agents, api -> api.deleteAttempt(fleet.getGeneration(), attemptId));
+  }
+
+  Replies<List<Endpoint>> prepareAttempt(TrialSettings settings, Placement placement) {
+    Replies<List<Endpoint>> replies =
+        fleet.callAgents(
+            agents,
+            OPERATION_TIMEOUT,
+            (agent, client) ->
+                client
+                    .getApi()
+                    .prepareAttempt(
+                        fleet.getGeneration(),
+                        attemptId,
+                        settings,
+                        AttemptPlans.countPorts(placement, agent)));
+    replies.failures().keySet().forEach(fleet::recordFailure);
+    return replies;
+  }
+
+  Replies<List<Endpoint>> listClusterNodes(TrialSettings settings) {
+    return runOperation(agents, api -> api.listClusterNodes(settings));
+  }
+
+  Replies<Void> sendPlan(Collection<Endpoint> recipients, AttemptPlan plan) {
+    return runOperation(recipients, api -> api.startAttempt(fleet.getGeneration(), plan));
+  }
+
+  /** Also renews the attempt's leases. */
+  Replies<AttemptStatus> pollStatuses() {
+    return callApi(agents, STATUS_TIMEOUT, api -> api.getAttempt(attemptId));
+  }
+
+  /** Returns the result of {@link AgentApi#awaitChange}, or null if the call failed. */
+  @Nullable Long awaitChange(Endpoint agent, long knownChangeCount) {
+    return callApi(
+            List.of(agent), STATUS_TIMEOUT, api -> api.awaitChange(attemptId, knownChangeCount))
+        .values()
+        .get(agent);
+  }
+
+  /** Leaves {@code invalidity} with the agents, for a later coordinator that adopts the attempt. */
+  Replies<Void> publishAbort(Invalidity invalidity) {
+    AttemptProgress progress =
+        new AttemptProgress(Phase.ABORTED, 0, 0, 0, 0, "", null, invalidity, null);
+    return callApi(agents, STATUS_TIMEOUT, api -> api.publishProgress(attemptId, progress));
+  }
+
+  Replies<Void> confirmExternalStep(String step) {
+    return callApi(agents, STATUS_TIMEOUT, api -> api.confirmExternalStep(attemptId, step));
+  }
+
+  /** Returns bytes by agent and process name. */
+  Map<Endpoint, Map<String, Long>> measureDiskUsage() {
+    return callApi(agents, OPERATION_TIMEOUT, api -> api.getDiskUsage(attemptId)).values();
+  }
+
+  List<Event> readEvents() {
+    return runOperation(agents, api -> api.readEvents(attemptId)).values().values().stream()
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  Replies<Void> fetchRecording(Endpoint source, Path directory) {
+    return recordErrors(
+        fleet.callAgents(
+            List.of(source),
+            TRANSFER_TIMEOUT,
+            (agent, client) -> client.fetchRecording(attemptId, directory)));
+  }
+
+  /** Gives each of several agents a subdirectory, because a moved controller has two logs. */
+  Replies<Void> fetchLogs(Path directory) {
+    Replies<Void> replies = new Replies<>(new HashMap<>(), new HashMap<>());
+    List<Endpoint> sources = List.copyOf(agents);
+    for (int first = 0; first < sources.size(); first += CONCURRENT_TRANSFERS) {
+      replies.addAll(
+          fleet.callAgents(
+              sources.subList(first, Math.min(first + CONCURRENT_TRANSFERS, sources.size())),
+              TRANSFER_TIMEOUT,
+              (agent, client) ->
+                  client.fetchLogs(
+                      attemptId,
+                      agents.size() == 1
+                          ? directory
+                          : directory.resolve(agent.host() + "-" + agent.port()))));
+    }
+    return recordErrors(replies);
+  }
+
+  private <T> Replies<T> runOperation(
+      Collection<Endpoint> recipients, Function<AgentApi, CompletableFuture<T>> request) {
+    return recordErrors(callApi(recipients, OPERATION_TIMEOUT, request));
+  }
+
+  /** Covers the errors that agents report. Heartbeats cover the agents that are unreachable. */
+  private <T> Replies<T> recordErrors(Replies<T> replies) {
+    replies
+        .failures()
+        .forEach(
+            (agent, failure) -> {
+              if (failure instanceof RpcException) {
+                fleet.recordFailure(agent);
+              }
+            });
+    return replies;
+  }
+
+  private <T> Replies<T> callApi(
+      Collection<Endpoint> recipients,
+      Duration timeout,
+      Function<AgentApi, CompletableFuture<T>> request) {
+    return fleet.callAgents(recipients, timeout, (agent, client) -> request.apply(client.getApi()));
+  }
+}

@@ -1,0 +1,81 @@
+package org.lossmeter.coordinator.attempt;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.apache.commons.io.FileUtils;
+import org.lossmeter.common.BuildInfo;
+import org.lossmeter.common.DurableFiles;
+import org.lossmeter.common.Event;
+import org.lossmeter.common.Json;
+import org.lossmeter.recording.Invalidity;
+import org.lossmeter.recording.Recording;
+import org.lossmeter.recording.RecordingWriter;
+import org.lossmeter.recording.TrialRecord;
+import org.lossmeter.report.TrialFiles;
+import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.ProcessPlan;
+import org.lossmeter.settings.TrialSettings;
+
+/**
+ * The content of {@code attempt.json}. It is durable before any process starts, so that a restarted
+ * coordinator can account for an attempt that no agent remembers.
+ *
+ * @param placement agent address by process name
+ */
+public record AttemptInfo(
+    String attemptId,
+    Map<String, String> labels,
+    TrialSettings settings,
+    Map<String, String> placement) {
+  private static final String FILE_NAME = "attempt.json";
+
+  public static AttemptInfo of(AttemptPlan plan) {
+    return new AttemptInfo(
+        plan.attemptId(),
+        plan.labels(),
+        plan.settings(),
+        plan.processes().stream()
+            .collect(Collectors.toMap(ProcessPlan::name, process -> process.agent().toString())));
+  }
+
+  public static Optional<AttemptInfo> readFrom(Path attemptDirectory) throws IOException {
+    return JsonFiles.readIfExists(attemptDirectory.resolve(FILE_NAME), AttemptInfo.class);
+  }
+
+  void writeTo(Path attemptDirectory) throws IOException {
+    Files.createDirectories(attemptDirectory);
+    JsonFiles.writeDurably(attemptDirectory.resolve(FILE_NAME), this);
+    DurableFiles.syncParent(attemptDirectory);
+  }
+
+  /** Writes the recording of an attempt whose controller committed none. */
+  public void writeInvalidRecording(
+      Path attemptDirectory, Invalidity invalidity, List<Event> events) throws IOException {
+    TrialRecord trial =
+        new TrialRecord(
+            TrialRecord.FORMAT_VERSION,
+            BuildInfo.getVersion(),
+            attemptId,
+            labels,
+            settings.fault().type(),
+            settings.seed(),
+            Json.fromBytes(Json.toBytes(settings), JsonNode.class),
+            placement,
+            invalidity,
+            /* seal= */ null,
+            /* faultEvidence= */ null,
+            /* failover= */ null,
+            /* load= */ null,
+            /* logReadable= */ false);
+    Path directory = attemptDirectory.resolve(TrialFiles.RECORDING);
+    FileUtils.deleteDirectory(directory.toFile());
+    RecordingWriter.commit(
+        directory, RecordingWriter.writeFiles(Recording.createInvalid(trial, events), directory));
+  }
+}

@@ -1,0 +1,206 @@
+package org.lossmeter.coordinator.attempt;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.Endpoint;
+import org.lossmeter.control.AttemptProgress;
+import org.lossmeter.control.AttemptStatus;
+import org.lossmeter.control.ProcessFailure;
+import org.lossmeter.coordinator.fleet.Replies;
+import org.lossmeter.coordinator.placement.Placer;
+import org.lossmeter.recording.Invalidity;
+import org.lossmeter.recording.Reason;
+import org.lossmeter.rpc.RpcException;
+import org.lossmeter.settings.AttemptPlan;
+
+/**
+ * Polls a running attempt's agents until it ends. Forwards operators' confirmations, and moves the
+ * controller if its machine is lost. Confined to the attempt's thread.
+ */
+final class AttemptMonitor {
+
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration CONTROLLER_TIMEOUT = Duration.ofSeconds(15);
+
+  private final AttemptContext context;
+  private final AttemptAgents agents;
+  private final AttemptState state;
+  private final Path directory;
+
+  private final Set<Endpoint> agentsWithOldPlan = new HashSet<>();
+  private final Set<String> reportedProcesses = new HashSet<>();
+  private AttemptPlan plan;
+  private long changeCount;
+  private @Nullable Long controllerMissingSinceMillis;
+  private @Nullable String announcedStep;
+
+  AttemptMonitor(
+      AttemptContext context,
+      AttemptAgents agents,
+      AttemptState state,
+      Path directory,
+      AttemptPlan plan) {
+    this.context = context;
+    this.agents = agents;
+    this.state = state;
+    this.directory = directory;
+    this.plan = plan;
+
+    if (plan.controllerGeneration() > 0) {
+      agentsWithOldPlan.addAll(plan.getAgents());
+    }
+  }
+
+  /**
+   * Blocks until the attempt ends, and returns why it is invalid if no recording can be fetched.
+   *
+   * @param stopped the result if the attempt is found stopped on its agents
+   */
+  Invalidity awaitEnd(Invalidity stopped, Consumer<AttemptProgress> listener)
+      throws IOException, InterruptedException {
+    AttemptDeadline deadline = new AttemptDeadline(plan.settings());
+    do {
+      AttemptPoll poll = pollStatuses();
+      reportFailures(poll);
+      AttemptProgress progress = state.getProgress();
+      if (progress != null) {
+        listener.accept(progress);
+        deadline.recordProgress(progress.sent(), Duration.ofMillis(state.getElapsedMillis()));
+        if (progress.abort() != null) {
+          return progress.abort();
+        }
+      }
+      Optional<Invalidity> completion = poll.findCompletion();
+      if (completion.isPresent()) {
+        return completion.get();
+      }
+      Optional<ProcessFailure> failure = poll.findFatalFailure();
+      if (failure.isPresent()) {
+        context.fleet().recordFailure(plan.getProcess(failure.get().name()).agent());
+        return new Invalidity(Reason.HARNESS_FAILED, failure.get().description());
+      }
+      List<Endpoint> activeAgents = poll.listActiveAgents();
+      if (activeAgents.isEmpty() && !poll.statuses().isEmpty()) {
+        return stopped;
+      }
+      Duration timeout = deadline.computeTimeout();
+      if (state.getElapsedMillis() > timeout.toMillis()) {
+        return poll.explainMissedDeadline(timeout);
+      }
+      forwardConfirmation();
+      superviseController(activeAgents, poll.lostAgents());
+      distributePlan(activeAgents);
+    } while (awaitNextPoll());
+    return Interruptions.createInvalidity(context.cancellation().getCause());
+  }
+
+  /** Keeps the processes alive and {@code processes.json} current until the run is cancelled. */
+  void holdProcesses() throws IOException, InterruptedException {
+    while (!context.cancellation().await(POLL_INTERVAL)) {
+      pollStatuses();
+    }
+  }
+
+  AttemptPoll pollStatuses() throws IOException {
+    Replies<AttemptStatus> replies = agents.pollStatuses();
+    context.fleet().requireControl();
+    state.recordStatuses(replies.values(), AttemptPlans.getControllerAgent(plan));
+    Set<Endpoint> lostAgents = new LinkedHashSet<>();
+    replies
+        .values()
+        .forEach(
+            (agent, status) -> {
+              if (!status.active()) {
+                lostAgents.add(agent);
+              }
+            });
+    replies
+        .failures()
+        .forEach(
+            (agent, failure) -> {
+              // An agent that came back with an empty disk refuses the poll.
+              if (failure instanceof RpcException || context.fleet().isLost(agent)) {
+                lostAgents.add(agent);
+              }
+            });
+    return new AttemptPoll(plan, state.getPhase(), replies.values(), lostAgents);
+  }
+
+  boolean hasControllerMoved() {
+    return plan.controllerGeneration() > 0;
+  }
+
+  /** A fatal failure appears in the attempt's result instead. */
+  private void reportFailures(AttemptPoll poll) {
+    for (ProcessFailure failure : poll.listFailures()) {
+      if (poll.findFatalFailure().isEmpty() && reportedProcesses.add(failure.name())) {
+        context.log().accept("Warning: " + failure.description());
+      }
+    }
+  }
+
+  /**
+   * Returns false if the run was cancelled. A change on the controller's agent ends the wait early.
+   */
+  private boolean awaitNextPoll() throws InterruptedException {
+    Long newCount =
+        controllerMissingSinceMillis == null
+            ? agents.awaitChange(AttemptPlans.getControllerAgent(plan), changeCount)
+            : null;
+    changeCount = Objects.requireNonNullElse(newCount, changeCount);
+    return !context.cancellation().await(newCount == null ? POLL_INTERVAL : Duration.ZERO);
+  }
+
+  private void forwardConfirmation() throws IOException {
+    String step = state.getAwaitedExternalStep();
+    if (step == null) {
+      return;
+    }
+    if (!step.equals(announcedStep)) {
+      announcedStep = step;
+      context
+          .log()
+          .accept(
+              "Apply external step '%s' now, then run: lossmeter confirm %s"
+                  .formatted(step, directory));
+    }
+    if (ExternalSteps.isConfirmed(directory, step)) {
+      agents.confirmExternalStep(step);
+    }
+  }
+
+  /** If no agent answers, the coordinator itself is probably cut off, and the trial runs on. */
+  private void superviseController(List<Endpoint> activeAgents, Set<Endpoint> lostAgents) {
+    Endpoint oldAgent = AttemptPlans.getControllerAgent(plan);
+    long nowMillis = state.getElapsedMillis();
+    if (activeAgents.isEmpty() || activeAgents.contains(oldAgent)) {
+      controllerMissingSinceMillis = null;
+    } else if (controllerMissingSinceMillis == null) {
+      controllerMissingSinceMillis = nowMillis;
+    } else if (nowMillis - controllerMissingSinceMillis > CONTROLLER_TIMEOUT.toMillis()
+        && lostAgents.contains(oldAgent)) {
+      Endpoint newAgent =
+          Placer.chooseControllerAgent(AttemptPlans.recoverPlacement(plan), activeAgents)
+              .orElseThrow();
+      context.log().accept("Moving the controller from " + oldAgent + " to " + newAgent + ".");
+      plan = AttemptPlans.moveController(plan, newAgent);
+      agentsWithOldPlan.addAll(plan.getAgents());
+      agentsWithOldPlan.add(oldAgent);
+      controllerMissingSinceMillis = null;
+    }
+  }
+
+  private void distributePlan(List<Endpoint> activeAgents) {
+    List<Endpoint> recipients = activeAgents.stream().filter(agentsWithOldPlan::contains).toList();
+    agentsWithOldPlan.removeAll(agents.sendPlan(recipients, plan).values().keySet());
+  }
+}

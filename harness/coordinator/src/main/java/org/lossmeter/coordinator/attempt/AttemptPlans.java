@@ -1,0 +1,130 @@
+package org.lossmeter.coordinator.attempt;
+
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.lossmeter.common.Endpoint;
+import org.lossmeter.coordinator.placement.Placement;
+import org.lossmeter.coordinator.placement.ProcessDemand;
+import org.lossmeter.coordinator.placement.ResourceModel;
+import org.lossmeter.coordinator.placement.TrialDemand;
+import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.ProcessPlan;
+import org.lossmeter.settings.ProxyPlan;
+import org.lossmeter.settings.Role;
+import org.lossmeter.settings.TrialSettings;
+
+/** Converts between placements and the plans that agents execute. */
+public final class AttemptPlans {
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  private AttemptPlans() {}
+
+  /** Returns 16 random hexadecimal digits. */
+  public static String generateId() {
+    return HexFormat.of().toHexDigits(RANDOM.nextLong());
+  }
+
+  /** Describes a new attempt, under a new ID. */
+  public static AttemptInfo createInfo(
+      TrialSettings settings, Map<String, String> labels, Placement placement) {
+    Map<String, String> agentsByProcess = new TreeMap<>();
+    placement
+        .processesByAgent()
+        .forEach(
+            (agent, processes) ->
+                processes.forEach(
+                    process -> agentsByProcess.put(process.getName(), agent.toString())));
+    return new AttemptInfo(generateId(), labels, settings, agentsByProcess);
+  }
+
+  /** Returns the resources that a running attempt occupies. */
+  public static Placement recoverPlacement(AttemptPlan plan) {
+    Map<Endpoint, List<ProcessDemand>> processesByAgent = new LinkedHashMap<>();
+    TrialDemand demand = ResourceModel.estimateDemand(plan.settings());
+    for (ProcessDemand process : demand.processes()) {
+      processesByAgent
+          .computeIfAbsent(plan.getProcess(process.getName()).agent(), agent -> new ArrayList<>())
+          .add(process);
+    }
+    return new Placement(processesByAgent, demand.traffic(), /* undersized= */ false);
+  }
+
+  /** Returns one port for each process on {@code agent}, plus one for each of their proxies. */
+  static int countPorts(Placement placement, Endpoint agent) {
+    return placement.processesByAgent().getOrDefault(agent, List.of()).stream()
+        .mapToInt(process -> 1 + listProxyTargets(placement, process).size())
+        .sum();
+  }
+
+  static AttemptPlan createPlan(
+      AttemptInfo info, Placement placement, Map<Endpoint, List<Endpoint>> addressesByAgent) {
+    List<ProcessPlan> processes = new ArrayList<>();
+    List<ProxyPlan> proxies = new ArrayList<>();
+    placement
+        .processesByAgent()
+        .forEach(
+            (agent, demands) -> {
+              Iterator<Endpoint> addresses =
+                  Objects.requireNonNull(addressesByAgent.get(agent)).iterator();
+              for (ProcessDemand process : demands) {
+                String name = process.getName();
+                processes.add(
+                    new ProcessPlan(
+                        name, process.role(), process.number(), agent, addresses.next()));
+                for (String target : listProxyTargets(placement, process)) {
+                  proxies.add(new ProxyPlan(name, target, addresses.next()));
+                }
+              }
+            });
+    processes.sort(Comparator.comparing(ProcessPlan::role).thenComparingInt(ProcessPlan::number));
+    String token = generateId() + generateId();
+    return new AttemptPlan(
+        info.attemptId(), token, info.labels(), info.settings(), processes, proxies, 0);
+  }
+
+  static Endpoint getControllerAgent(AttemptPlan plan) {
+    return plan.getProcesses(Role.CONTROLLER).get(0).agent();
+  }
+
+  /** No process dials the controller, so it keeps its port number without a new reservation. */
+  static AttemptPlan moveController(AttemptPlan plan, Endpoint agent) {
+    List<ProcessPlan> processes = new ArrayList<>(plan.processes());
+    processes.replaceAll(
+        process ->
+            process.role() != Role.CONTROLLER
+                ? process
+                : new ProcessPlan(
+                    process.name(),
+                    process.role(),
+                    process.number(),
+                    agent,
+                    new Endpoint(agent.host(), process.address().port())));
+    return new AttemptPlan(
+        plan.attemptId(),
+        plan.token(),
+        plan.labels(),
+        plan.settings(),
+        processes,
+        plan.proxies(),
+        plan.controllerGeneration() + 1);
+  }
+
+  private static List<String> listProxyTargets(Placement placement, ProcessDemand source) {
+    if (source.role() != Role.DATABASE && source.role() != Role.FAILOVER_MANAGER) {
+      return List.of();
+    }
+    return placement.processesByAgent().values().stream()
+        .flatMap(List::stream)
+        .filter(process -> process.role() == Role.DATABASE && !process.equals(source))
+        .map(ProcessDemand::getName)
+        .toList();
+  }
+}

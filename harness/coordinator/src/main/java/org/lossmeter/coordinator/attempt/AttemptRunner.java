@@ -1,0 +1,265 @@
+package org.lossmeter.coordinator.attempt;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.apache.commons.io.FileUtils;
+import org.apache.commons.io.file.PathUtils;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.Endpoint;
+import org.lossmeter.common.Event;
+import org.lossmeter.control.AttemptProgress;
+import org.lossmeter.control.AttemptStatus;
+import org.lossmeter.control.Phase;
+import org.lossmeter.coordinator.fleet.Replies;
+import org.lossmeter.coordinator.placement.Placement;
+import org.lossmeter.recording.Invalidity;
+import org.lossmeter.recording.Reason;
+import org.lossmeter.report.TrialAnalyzer;
+import org.lossmeter.report.TrialFiles;
+import org.lossmeter.report.TrialReport;
+import org.lossmeter.rules.trial.TrialResult;
+import org.lossmeter.settings.AttachedCluster;
+import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.Role;
+import org.lossmeter.settings.TrialSettings;
+
+/**
+ * Takes one attempt from its placement to its result files. A failure on an agent makes the result
+ * invalid; an exception means that the coordinator itself cannot go on. Confined to one thread,
+ * except for {@link #getProgress()}.
+ */
+public final class AttemptRunner {
+  private static final String TOKEN_FILE_NAME = "database.token";
+  private static final long LEASE_RENEWAL_SECONDS = 10;
+
+  /** Bounds the heap and the transfer threads when hundreds of attempts end together. */
+  private static final Semaphore COLLECTION_PERMITS = new Semaphore(8, /* fair= */ true);
+
+  private final AttemptContext context;
+  private final Path directory;
+  private final AttemptInfo info;
+  private final Placement placement;
+  private final AttemptAgents agents;
+  private final AttemptState state;
+  private @Nullable AttemptMonitor monitor;
+  private @Nullable TrialMetrics metrics;
+  private Map<Endpoint, Map<String, Long>> diskUsage = Map.of();
+  private boolean recordingUnfetched;
+  private boolean adopted;
+
+  public AttemptRunner(
+      AttemptContext context, Path directory, AttemptInfo info, Placement placement) {
+    this.context = context;
+    this.directory = directory;
+    this.info = info;
+    this.placement = placement;
+    this.agents =
+        new AttemptAgents(context.fleet(), info.attemptId(), placement.processesByAgent().keySet());
+    this.state = new AttemptState(directory);
+  }
+
+  /** Starts the attempt and blocks until its result is durable. */
+  public TrialResult runAttempt(Consumer<AttemptProgress> listener)
+      throws IOException, InterruptedException {
+    info.writeTo(directory);
+    AttemptPlan plan;
+    try {
+      plan = preparePlan();
+    } catch (IOException e) {
+      return collectResult(
+          new Invalidity(Reason.HARNESS_FAILED, String.valueOf(e.getMessage())).markBeforeFault());
+    }
+    Replies<Void> started = agents.sendPlan(plan.getAgents(), plan);
+    if (!started.failures().isEmpty()) {
+      Invalidity invalidity =
+          new Invalidity(Reason.HARNESS_FAILED, started.describeFailures("process start-up"));
+      // Neither an agent's own error nor a timeout is an IOException.
+      boolean disconnected =
+          started.failures().values().stream().anyMatch(IOException.class::isInstance);
+      return collectResult(
+          disconnected ? invalidity.withCause(Invalidity.Cause.AGENT_LOST) : invalidity);
+    }
+    return followAttempt(
+        plan,
+        new Invalidity(
+                Reason.HARNESS_FAILED, "the attempt's agents restarted, or its leases expired")
+            .withCause(Invalidity.Cause.AGENT_LOST),
+        listener);
+  }
+
+  /** Like {@link #runAttempt}, for an attempt that is already running or has ended. */
+  public TrialResult adoptAttempt(AttemptPlan plan) throws IOException, InterruptedException {
+    info.writeTo(directory);
+    adopted = true;
+    return followAttempt(plan, Interruptions.COORDINATOR_EXIT, progress -> {});
+  }
+
+  /** Keeps a finished attempt's processes running until the run is cancelled. */
+  public void holdProcesses() throws IOException, InterruptedException {
+    if (monitor != null && state.getPhase() == Phase.DONE) {
+      context.log().accept("Holding the cluster until SIGINT or SIGTERM.");
+      monitor.holdProcesses();
+    }
+  }
+
+  /** Ends the processes. On an unreachable machine they end when their lease expires. */
+  public void stopProcesses(DataRetention retention, TrialResult result, boolean lossExpected)
+      throws IOException {
+    Map<Endpoint, Long> bytesByAgent = new HashMap<>();
+    diskUsage.forEach(
+        (agent, usage) ->
+            usage.values().forEach(bytes -> bytesByAgent.merge(agent, bytes, Long::sum)));
+    long dataBytes = bytesByAgent.values().stream().reduce(0L, Long::sum);
+    boolean keepData = retention.decideRetention(directory, result, lossExpected, dataBytes);
+    if (keepData) {
+      bytesByAgent.forEach(context.fleet().getReservations()::deductDisk);
+      context
+          .log()
+          .accept(
+              "Keeping the data directories listed in " + directory.resolve(ProcessList.FILE_NAME));
+    }
+    long startMillis = state.getElapsedMillis();
+    logFailures(agents.stopAttempt(keepData), "Teardown");
+    if (metrics != null) {
+      writeMetrics(metrics.withTeardownMillis(state.getElapsedMillis() - startMillis));
+    }
+    if (monitor != null) {
+      monitor.pollStatuses();
+    }
+  }
+
+  /** Deletes the agents' copies of the logs and the recording, unless fetching it failed. */
+  public void deleteAgentFiles() {
+    if (!recordingUnfetched) {
+      agents.deleteAttempt();
+    }
+  }
+
+  public @Nullable AttemptProgress getProgress() {
+    return state.getProgress();
+  }
+
+  private AttemptPlan preparePlan() throws IOException {
+    TrialSettings settings = info.settings();
+    AttemptPlan plan =
+        AttemptPlans.createPlan(
+            info, placement, agents.prepareAttempt(settings, placement).requireAll("set-up"));
+    String clusterName = settings.database().cluster();
+    if (clusterName == null) {
+      return plan;
+    }
+    // Each agent refuses a plan whose nodes differ from its own configuration.
+    AttachedCluster cluster = context.localConfiguration().clusters().get(clusterName);
+    return cluster != null
+        ? plan.attachCluster(cluster)
+        : plan.attachNodes(
+            agents.listClusterNodes(settings).requireAll("set-up").values().iterator().next());
+  }
+
+  /** Requires a stopped attempt on every agent on which a controller may have run. */
+  private boolean isStoppedBeforeFault() {
+    boolean controllerMayHaveMoved = adopted || (monitor != null && monitor.hasControllerMoved());
+    Map<Endpoint, AttemptStatus> statuses = agents.pollStatuses().values();
+    return placement.listAgents(role -> controllerMayHaveMoved || role == Role.CONTROLLER).stream()
+        .map(statuses::get)
+        .allMatch(status -> status != null && !status.active() && !status.faultBegan());
+  }
+
+  private TrialResult followAttempt(
+      AttemptPlan plan, Invalidity stopped, Consumer<AttemptProgress> listener)
+      throws IOException, InterruptedException {
+    Path tokenFile = directory.resolve(TOKEN_FILE_NAME);
+    Files.deleteIfExists(tokenFile);
+    Files.createFile(
+        tokenFile,
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    Files.writeString(tokenFile, plan.token());
+    monitor = new AttemptMonitor(context, agents, state, directory, plan);
+    return collectResult(monitor.awaitEnd(stopped, listener));
+  }
+
+  private TrialResult collectResult(Invalidity invalidity)
+      throws IOException, InterruptedException {
+    diskUsage = agents.measureDiskUsage();
+    List<Event> events = List.of();
+    if (state.getPhase() != Phase.DONE) {
+      if (invalidity.cause() == null) {
+        // An adopted attempt that is merely stopped counts as interrupted, and a rerun replaces it.
+        agents.publishAbort(invalidity);
+      }
+      events = agents.readEvents();
+      // A stopped attempt accepts no commit, so the search for a recording below is final.
+      agents.stopAttempt(/* keepData= */ true);
+    } else {
+      placement.processesByAgent().keySet().forEach(context.fleet()::recordSuccess);
+    }
+    while (!COLLECTION_PERMITS.tryAcquire(LEASE_RENEWAL_SECONDS, TimeUnit.SECONDS)) {
+      agents.pollStatuses();
+    }
+    try {
+      if (!fetchRecording()) {
+        context.fleet().requireControl();
+        // A recording that could not be fetched may hold a loss from before the fault.
+        boolean beforeFault =
+            state.getPhase() != Phase.DONE && !recordingUnfetched && isStoppedBeforeFault();
+        info.writeInvalidRecording(
+            directory, beforeFault ? invalidity.markBeforeFault() : invalidity, events);
+      }
+      logFailures(agents.fetchLogs(directory.resolve(TrialFiles.LOGS)), "Fetching logs");
+      Path recordingDirectory = directory.resolve(TrialFiles.RECORDING);
+      TrialResult result = TrialAnalyzer.analyze(recordingDirectory);
+      writeMetrics(
+          TrialMetrics.compute(
+              state,
+              diskUsage.values(),
+              result.counts() == null ? 0 : result.counts().issued(),
+              PathUtils.sizeOfDirectory(recordingDirectory)));
+      TrialReport.write(directory, result);
+      return result;
+    } finally {
+      COLLECTION_PERMITS.release();
+    }
+  }
+
+  /** Tries each agent that holds a committed recording, and returns whether one delivered it. */
+  private boolean fetchRecording() throws IOException {
+    for (Map.Entry<Endpoint, AttemptStatus> entry : agents.pollStatuses().values().entrySet()) {
+      if (entry.getValue().committedDigest() == null) {
+        continue;
+      }
+      // A transfer that timed out may still write, so each one has its own directory.
+      Path download = directory.resolve("download-" + AttemptPlans.generateId());
+      Replies<Void> replies = agents.fetchRecording(entry.getKey(), download);
+      recordingUnfetched = !replies.failures().isEmpty();
+      if (!recordingUnfetched) {
+        Path recordingDirectory = directory.resolve(TrialFiles.RECORDING);
+        Files.deleteIfExists(directory.resolve(TrialFiles.RESULT));
+        FileUtils.deleteDirectory(recordingDirectory.toFile());
+        Files.move(download, recordingDirectory);
+        return true;
+      }
+      logFailures(replies, "Fetching the recording");
+      FileUtils.deleteQuietly(download.toFile());
+    }
+    return false;
+  }
+
+  private void writeMetrics(TrialMetrics newMetrics) throws IOException {
+    metrics = newMetrics;
+    JsonFiles.writeDurably(directory.resolve(TrialFiles.METRICS), newMetrics);
+  }
+
+  private void logFailures(Replies<?> replies, String operation) {
+    if (!replies.failures().isEmpty()) {
+      context.log().accept(replies.describeFailures(operation));
+    }
+  }
+}

@@ -1,0 +1,110 @@
+package org.lossmeter.coordinator.attempt;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.Endpoint;
+import org.lossmeter.common.Json;
+import org.lossmeter.control.AttemptProgress;
+import org.lossmeter.control.AttemptStatus;
+import org.lossmeter.control.Phase;
+import org.lossmeter.control.ProcessStatus;
+
+/**
+ * What the agents last reported about an attempt. Keeps {@code processes.json} current. Confined to
+ * the attempt's thread, except for {@link #getProgress()}.
+ */
+final class AttemptState {
+  private final Path directory;
+  private final long startNanos = System.nanoTime();
+  private final Map<Endpoint, AttemptStatus> statuses = new HashMap<>();
+  private volatile @Nullable AttemptProgress progress;
+  private @Nullable ProcessList writtenProcesses;
+  private @Nullable Long loadStartMillis;
+  private @Nullable Long loadEndMillis;
+  private long agentCpuNanos;
+  private long agentLoadCpuNanos;
+
+  AttemptState(Path directory) {
+    this.directory = directory;
+  }
+
+  void recordStatuses(Map<Endpoint, AttemptStatus> replies, Endpoint controllerAgent)
+      throws IOException {
+    Phase previousPhase = getPhase();
+    replies.forEach(
+        (agent, status) -> {
+          AttemptStatus previous = statuses.put(agent, status);
+          long cpuNanos =
+              previous == null ? 0 : Math.max(0, status.agentCpuNanos() - previous.agentCpuNanos());
+          agentCpuNanos += cpuNanos;
+          agentLoadCpuNanos += previousPhase == Phase.LOAD ? cpuNanos : 0;
+          if (agent.equals(controllerAgent) && status.progress() != null) {
+            progress = status.progress();
+          }
+        });
+    if (getPhase() == Phase.LOAD || previousPhase == Phase.LOAD) {
+      loadEndMillis = getElapsedMillis();
+      loadStartMillis = Objects.requireNonNullElse(loadStartMillis, loadEndMillis);
+    }
+    ProcessList processes =
+        ProcessList.of(ProgressText.formatPhase(getPhase()), getAwaitedExternalStep(), statuses);
+    if (!processes.equals(writtenProcesses)) {
+      // No fsync: it would delay the phase on a busy disk, and PIDs mean nothing after a reboot.
+      Path temporaryFile = directory.resolve(ProcessList.FILE_NAME + ".tmp");
+      Files.write(temporaryFile, Json.toIndentedBytes(processes));
+      Files.move(
+          temporaryFile, directory.resolve(ProcessList.FILE_NAME), StandardCopyOption.ATOMIC_MOVE);
+      writtenProcesses = processes;
+    }
+  }
+
+  @Nullable AttemptProgress getProgress() {
+    return progress;
+  }
+
+  Phase getPhase() {
+    return progress == null ? Phase.SETUP : progress.phase();
+  }
+
+  @Nullable String getAwaitedExternalStep() {
+    return progress == null ? null : progress.awaitedExternalStep();
+  }
+
+  List<ProcessStatus> listProcesses() {
+    return statuses.values().stream().flatMap(status -> status.processes().stream()).toList();
+  }
+
+  long getElapsedMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+  }
+
+  /** Returns the elapsed time at the first poll that saw the load running. */
+  @Nullable Long getLoadStartMillis() {
+    return loadStartMillis;
+  }
+
+  /** Returns the time since the poll that saw the load end. */
+  @Nullable Long getMillisSinceLoad() {
+    return loadEndMillis == null ? null : getElapsedMillis() - loadEndMillis;
+  }
+
+  long sumAgentPeakResidentBytes() {
+    return statuses.values().stream().mapToLong(AttemptStatus::agentPeakResidentBytes).sum();
+  }
+
+  long getAgentCpuNanos() {
+    return agentCpuNanos;
+  }
+
+  long getAgentLoadCpuNanos() {
+    return agentLoadCpuNanos;
+  }
+}

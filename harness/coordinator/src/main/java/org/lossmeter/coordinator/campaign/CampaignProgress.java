@@ -1,0 +1,49 @@
+package org.lossmeter.coordinator.campaign;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
+import org.lossmeter.common.Numbers;
+import org.lossmeter.coordinator.attempt.JsonFiles;
+
+/**
+ * The content of {@code progress.json}.
+ *
+ * @param finishedTrials trials with a conclusive attempt, or with no rerun left
+ * @param runningAttempts a line of progress by attempt directory
+ */
+public record CampaignProgress(
+    int plannedTrials,
+    int finishedTrials,
+    int queuedTrials,
+    int machines,
+    int reachableMachines,
+    Map<String, String> runningAttempts) {
+  private static final String FILE_NAME = "progress.json";
+
+  /** Returns empty if no coordinator has published any progress. */
+  public static Optional<CampaignProgress> readFrom(Path campaignDirectory) throws IOException {
+    return JsonFiles.readIfExists(campaignDirectory.resolve(FILE_NAME), CampaignProgress.class);
+  }
+
+  void writeTo(Path campaignDirectory) throws IOException {
+    JsonFiles.writeDurably(campaignDirectory.resolve(FILE_NAME), this);
+  }
+
+  public String formatFinished() {
+    return "%s of %s finished"
+        .formatted(
+            Numbers.formatCount(finishedTrials), Numbers.formatCount(plannedTrials, "trial"));
+  }
+
+  public String formatSummary() {
+    return "%s, %s running, %s queued; %s of %s reachable"
+        .formatted(
+            formatFinished(),
+            Numbers.formatCount(runningAttempts.size()),
+            Numbers.formatCount(queuedTrials),
+            Numbers.formatCount(reachableMachines),
+            Numbers.formatCount(machines, "machine"));
+  }
+}

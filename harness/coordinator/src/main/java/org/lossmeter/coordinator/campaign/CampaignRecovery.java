@@ -1,0 +1,185 @@
+package org.lossmeter.coordinator.campaign;
+
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.Endpoint;
+import org.lossmeter.common.UsageException;
+import org.lossmeter.control.AgentApi;
+import org.lossmeter.coordinator.attempt.AttemptAgents;
+import org.lossmeter.coordinator.attempt.AttemptInfo;
+import org.lossmeter.coordinator.attempt.DataRetention;
+import org.lossmeter.coordinator.attempt.Interruptions;
+import org.lossmeter.coordinator.fleet.Replies;
+import org.lossmeter.coordinator.fleet.StoredAttempt;
+import org.lossmeter.report.AttemptReader;
+import org.lossmeter.report.TrialAnalyzer;
+import org.lossmeter.report.TrialFiles;
+import org.lossmeter.report.TrialReport;
+import org.lossmeter.rules.campaign.AttemptSummary;
+import org.lossmeter.rules.trial.TrialResult;
+
+/**
+ * Reconciles the queue with the two places that outlive a coordinator: the output directory and the
+ * agents. Attempts are matched by ID, so none is counted twice. Confined to the scheduler's thread,
+ * and used only while it runs no attempt.
+ */
+final class CampaignRecovery {
+  private static final Duration DELETE_TIMEOUT = Duration.ofMinutes(5);
+
+  private final CampaignContext context;
+  private final TrialQueue queue;
+  private final RunningAttempts running;
+  private final Set<String> refetchedAttemptIds = new HashSet<>();
+
+  CampaignRecovery(CampaignContext context, TrialQueue queue, RunningAttempts running) {
+    this.context = context;
+    this.queue = queue;
+    this.running = running;
+  }
+
+  /** Replays the attempts on disk, and adopts those that only the agents can finish. */
+  void restoreAttempts() throws IOException {
+    Map<AttemptKey, StoredAttempt> stored = listStoredAttempts();
+    ResumeCheck.requirePublishedAttempts(
+        context.directory(),
+        stored.values().stream()
+            .map(StoredAttempt::committedDigest)
+            .filter(Objects::nonNull)
+            .collect(Collectors.toSet()));
+    Path trialsDirectory = context.directory().resolve(AttemptKey.TRIALS_DIRECTORY_NAME);
+    try (DirectoryStream<Path> directories =
+        Files.newDirectoryStream(Files.createDirectories(trialsDirectory))) {
+      for (Path directory : directories) {
+        Optional<AttemptInfo> info = AttemptInfo.readFrom(directory);
+        if (info.isPresent()) {
+          restoreAttempt(directory, info.get(), stored.get(AttemptKey.of(info.get())));
+        } else if (ResumeCheck.hasRecording(directory)) {
+          throw ResumeCheck.createRefusal(directory, "has a recording but no attempt.json");
+        }
+      }
+    }
+    adoptUncollected(stored);
+  }
+
+  /**
+   * Adopts attempts from machines that were unreachable earlier. A committed recording replaces the
+   * invalid one that was written in its absence. Returns whether there were any.
+   */
+  boolean adoptLateAttempts() {
+    adoptUncollected(listStoredAttempts());
+    return running.countAttempts() > 0;
+  }
+
+  /** Deletes what the agents hold of collected attempts, except for kept data. */
+  void deleteAgentFiles() {
+    Map<Endpoint, List<String>> attemptIdsByAgent = new HashMap<>();
+    listStoredAttempts()
+        .forEach(
+            (key, attempt) -> {
+              if (isCollected(key, attempt) && !isKept(key)) {
+                for (Endpoint agent : attempt.agents()) {
+                  attemptIdsByAgent
+                      .computeIfAbsent(agent, absent -> new ArrayList<>())
+                      .add(key.attemptId());
+                }
+              }
+            });
+    Replies<Void> replies =
+        context
+            .getFleet()
+            .callAgents(
+                attemptIdsByAgent.keySet(),
+                DELETE_TIMEOUT,
+                (agent, client) ->
+                    deleteAttempts(
+                        client.getApi(), attemptIdsByAgent.getOrDefault(agent, List.of())));
+    if (!replies.failures().isEmpty()) {
+      context.logLine(replies.describeFailures("Clean-up"));
+    }
+  }
+
+  private CompletableFuture<Void> deleteAttempts(AgentApi api, List<String> attemptIds) {
+    CompletableFuture<Void> deletion = CompletableFuture.allOf();
+    for (String attemptId : attemptIds) {
+      deletion =
+          deletion.thenCompose(
+              previous -> api.deleteAttempt(context.getFleet().getGeneration(), attemptId));
+    }
+    return deletion;
+  }
+
+  private void restoreAttempt(Path directory, AttemptInfo info, @Nullable StoredAttempt stored)
+      throws IOException {
+    boolean finished = Files.exists(directory.resolve(TrialFiles.RESULT));
+    // Adoption replaces a fetched recording with an invalid one if no agent can deliver it again.
+    if (!finished
+        && stored != null
+        && (stored.committedDigest() != null || !ResumeCheck.hasRecording(directory))) {
+      return;
+    }
+    Path recordingDirectory = directory.resolve(TrialFiles.RECORDING);
+    if (!finished && !ResumeCheck.hasRecording(directory)) {
+      info.writeInvalidRecording(directory, Interruptions.COORDINATOR_EXIT, List.of());
+    }
+    TrialResult result = TrialAnalyzer.analyze(recordingDirectory);
+    if (result.trial() == null) {
+      throw new UsageException(
+          "the recording in %s is damaged (%s), and a rerun could hide a loss; restore it, or delete that directory to fetch it again or to rerun a trial that lost nothing"
+              .formatted(directory, result.reasonDetails().get(0)));
+    }
+    if (!finished) {
+      TrialReport.write(directory, result);
+    }
+    context.retention().restoreDecision(directory);
+    queue.recordResult(
+        AttemptKey.of(info), AttemptReader.readSummary(context.directory(), directory, result));
+  }
+
+  private void adoptUncollected(Map<AttemptKey, StoredAttempt> stored) {
+    stored.forEach(
+        (key, attempt) -> {
+          if (isCollected(key, attempt)) {
+            if (attempt.active()) {
+              new AttemptAgents(context.getFleet(), key.attemptId(), attempt.agents())
+                  .stopAttempt(isKept(key));
+            }
+          } else if (queue.findResult(key) == null || refetchedAttemptIds.add(key.attemptId())) {
+            running.adoptAttempt(attempt.plan());
+          }
+        });
+  }
+
+  private boolean isCollected(AttemptKey key, StoredAttempt attempt) {
+    AttemptSummary summary = queue.findResult(key);
+    return summary != null
+        && (attempt.committedDigest() == null
+            || attempt.committedDigest().equals(summary.recordingDigest()));
+  }
+
+  private boolean isKept(AttemptKey key) {
+    return DataRetention.isKept(key.resolveDirectory(context.directory()));
+  }
+
+  private Map<AttemptKey, StoredAttempt> listStoredAttempts() {
+    return StoredAttempt.listAttempts(context.getFleet()).values().stream()
+        .filter(context.identity()::ownsAttempt)
+        .collect(
+            Collectors.toMap(
+                attempt -> AttemptKey.of(AttemptInfo.of(attempt.plan())), Function.identity()));
+  }
+}

@@ -1,0 +1,103 @@
+package org.lossmeter.coordinator.campaign;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.lossmeter.common.UsageException;
+
+/** Exclusive use of an output directory. The kernel releases it when the process dies. */
+public final class OutputLock implements Closeable {
+  private static final String FILE_NAME = ".lock";
+  private static final long OWNER_OFFSET = 0;
+
+  /** Observers probe a second byte, so that they never make {@link #acquire} fail. */
+  private static final long PROBE_OFFSET = 1;
+
+  private final FileChannel channel;
+
+  private OutputLock(FileChannel channel) {
+    this.channel = channel;
+  }
+
+  /**
+   * Creates {@code directory} if necessary and locks it.
+   *
+   * @throws UsageException if it is not writable or another process holds the lock
+   */
+  public static OutputLock acquire(Path directory) throws IOException {
+    FileChannel channel;
+    try {
+      if (!Files.isDirectory(directory)) {
+        Files.createDirectories(directory);
+      }
+      channel = FileChannel.open(directory.resolve(FILE_NAME), CREATE, WRITE);
+    } catch (FileSystemException e) {
+      throw new UsageException(
+          "cannot write to output directory %s (%s: %s)"
+              .formatted(directory, e.getClass().getSimpleName(), e.getMessage()),
+          e);
+    }
+    if (channel.tryLock(OWNER_OFFSET, 1, /* shared= */ false) == null) {
+      channel.close();
+      throw createLockedException(directory);
+    }
+    channel.lock(PROBE_OFFSET, 1, /* shared= */ false);
+    return new OutputLock(channel);
+  }
+
+  /** Must not be called by the lock's holder: closing any channel releases a POSIX lock. */
+  public static boolean isLocked(Path directory) throws IOException {
+    Path file = directory.resolve(FILE_NAME);
+    if (!Files.exists(file)) {
+      return false;
+    }
+    try (FileChannel channel = FileChannel.open(file, READ)) {
+      return channel.tryLock(PROBE_OFFSET, 1, /* shared= */ true) == null;
+    }
+  }
+
+  public static void requireUnlocked(Path directory) throws IOException {
+    if (isLocked(directory)) {
+      throw createLockedException(directory);
+    }
+  }
+
+  /**
+   * Refuses a {@code directory} that holds anything but a lock file.
+   *
+   * @param advice what the user can do instead
+   */
+  public static void requireEmpty(Path directory, String advice) throws IOException {
+    if (!Files.exists(directory)) {
+      return;
+    }
+    if (!Files.isDirectory(directory)) {
+      throw new UsageException("--output " + directory + " is not a directory");
+    }
+    try (Stream<Path> entries = Files.list(directory)) {
+      if (entries
+          .map(entry -> entry.getFileName().toString())
+          .anyMatch(name -> !name.equals(FILE_NAME))) {
+        throw new UsageException("output directory " + directory + " is not empty; " + advice);
+      }
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    channel.close();
+  }
+
+  private static UsageException createLockedException(Path directory) {
+    return new UsageException(
+        "output directory " + directory + " is locked by another running lossmeter process");
+  }
+}

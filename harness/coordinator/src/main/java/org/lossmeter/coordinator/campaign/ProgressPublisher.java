@@ -1,0 +1,109 @@
+package org.lossmeter.coordinator.campaign;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.lossmeter.common.Numbers;
+import org.lossmeter.coordinator.attempt.Cancellation;
+import org.lossmeter.coordinator.attempt.ProgressText;
+import org.lossmeter.coordinator.campaign.RunningAttempts.Completion;
+import org.lossmeter.report.CampaignFiles;
+import org.lossmeter.report.CampaignResult;
+import org.lossmeter.report.view.Phrases;
+import org.lossmeter.rules.campaign.AttemptSummary;
+
+/** Keeps the terminal and the campaign's files current. Confined to the scheduler's thread. */
+final class ProgressPublisher {
+  private static final Duration FILE_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration LOG_INTERVAL = Duration.ofMinutes(1);
+
+  private final CampaignContext context;
+  private final TrialQueue queue;
+  private final RunningAttempts running;
+  private final RewritePolicy rewrites;
+  private Duration nextFileTime = Duration.ZERO;
+  private Duration nextLogTime = Duration.ZERO;
+
+  ProgressPublisher(CampaignContext context, TrialQueue queue, RunningAttempts running) {
+    this.context = context;
+    this.queue = queue;
+    this.running = running;
+    this.rewrites = new RewritePolicy(queue.countPlannedTrials());
+  }
+
+  void logCompletion(Completion completion) {
+    AttemptSummary summary = completion.summary();
+    rewrites.recordAttempt(queue.getTrial(completion.key().trialId()).profile(), summary);
+    List<String> details = new ArrayList<>();
+    if (summary.counts() != null) {
+      details.add(
+          "%s lost of %s acknowledged"
+              .formatted(
+                  Phrases.formatBounds(summary.counts().computeLossBounds()),
+                  Numbers.formatCount(summary.counts().countAcknowledged())));
+    }
+    details.addAll(summary.reasonDetails());
+    context.logLine(
+        "[%s/%s] %s, attempt %s: %s (%s)"
+            .formatted(
+                queue.countFinishedTrials(),
+                queue.countPlannedTrials(),
+                completion.key().trialId(),
+                completion.key().number(),
+                summary.verdict().getLabel(),
+                String.join("; ", details)));
+  }
+
+  void publishProgress(Duration elapsed) throws IOException {
+    if (elapsed.compareTo(nextFileTime) < 0) {
+      return;
+    }
+    nextFileTime = elapsed.plus(FILE_INTERVAL);
+    if (rewrites.isRewriteDue()) {
+      publishResult();
+    }
+    CampaignProgress progress = writeProgress();
+    if (elapsed.compareTo(nextLogTime) >= 0) {
+      nextLogTime = elapsed.plus(LOG_INTERVAL);
+      context.logLine(ProgressText.formatElapsed(elapsed) + " " + progress.formatSummary());
+    }
+  }
+
+  CampaignResult publishResult() throws IOException {
+    CampaignResult result = queue.buildResult(context.identity());
+    CampaignFiles.writeJson(context.directory(), result);
+    rewrites.recordRewrite();
+    return result;
+  }
+
+  CampaignResult publishFinalResult() throws IOException {
+    CampaignResult result = publishResult();
+    CampaignFiles.writeReports(context.directory(), result);
+    CampaignProgress progress = writeProgress();
+    if (progress.queuedTrials() > 0) {
+      Cancellation cancellation = context.getCancellation();
+      context.logLine(
+          "Stopped %s: %s. Continue with --resume."
+              .formatted(
+                  cancellation.isCancelled()
+                      ? "by " + cancellation.getCause()
+                      : "because no further trial can finish before the deadline",
+                  progress.formatFinished()));
+    }
+    return result;
+  }
+
+  private CampaignProgress writeProgress() throws IOException {
+    CampaignProgress progress =
+        new CampaignProgress(
+            queue.countPlannedTrials(),
+            queue.countFinishedTrials(),
+            queue.countQueuedTrials(),
+            context.getFleet().listAgents().size(),
+            context.getFleet().listAvailableMachines().size(),
+            running.describeAttempts());
+    progress.writeTo(context.directory());
+    return progress;
+  }
+}

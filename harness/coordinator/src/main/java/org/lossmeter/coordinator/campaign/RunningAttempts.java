@@ -1,0 +1,136 @@
+package org.lossmeter.coordinator.campaign;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.coordinator.attempt.AttemptInfo;
+import org.lossmeter.coordinator.attempt.AttemptPlans;
+import org.lossmeter.coordinator.attempt.AttemptRunner;
+import org.lossmeter.coordinator.attempt.DataRetention;
+import org.lossmeter.coordinator.attempt.ProgressText;
+import org.lossmeter.coordinator.placement.Placement;
+import org.lossmeter.recording.Reason;
+import org.lossmeter.report.AttemptReader;
+import org.lossmeter.rules.campaign.AttemptSummary;
+import org.lossmeter.rules.campaign.Expectation;
+import org.lossmeter.rules.trial.TrialResult;
+import org.lossmeter.settings.AttemptPlan;
+
+/**
+ * Runs each attempt on a thread of its own, and holds its reservation meanwhile. Confined to the
+ * scheduler's thread.
+ */
+final class RunningAttempts implements AutoCloseable {
+  record Completion(AttemptKey key, AttemptSummary summary) {
+    /** Returns whether the attempt shows the symptoms of overloaded machines. */
+    boolean isDegraded() {
+      return summary.isDegradedBeforeFault() || summary.reasons().contains(Reason.UNDER_LOAD);
+    }
+  }
+
+  private final CampaignContext context;
+  private final TrialQueue queue;
+  private final Map<AttemptKey, AttemptRunner> runners = new TreeMap<>(AttemptKey.ORDER);
+  private final ExecutorService executor = Executors.newCachedThreadPool();
+  private final CompletionService<Completion> completions =
+      new ExecutorCompletionService<>(executor);
+
+  RunningAttempts(CampaignContext context, TrialQueue queue) {
+    this.context = context;
+    this.queue = queue;
+  }
+
+  void startAttempt(CampaignTrial trial, Placement placement) {
+    Map<String, String> labels =
+        AttemptKey.createLabels(context.identity(), trial, queue.getNextAttemptNumber(trial.id()));
+    submitAttempt(AttemptPlans.createInfo(trial.settings(), labels, placement), placement, null);
+  }
+
+  void adoptAttempt(AttemptPlan plan) {
+    submitAttempt(AttemptInfo.of(plan), AttemptPlans.recoverPlacement(plan), plan);
+  }
+
+  int countAttempts() {
+    return runners.size();
+  }
+
+  /** Returns a line of progress for each attempt, by its directory relative to the campaign's. */
+  Map<String, String> describeAttempts() {
+    Map<String, String> descriptions = new TreeMap<>();
+    runners.forEach(
+        (key, runner) ->
+            descriptions.put(
+                key.resolveDirectory(Path.of("")).toString(),
+                ProgressText.formatProgress(runner.getProgress())));
+    return descriptions;
+  }
+
+  /** Waits up to {@code timeout} for an attempt to end, and records its result in the queue. */
+  Optional<Completion> awaitCompletion(Duration timeout) throws IOException, InterruptedException {
+    Future<Completion> future = completions.poll(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    if (future == null) {
+      return Optional.empty();
+    }
+    try {
+      Completion completion = future.get();
+      runners.remove(completion.key());
+      queue.recordResult(completion.key(), completion.summary());
+      return Optional.of(completion);
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof IOException cause) {
+        throw cause;
+      }
+      throw new IllegalStateException("an attempt's thread failed", e.getCause());
+    }
+  }
+
+  /** Leaves unfinished attempts to their agents, from which a resumed campaign adopts them. */
+  @Override
+  public void close() {
+    executor.shutdownNow();
+  }
+
+  private void submitAttempt(
+      AttemptInfo info, Placement placement, @Nullable AttemptPlan existingPlan) {
+    AttemptKey key = AttemptKey.of(info);
+    Path directory = key.resolveDirectory(context.directory());
+    boolean lossExpected = queue.getTrial(key.trialId()).expectation() != Expectation.ZERO_LOSS;
+    AttemptRunner runner =
+        new AttemptRunner(
+            context.attempts().withLogPrefix(key.trialId() + ": "), directory, info, placement);
+    Runnable release = context.getFleet().getReservations().reserveResources(placement);
+    runners.put(key, runner);
+    queue.recordStart(key);
+
+    completions.submit(
+        () -> {
+          TrialResult result =
+              existingPlan == null
+                  ? runner.runAttempt(progress -> {})
+                  : runner.adoptAttempt(existingPlan);
+          AttemptSummary summary =
+              AttemptReader.readSummary(context.directory(), directory, result);
+          runner.stopProcesses(
+              context.retention(), result, lossExpected && !summary.hasFailedCalibration());
+          // Remote copies stay until the campaign ends, in case this machine loses its disk.
+          if (context.getFleet().isLocal() && !DataRetention.isKept(directory)) {
+            runner.deleteAgentFiles();
+          }
+          Completion completion = new Completion(key, summary);
+          context.getFleet().getReservations().recordHealth(placement, completion.isDegraded());
+          release.run();
+          return completion;
+        });
+  }
+}

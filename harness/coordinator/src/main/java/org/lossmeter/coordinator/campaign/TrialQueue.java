@@ -1,0 +1,133 @@
+package org.lossmeter.coordinator.campaign;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.report.CampaignBuilder;
+import org.lossmeter.report.CampaignResult;
+import org.lossmeter.rules.campaign.AttemptSummary;
+
+/**
+ * Derives which trials still need an attempt from the attempts that have started and finished. A
+ * restarted coordinator that replays them gets the same queue. No I/O; not thread-safe.
+ */
+final class TrialQueue {
+  /** How often a trial that was degraded before its fault queues again without using a rerun. */
+  static final int MAX_REQUEUE_COUNT = 3;
+
+  private static final class Entry {
+    final CampaignTrial trial;
+    final Set<AttemptKey> running = new HashSet<>();
+    final NavigableMap<AttemptKey, AttemptSummary> finished = new TreeMap<>(AttemptKey.ORDER);
+    boolean needsAttempt = true;
+
+    Entry(CampaignTrial trial) {
+      this.trial = trial;
+    }
+  }
+
+  private final Map<String, Entry> entries = new LinkedHashMap<>();
+  private final Map<AttemptKey, String> runningProfiles = new HashMap<>();
+  private final MeasuredRates rates = new MeasuredRates();
+  private final int maxReruns;
+
+  TrialQueue(CampaignPlan plan) {
+    plan.trials().forEach(trial -> entries.put(trial.id(), new Entry(trial)));
+    this.maxReruns = plan.maxReruns();
+  }
+
+  CampaignTrial getTrial(String trialId) {
+    return getEntry(trialId).trial;
+  }
+
+  /**
+   * Returns the trials that may start, in plan order. Until a profile with {@code load.rate: auto}
+   * has its rate, only one of its trials runs at a time.
+   */
+  List<CampaignTrial> listQueuedTrials() {
+    Set<String> busyProfiles = new HashSet<>(runningProfiles.values());
+    List<CampaignTrial> trials = new ArrayList<>();
+    for (Entry entry : entries.values()) {
+      if (isQueued(entry)) {
+        CampaignTrial trial = rates.applyRate(entry.trial);
+        if (!trial.settings().load().autoRate() || busyProfiles.add(trial.profile())) {
+          trials.add(trial);
+        }
+      }
+    }
+    return trials;
+  }
+
+  int countQueuedTrials() {
+    return (int) entries.values().stream().filter(TrialQueue::isQueued).count();
+  }
+
+  int countPlannedTrials() {
+    return entries.size();
+  }
+
+  int countFinishedTrials() {
+    return (int) entries.values().stream().filter(entry -> !entry.needsAttempt).count();
+  }
+
+  int getNextAttemptNumber(String trialId) {
+    NavigableMap<AttemptKey, AttemptSummary> finished = getEntry(trialId).finished;
+    return finished.isEmpty() ? 1 : finished.lastKey().number() + 1;
+  }
+
+  @Nullable AttemptSummary findResult(AttemptKey key) {
+    return getEntry(key.trialId()).finished.get(key);
+  }
+
+  void recordStart(AttemptKey key) {
+    getEntry(key.trialId()).running.add(key);
+    runningProfiles.put(key, getTrial(key.trialId()).profile());
+  }
+
+  /** Records an attempt's result, or replaces it. */
+  void recordResult(AttemptKey key, AttemptSummary summary) {
+    Entry entry = getEntry(key.trialId());
+    entry.running.remove(key);
+    runningProfiles.remove(key);
+    entry.finished.put(key, summary);
+    entry.needsAttempt = needsAttempt(entry.finished.values());
+    rates.recordAttempt(entry.trial, summary);
+  }
+
+  CampaignResult buildResult(CampaignIdentity identity) {
+    CampaignBuilder builder =
+        new CampaignBuilder(identity.campaignId(), Instant.parse(identity.startedAt()));
+    for (Entry entry : entries.values()) {
+      CampaignTrial trial = entry.trial;
+      builder.addTrial(trial.id(), trial.profile(), trial.expectation(), trial.settings());
+      entry.finished.values().forEach(summary -> builder.addAttempt(trial.id(), summary));
+    }
+    return builder.build();
+  }
+
+  private static boolean isQueued(Entry entry) {
+    return entry.needsAttempt && entry.running.isEmpty();
+  }
+
+  private boolean needsAttempt(Collection<AttemptSummary> attempts) {
+    long endedCount =
+        attempts.stream().filter(attempt -> !attempt.evidence().interrupted()).count();
+    long degradedCount = attempts.stream().filter(AttemptSummary::isDegradedBeforeFault).count();
+    return attempts.stream().noneMatch(attempt -> attempt.verdict().isConclusive())
+        && endedCount - Math.min(degradedCount, MAX_REQUEUE_COUNT) <= maxReruns;
+  }
+
+  private Entry getEntry(String trialId) {
+    return Objects.requireNonNull(entries.get(trialId), () -> trialId + " is not planned");
+  }
+}

@@ -1,0 +1,265 @@
+package org.lossmeter.coordinator.fleet;
+
+import io.netty.channel.EventLoopGroup;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import org.apache.commons.io.FileUtils;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.agent.LocalAgent;
+import org.lossmeter.common.Endpoint;
+import org.lossmeter.common.Failures;
+import org.lossmeter.common.UsageException;
+import org.lossmeter.control.AgentClient;
+import org.lossmeter.control.Credentials;
+import org.lossmeter.control.MachineInfo;
+import org.lossmeter.coordinator.placement.MachineLoad;
+import org.lossmeter.coordinator.placement.Resources;
+import org.lossmeter.network.EventLoops;
+import org.lossmeter.settings.NetworkCapacity;
+
+/** The agents of one run, served by a fixed number of threads. Thread-safe. */
+public final class Fleet implements Closeable {
+  private static final Duration PREFLIGHT_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration HANDSHAKE_ALLOWANCE = Duration.ofMillis(30);
+  private static final int EVENT_LOOP_THREADS = 2;
+
+  private final Map<Endpoint, Machine> machines = new LinkedHashMap<>();
+  private final Reservations reservations;
+  private final Closeable connections;
+  private final @Nullable LocalAgent localAgent;
+  private final Heartbeats heartbeats;
+
+  private Fleet(
+      Map<Endpoint, AgentClient> clients,
+      Closeable connections,
+      @Nullable LocalAgent localAgent,
+      NetworkCapacity network,
+      Consumer<String> log) {
+    this.reservations = new Reservations(network);
+    clients.forEach((agent, client) -> machines.put(agent, new Machine(agent, client)));
+    this.connections = connections;
+    this.localAgent = localAgent;
+    this.heartbeats = new Heartbeats(machines.values(), reservations, log);
+  }
+
+  /**
+   * Connects to the inventory, or starts an agent on {@code localDataDirectory}. Unreachable agents
+   * are named in {@code log}, and join when they answer a later heartbeat.
+   *
+   * @throws UsageException if no agent is reachable
+   */
+  public static Fleet open(FleetOptions options, Path localDataDirectory, Consumer<String> log)
+      throws IOException {
+    Fleet fleet =
+        options.isLocal()
+            ? startLocalAgent(options, localDataDirectory, log)
+            : connectInventory(options, log);
+    try {
+      fleet.surveyMachines(log);
+      return fleet;
+    } catch (RuntimeException e) {
+      fleet.close();
+      throw e;
+    }
+  }
+
+  /** Returns this machine's capacity without starting an agent or creating {@code directory}. */
+  public static MachineLoad measureLocalMachine(Path directory) throws IOException {
+    Path existing = directory.toAbsolutePath();
+    while (!Files.exists(existing)) {
+      existing = Objects.requireNonNull(existing.getParent());
+    }
+    return new MachineLoad(
+        new Endpoint("localhost", 0),
+        Reservations.computeCapacity(MachineInfo.measure(existing), NetworkCapacity.DEFAULT),
+        Resources.NONE);
+  }
+
+  /** Fences every earlier coordinator of these agents, and starts the heartbeats. */
+  public void claimAgents() {
+    heartbeats.start();
+  }
+
+  /** Returns the fencing token that requests to start, stop or delete an attempt carry. */
+  public long getGeneration() {
+    return heartbeats.getGeneration();
+  }
+
+  /** Sends a request to {@code agents} at once and blocks until each has replied or failed. */
+  public <T> Replies<T> callAgents(
+      Collection<Endpoint> agents,
+      Duration timeout,
+      BiFunction<Endpoint, AgentClient, CompletableFuture<T>> request) {
+    Map<Endpoint, CompletableFuture<T>> calls = new LinkedHashMap<>();
+    for (Endpoint agent : agents) {
+      Machine machine = findMachine(agent);
+      calls.put(
+          agent,
+          machine == null
+              ? CompletableFuture.failedFuture(new IOException(agent + " is not in the inventory"))
+              : machine.callAgent(timeout, client -> request.apply(agent, client)));
+    }
+    return Replies.awaitAll(calls);
+  }
+
+  public List<Endpoint> listAgents() {
+    return List.copyOf(machines.keySet());
+  }
+
+  /** Returns the machines on which a trial may start now. */
+  public List<MachineLoad> listAvailableMachines() {
+    return reservations.listMachines().stream()
+        .filter(load -> getMachine(load.agent()).isAvailable())
+        .toList();
+  }
+
+  /** Withholds new trials from a machine that failed an attempt, for longer each time. */
+  public void recordFailure(Endpoint agent) {
+    recordOutcome(agent, /* succeeded= */ false);
+  }
+
+  /** Ends the growth of the backoff of a machine that completed an attempt. */
+  public void recordSuccess(Endpoint agent) {
+    recordOutcome(agent, /* succeeded= */ true);
+  }
+
+  /** Returns whether {@code agent} has missed its heartbeats or is not in the inventory. */
+  public boolean isLost(Endpoint agent) {
+    Machine machine = findMachine(agent);
+    return machine == null || machine.isLost();
+  }
+
+  /** Continues a stopped local agent and waits for its reply, so that it can clean up. */
+  public void prepareShutdown() {
+    if (localAgent != null) {
+      localAgent.prepareShutdown();
+      heartbeats.probeMachines(machines.values().stream().filter(Machine::isLost).toList());
+    }
+  }
+
+  public boolean isLocal() {
+    return localAgent != null;
+  }
+
+  public boolean hasLocalAgentExited() {
+    return localAgent != null && !localAgent.isAlive();
+  }
+
+  public Reservations getReservations() {
+    return reservations;
+  }
+
+  /** Throws if a newer coordinator has fenced this one, or if the local agent has exited. */
+  public void requireControl() throws IOException {
+    if (heartbeats.isFenced()) {
+      throw new IOException("a newer coordinator has claimed the agents, so this one stops");
+    }
+    if (hasLocalAgentExited()) {
+      throw new IOException("the local agent exited unexpectedly");
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    heartbeats.stop();
+    connections.close();
+  }
+
+  private static Fleet startLocalAgent(
+      FleetOptions options, Path dataDirectory, Consumer<String> log) throws IOException {
+    LocalAgent agent = LocalAgent.start(dataDirectory, options.localConfigurationFile());
+    return new Fleet(
+        Map.of(agent.getEndpoint(), agent.getClient()),
+        () -> stopLocalAgent(agent, dataDirectory),
+        agent,
+        options.network(),
+        log);
+  }
+
+  /** Also deletes the agent's directory, unless it holds kept data or an uncollected attempt. */
+  private static void stopLocalAgent(LocalAgent agent, Path dataDirectory) throws IOException {
+    agent.prepareShutdown();
+    boolean empty =
+        agent
+            .getClient()
+            .getApi()
+            .listAttempts()
+            .orTimeout(PREFLIGHT_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+            .handle(
+                (attempts, failure) ->
+                    failure == null
+                        && attempts.stream().allMatch(attempt -> attempt.plan() == null))
+            .join();
+    agent.close();
+    if (empty) {
+      FileUtils.deleteDirectory(dataDirectory.toFile());
+    }
+  }
+
+  private static Fleet connectInventory(FleetOptions options, Consumer<String> log)
+      throws IOException {
+    Credentials credentials = Credentials.load(options.credentialsDirectory());
+    EventLoopGroup group = EventLoops.createGroup(EVENT_LOOP_THREADS, "coordinator");
+    Map<Endpoint, AgentClient> clients = new LinkedHashMap<>();
+    for (Endpoint agent : options.agents()) {
+      clients.put(agent, new AgentClient(agent, credentials, group));
+    }
+    Closeable connections =
+        () -> {
+          clients.values().forEach(AgentClient::close);
+          EventLoops.shutDownGroup(group);
+        };
+    return new Fleet(clients, connections, /* localAgent= */ null, options.network(), log);
+  }
+
+  private void recordOutcome(Endpoint agent, boolean succeeded) {
+    Machine machine = findMachine(agent);
+    // With one machine, a backoff would send no trial elsewhere.
+    if (machine != null && machines.size() > 1) {
+      machine.recordOutcome(succeeded);
+    }
+  }
+
+  /** After a resume, stored plans name the port that the previous local agent had. */
+  private @Nullable Machine findMachine(Endpoint agent) {
+    return machines.get(localAgent == null ? agent : localAgent.getEndpoint());
+  }
+
+  private Machine getMachine(Endpoint agent) {
+    return Objects.requireNonNull(machines.get(agent));
+  }
+
+  private void surveyMachines(Consumer<String> log) {
+    Replies<MachineInfo> replies =
+        callAgents(
+            machines.keySet(),
+            PREFLIGHT_TIMEOUT.plus(HANDSHAKE_ALLOWANCE.multipliedBy(machines.size())),
+            (agent, client) -> client.getApi().getMachine());
+    if (replies.values().isEmpty()) {
+      throw new UsageException("no agent is usable: " + replies.describeFailures("the preflight"));
+    }
+    replies.values().forEach(reservations::updateCapacity);
+    replies.values().values().forEach(heartbeats::observeClaim);
+    replies
+        .failures()
+        .forEach(
+            (agent, failure) -> {
+              getMachine(agent).markLost();
+              log.accept(
+                  "Machine %s is unreachable; continuing without it: %s"
+                      .formatted(agent, Failures.describeFailure(failure)));
+            });
+  }
+}

@@ -1,0 +1,32 @@
+package org.lossmeter.coordinator.fleet;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.Endpoint;
+import org.lossmeter.settings.NetworkCapacity;
+
+/**
+ * Where trials run.
+ *
+ * @param agents the inventory; if empty, the coordinator starts an agent on this machine
+ * @param credentialsDirectory the TLS credentials for {@code agents}
+ * @param localConfigurationFile this machine's configuration; with an inventory, only its clusters
+ *     apply
+ */
+public record FleetOptions(
+    List<Endpoint> agents,
+    NetworkCapacity network,
+    @Nullable Path credentialsDirectory,
+    @Nullable Path localConfigurationFile) {
+  public FleetOptions(
+      List<Endpoint> agents,
+      @Nullable Path credentialsDirectory,
+      @Nullable Path localConfigurationFile) {
+    this(agents, NetworkCapacity.DEFAULT, credentialsDirectory, localConfigurationFile);
+  }
+
+  public boolean isLocal() {
+    return agents.isEmpty();
+  }
+}

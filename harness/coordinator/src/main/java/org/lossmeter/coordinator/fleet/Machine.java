@@ -1,0 +1,114 @@
+package org.lossmeter.coordinator.fleet;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import org.lossmeter.common.Endpoint;
+import org.lossmeter.control.AgentClient;
+
+/**
+ * The connection to one agent, with its failure detector. The detector counts heartbeats rather
+ * than time, so that a paused coordinator does not declare every machine lost. Thread-safe.
+ */
+final class Machine {
+  private static final int MAX_MISSED_HEARTBEATS = 5;
+  private static final int BACKOFF_FACTOR = 4;
+  private static final int MAX_BACKOFF_HEARTBEATS = 128;
+
+  private final Endpoint endpoint;
+  private final AgentClient client;
+  private final AtomicInteger missedHeartbeats = new AtomicInteger();
+  private final Set<Runnable> pendingCallAborts = ConcurrentHashMap.newKeySet();
+
+  /** Heartbeats that must be answered before the next trial may start here. */
+  private int remainingBackoff;
+
+  private int lastBackoff = 1;
+
+  Machine(Endpoint endpoint, AgentClient client) {
+    this.endpoint = endpoint;
+    this.client = client;
+  }
+
+  Endpoint getEndpoint() {
+    return endpoint;
+  }
+
+  AgentClient getClient() {
+    return client;
+  }
+
+  /** Sends a request that fails after {@code timeout}, or as soon as the machine is lost. */
+  <T> CompletableFuture<T> callAgent(
+      Duration timeout, Function<AgentClient, CompletableFuture<T>> request) {
+    if (isLost()) {
+      return CompletableFuture.failedFuture(createLossException());
+    }
+    CompletableFuture<T> reply =
+        request.apply(client).orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    Runnable abort = () -> reply.completeExceptionally(createLossException());
+    pendingCallAborts.add(abort);
+    return reply.whenComplete(
+        (value, failure) -> {
+          pendingCallAborts.remove(abort);
+          if (failure != null) {
+            recordFailedRequest();
+          }
+        });
+  }
+
+  boolean isLost() {
+    return missedHeartbeats.get() > MAX_MISSED_HEARTBEATS;
+  }
+
+  /** Returns whether a trial may start here. */
+  synchronized boolean isAvailable() {
+    return remainingBackoff == 0 && missedHeartbeats.get() <= 1;
+  }
+
+  /**
+   * A machine that fails every attempt is always idle, so without a backoff it would attract the
+   * queued trials and use up their reruns.
+   */
+  synchronized void recordOutcome(boolean succeeded) {
+    if (succeeded) {
+      lastBackoff = 1;
+    } else if (remainingBackoff <= 1) {
+      lastBackoff = Math.min(lastBackoff * BACKOFF_FACTOR, MAX_BACKOFF_HEARTBEATS);
+      remainingBackoff = lastBackoff;
+    }
+  }
+
+  /** Returns true if this heartbeat makes the machine lost. */
+  boolean recordHeartbeatSent() {
+    if (missedHeartbeats.incrementAndGet() != MAX_MISSED_HEARTBEATS + 1) {
+      return false;
+    }
+    pendingCallAborts.forEach(Runnable::run);
+    return true;
+  }
+
+  /** Returns true if the machine was lost until this reply. */
+  synchronized boolean recordHeartbeatReply() {
+    remainingBackoff = Math.max(0, remainingBackoff - 1);
+    return missedHeartbeats.getAndSet(0) > MAX_MISSED_HEARTBEATS;
+  }
+
+  void markLost() {
+    missedHeartbeats.set(MAX_MISSED_HEARTBEATS + 1);
+  }
+
+  /** Keeps reruns off a machine that has just died and has not yet missed a heartbeat. */
+  private synchronized void recordFailedRequest() {
+    remainingBackoff = Math.max(1, remainingBackoff);
+  }
+
+  private IOException createLossException() {
+    return new IOException("agent " + endpoint + " does not answer heartbeats");
+  }
+}

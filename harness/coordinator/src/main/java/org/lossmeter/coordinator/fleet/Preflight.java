@@ -1,0 +1,100 @@
+package org.lossmeter.coordinator.fleet;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Consumer;
+import org.lossmeter.adapter.Adapters;
+import org.lossmeter.agent.MachineRequirements;
+import org.lossmeter.common.UsageException;
+import org.lossmeter.coordinator.placement.MachineLoad;
+import org.lossmeter.coordinator.placement.Placement;
+import org.lossmeter.coordinator.placement.Placer;
+import org.lossmeter.coordinator.placement.ResourceModel;
+import org.lossmeter.coordinator.placement.TrialDemand;
+import org.lossmeter.settings.FaultStep;
+import org.lossmeter.settings.LocalConfiguration;
+import org.lossmeter.settings.TrialSettings;
+
+/** The checks that refuse a run, with a {@link UsageException}, before any trial starts. */
+public final class Preflight {
+  /** Up to this multiple of a machine's capacity, larger batches absorb the shortage of CPU. */
+  private static final double TOLERATED_OVERLOAD = 1.5;
+
+  private Preflight() {}
+
+  /** Checks what needs no agent. Starts no process and writes no file. */
+  public static void checkSettings(Collection<TrialSettings> trials, FleetOptions options)
+      throws IOException {
+    LocalConfiguration configuration = LocalConfiguration.load(options.localConfigurationFile());
+    for (TrialSettings settings : trials) {
+      Adapters.validateSettings(settings);
+      if (options.isLocal()) {
+        configuration.findCluster(settings);
+        MachineRequirements.checkOpenFileLimit(settings.load());
+        Adapters.checkMachine(settings, configuration);
+        checkHooks(settings, configuration);
+      }
+    }
+  }
+
+  private static void checkHooks(TrialSettings settings, LocalConfiguration configuration) {
+    for (FaultStep step : settings.fault().steps()) {
+      if (step.hook() != null && !configuration.hooks().containsKey(step.hook())) {
+        throw new UsageException(
+            "step %s runs the hook \"%s\", but the hooks in --local-config are %s"
+                .formatted(step.name(), step.hook(), configuration.hooks().keySet()));
+      }
+    }
+  }
+
+  /** Checks this machine's memory and disk before its agent starts. Writes no file. */
+  public static void checkLocalCapacity(
+      Collection<TrialSettings> trials, FleetOptions options, Path outputDirectory)
+      throws IOException {
+    if (options.isLocal()) {
+      List<MachineLoad> machines = List.of(Fleet.measureLocalMachine(outputDirectory));
+      trials.forEach(
+          settings -> Placer.requirePlacement(ResourceModel.estimateDemand(settings), machines));
+    }
+  }
+
+  /** Checks that each trial fits, and warns of machines that are too small. */
+  public static void checkMachines(
+      Collection<TrialSettings> trials, List<MachineLoad> machines, Consumer<String> log) {
+    List<TrialDemand> demands =
+        trials.stream().map(ResourceModel::estimateDemand).distinct().toList();
+    for (TrialDemand demand : demands) {
+      Placement placement = Placer.requirePlacement(demand, machines);
+      if (!placement.addReservations(machines).stream().allMatch(MachineLoad::hasEnoughNetwork)
+          && machines.size() > 1) {
+        log.accept(
+            "Warning: a trial needs more packets or bytes per second than the inventory's network setting allows, so its machines run no other trial.");
+      }
+      if (isOverloaded(placement, machines)) {
+        log.accept(
+            "Warning: a trial needs about %s. Its machines have fewer cores, so they run no other trial, and it may end inconclusive (under_load)."
+                .formatted(placement.sumResources()));
+      }
+    }
+    for (MachineLoad machine : machines) {
+      if (demands.stream()
+          .flatMap(demand -> demand.processes().stream())
+          .noneMatch(
+              process -> machine.withReserved(process.resources()).hasEnoughMemoryAndDisk())) {
+        log.accept(
+            "Machine %s is undersized; continuing without it: it offers %s"
+                .formatted(machine.agent(), machine.capacity()));
+      }
+    }
+  }
+
+  private static boolean isOverloaded(Placement placement, List<MachineLoad> machines) {
+    return placement.addReservations(machines).stream()
+        .anyMatch(
+            machine ->
+                machine.reserved().millicores()
+                    > TOLERATED_OVERLOAD * machine.capacity().millicores());
+  }
+}

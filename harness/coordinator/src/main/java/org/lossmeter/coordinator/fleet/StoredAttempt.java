@@ -1,0 +1,71 @@
+package org.lossmeter.coordinator.fleet;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.Endpoint;
+import org.lossmeter.common.UsageException;
+import org.lossmeter.control.AttemptListing;
+import org.lossmeter.settings.AttemptPlan;
+
+/**
+ * What the reachable agents together know about one attempt.
+ *
+ * @param plan the plan with the highest controller generation
+ * @param active whether it still runs on any of {@code agents}
+ */
+public record StoredAttempt(
+    AttemptPlan plan, List<Endpoint> agents, boolean active, @Nullable String committedDigest) {
+  private static final Duration LISTING_TIMEOUT = Duration.ofMinutes(1);
+
+  /** Asks every agent, and returns the attempts that were started, by attempt ID. */
+  public static Map<String, StoredAttempt> listAttempts(Fleet fleet) {
+    Map<String, StoredAttempt> attempts = new HashMap<>();
+    fleet
+        .callAgents(
+            fleet.listAgents(), LISTING_TIMEOUT, (agent, client) -> client.getApi().listAttempts())
+        .values()
+        .forEach(
+            (agent, listings) -> {
+              for (AttemptListing listing : listings) {
+                if (listing.plan() != null) {
+                  attempts.merge(
+                      listing.attemptId(),
+                      new StoredAttempt(
+                          listing.plan(),
+                          List.of(agent),
+                          listing.active(),
+                          listing.committedDigest()),
+                      StoredAttempt::mergeWith);
+                }
+              }
+            });
+    return attempts;
+  }
+
+  /**
+   * Refuses to take over agents from another run.
+   *
+   * @throws UsageException if one of {@code attempts} is active
+   */
+  public static void requireInactive(Stream<StoredAttempt> attempts) {
+    Optional<StoredAttempt> active = attempts.filter(StoredAttempt::active).findFirst();
+    if (active.isPresent()) {
+      throw new UsageException(
+          "agent %s is running attempt %s of another run; wait for it to end, or continue its campaign with --resume"
+              .formatted(active.get().agents.get(0), active.get().plan.attemptId()));
+    }
+  }
+
+  private StoredAttempt mergeWith(StoredAttempt other) {
+    return new StoredAttempt(
+        plan.controllerGeneration() >= other.plan.controllerGeneration() ? plan : other.plan,
+        Stream.concat(agents.stream(), other.agents.stream()).toList(),
+        active || other.active,
+        committedDigest != null ? committedDigest : other.committedDigest);
+  }
+}

@@ -1,0 +1,145 @@
+package org.lossmeter.coordinator.placement;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.lossmeter.common.Endpoint;
+import org.lossmeter.common.UsageException;
+import org.lossmeter.settings.PlacementMode;
+import org.lossmeter.settings.Role;
+
+/** Decides whether a trial starts now, and on which machines. Performs no I/O. */
+public final class Placer {
+  /** Machines fill to this multiple of the mean utilization, which makes up for fragmentation. */
+  private static final double PACKING_FACTOR = 1.25;
+
+  private Placer() {}
+
+  /**
+   * Returns the placements of the first of {@code trials} that can start now, in order. The others
+   * must wait. The machines are loaded evenly unless denser packing starts more trials.
+   */
+  public static List<Placement> placeTrials(
+      Iterator<TrialDemand> trials, List<MachineLoad> machines) {
+    Map<TrialDemand, Optional<IdealPlacement>> idealsByDemand = new HashMap<>();
+    List<IdealPlacement> ideals = new ArrayList<>();
+    Resources capacity = sumCapacity(machines);
+    Resources total =
+        machines.stream().map(MachineLoad::reserved).reduce(Resources.NONE, Resources::plus);
+    // Memory is never overcommitted, so it bounds the trials that are worth examining.
+    while (trials.hasNext() && total.memoryBytes() <= capacity.memoryBytes()) {
+      Optional<IdealPlacement> ideal =
+          idealsByDemand.computeIfAbsent(
+              trials.next(), trial -> IdealPlacement.findPlacement(trial, machines));
+      if (ideal.isEmpty()) {
+        break;
+      }
+      ideals.add(ideal.get());
+      total = total.plus(ideal.get().placement().sumResources());
+    }
+    double utilization = total.computeShare(capacity);
+    Optional<List<Placement>> all =
+        utilization <= 1 ? balanceTrials(ideals, machines) : Optional.empty();
+    return all.orElseGet(
+        () -> balanceLongestPrefix(ideals, packTrials(ideals, machines, utilization), machines));
+  }
+
+  /**
+   * Returns the placement that the trial gets when it runs alone.
+   *
+   * @throws UsageException if the machines have too little memory or disk
+   */
+  public static Placement requirePlacement(TrialDemand trial, List<MachineLoad> machines) {
+    return findPlacement(trial, machines)
+        .orElseThrow(() -> new UsageException(describeShortage(trial, machines)));
+  }
+
+  /** Like {@link #requirePlacement}, but empty if the machines have too little memory or disk. */
+  public static Optional<Placement> findPlacement(TrialDemand trial, List<MachineLoad> machines) {
+    return IdealPlacement.findPlacement(trial, machines).map(IdealPlacement::placement);
+  }
+
+  /** Returns how many copies of the trial, up to {@code limit}, can run at once. */
+  public static int countConcurrentTrials(
+      TrialDemand trial, List<MachineLoad> machines, int limit) {
+    return placeTrials(Collections.nCopies(limit, trial).iterator(), machines).size();
+  }
+
+  public static Resources sumCapacity(List<MachineLoad> machines) {
+    return machines.stream().map(MachineLoad::capacity).reduce(Resources.NONE, Resources::plus);
+  }
+
+  /** Chooses which of an attempt's {@code reachableAgents} takes over its controller. */
+  public static Optional<Endpoint> chooseControllerAgent(
+      Placement placement, List<Endpoint> reachableAgents) {
+    return reachableAgents.stream()
+        .min(
+            Comparator.comparingLong(
+                agent ->
+                    FailureDomains.computePenalty(
+                        Role.CONTROLLER,
+                        placement.processesByAgent().getOrDefault(agent, List.of()))));
+  }
+
+  /** {@code meanUtilization} is the share of all machines that running and queued trials need. */
+  private static List<Placement> packTrials(
+      List<IdealPlacement> ideals, List<MachineLoad> machines, double meanUtilization) {
+    double targetUtilization = Math.min(1, meanUtilization * PACKING_FACTOR);
+    List<Placement> placements = new ArrayList<>();
+    List<MachineLoad> remaining = machines;
+    for (IdealPlacement ideal : ideals) {
+      Optional<Placement> packed =
+          new BinPacker(remaining, targetUtilization, ideal.placement().undersized())
+              .packTrial(ideal.trial())
+              .filter(ideal::isMatchedBy);
+      if (packed.isEmpty() && !remaining.stream().allMatch(MachineLoad::isIdle)) {
+        break;
+      }
+      Placement placement = packed.orElse(ideal.placement());
+      placements.add(placement);
+      remaining = placement.addReservations(remaining);
+    }
+    return placements;
+  }
+
+  /** Returns {@code packed} unless at least as many trials fit on evenly loaded machines. */
+  private static List<Placement> balanceLongestPrefix(
+      List<IdealPlacement> ideals, List<Placement> packed, List<MachineLoad> machines) {
+    List<Placement> best = packed;
+    for (int trialCount = Math.max(1, packed.size()); trialCount <= ideals.size(); trialCount++) {
+      Optional<List<Placement>> balanced = balanceTrials(ideals.subList(0, trialCount), machines);
+      if (balanced.isEmpty()) {
+        break;
+      }
+      best = balanced.get();
+    }
+    return best;
+  }
+
+  private static Optional<List<Placement>> balanceTrials(
+      List<IdealPlacement> ideals, List<MachineLoad> machines) {
+    return BalancedPlacer.placeTrials(
+        ideals.stream().map(IdealPlacement::trial).toList(), machines);
+  }
+
+  private static String describeShortage(TrialDemand trial, List<MachineLoad> machines) {
+    Resources required = ResourceModel.sumResources(trial.processes());
+    Resources available = sumCapacity(machines);
+    String resource =
+        trial.mode() == PlacementMode.COMPACT
+            ? "memory or disk on one machine for placement: compact"
+            : "memory or disk on single machines";
+    if (required.diskBytes() > available.diskBytes()) {
+      resource = "disk space";
+    } else if (required.memoryBytes() > available.memoryBytes()) {
+      resource = "memory";
+    }
+    return "not enough %s: a trial needs about %s, and %s are available; lower load.rate, load.duration, load.writes or load.workers"
+        .formatted(resource, required, available);
+  }
+}

@@ -1,0 +1,129 @@
+package org.lossmeter.coordinator.attempt;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.common.Endpoint;
+import org.lossmeter.control.AttemptStatus;
+import org.lossmeter.control.Phase;
+import org.lossmeter.control.ProcessFailure;
+import org.lossmeter.recording.Invalidity;
+import org.lossmeter.recording.Reason;
+import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.ProcessPlan;
+import org.lossmeter.settings.SettingsLoader;
+
+/** Each process has an agent of its own. */
+class AttemptPollTest {
+  private static final AttemptPlan PLAN = createPlan();
+
+  private final Map<Endpoint, AttemptStatus> statuses = new HashMap<>();
+  private final Set<Endpoint> lostAgents = new HashSet<>();
+
+  AttemptPollTest() {
+    PLAN.getAgents().forEach(agent -> statuses.put(agent, createStatus(false, List.of())));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "controller, RECORDING, true",
+    "worker-1, LOAD, true",
+    "worker-1, SEAL, false",
+    "failover-manager, LOAD, true",
+    "database-2, SETUP, true",
+    "database-2, LOAD, false",
+    "ledger-1, SETUP, true",
+    "ledger-1, LOAD, false"
+  })
+  void endsAttemptOnlyIfItNeedsTheFailedProcess(String name, Phase phase, boolean expectedFatal) {
+    addFailure(name);
+
+    assertThat(createPoll(phase).findFatalFailure().isPresent()).isEqualTo(expectedFatal);
+  }
+
+  @Test
+  void ignoresDeadDatabaseNodeIfASuccessorReportsSetupAfterTheFault() {
+    addFailure("database-1");
+    statuses.put(getAgent("controller"), createStatus(true, List.of()));
+
+    assertThat(createPoll(Phase.SETUP).findFatalFailure()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "controller, HARNESS_FAILED, AGENT_LOST",
+    "ledger-1 ledger-3, HARNESS_FAILED, AGENT_LOST",
+    "ledger-1 database-1, DEADLINE_MISSED,"
+  })
+  void attributesMissedDeadlineToTheHarnessOnlyWithLostHarnessAgents(
+      String names, Reason expectedReason, Invalidity.Cause expectedCause) {
+    Stream.of(names.split(" ")).map(AttemptPollTest::getAgent).forEach(lostAgents::add);
+    statuses.clear();
+
+    Invalidity invalidity = createPoll(Phase.LOAD).explainMissedDeadline(Duration.ofMinutes(1));
+
+    assertThat(invalidity.reason()).isEqualTo(expectedReason);
+    assertThat(invalidity.cause()).isEqualTo(expectedCause);
+  }
+
+  @Test
+  void awaitsRecordingOfASlowAgentUntilItIsLost() {
+    statuses.remove(getAgent("ledger-1"));
+    assertThat(createPoll(Phase.DONE).findCompletion()).isEmpty();
+
+    lostAgents.add(getAgent("ledger-1"));
+    assertThat(createPoll(Phase.DONE).findCompletion().orElseThrow().cause())
+        .isEqualTo(Invalidity.Cause.AGENT_LOST);
+  }
+
+  private AttemptPoll createPoll(Phase phase) {
+    return new AttemptPoll(PLAN, phase, statuses, lostAgents);
+  }
+
+  private void addFailure(String name) {
+    statuses.put(
+        getAgent(name),
+        createStatus(
+            false, List.of(new ProcessFailure(name, PLAN.getProcess(name).role(), "exited"))));
+  }
+
+  private static Endpoint getAgent(String name) {
+    return PLAN.getProcess(name).agent();
+  }
+
+  private static AttemptStatus createStatus(boolean faultBegan, List<ProcessFailure> failures) {
+    return new AttemptStatus(true, null, List.of(), null, Set.of(), 0, 0, faultBegan, failures);
+  }
+
+  private static AttemptPlan createPlan() {
+    AttemptPlan loopback = AttemptPlan.createLoopback(SettingsLoader.load(null, List.of(), 2));
+    List<ProcessPlan> processes =
+        loopback.processes().stream()
+            .map(
+                process ->
+                    new ProcessPlan(
+                        process.name(),
+                        process.role(),
+                        process.number(),
+                        process.address(),
+                        process.address()))
+            .toList();
+    return new AttemptPlan(
+        loopback.attemptId(),
+        loopback.token(),
+        Map.of(),
+        loopback.settings(),
+        processes,
+        List.of(),
+        0);
+  }
+}

@@ -1,0 +1,38 @@
+package org.lossmeter.coordinator.campaign;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.lossmeter.common.Endpoint;
+import org.lossmeter.coordinator.placement.MachineLoad;
+import org.lossmeter.coordinator.placement.Resources;
+import org.lossmeter.settings.CampaignLoader;
+
+class CampaignEstimateTest {
+  private static final long GIGABYTE = 1_000_000_000;
+
+  private final CampaignPlan night =
+      CampaignPlan.of(CampaignLoader.load(Path.of("../../examples/night.yaml"), 2));
+
+  @Test
+  void needs38FullTrialsAtOnceForEightHours() {
+    assertThat(formatEstimate(10_000 * GIGABYTE, new CampaignLimits(38, null)))
+        .contains("302 trials", "finish in 8.00 hours: 38 trials at once", "(7:25:30)");
+  }
+
+  @Test
+  void statesRequirementsEvenIfMachineIsTooSmall() {
+    assertThat(formatEstimate(GIGABYTE, new CampaignLimits(100, Duration.ofHours(4))))
+        .contains("finish in 4.00 hours: 76 trials at once", "not enough disk space");
+  }
+
+  private String formatEstimate(long diskBytes, CampaignLimits limits) {
+    Resources capacity = new Resources(256_000, 1024 * GIGABYTE, diskBytes);
+    List<MachineLoad> machines =
+        List.of(new MachineLoad(new Endpoint("node", 1), capacity, Resources.NONE));
+    return String.join("\n", new CampaignEstimate(night, machines, limits).formatLines());
+  }
+}

@@ -1,0 +1,49 @@
+package org.lossmeter.coordinator.campaign;
+
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.common.UsageException;
+import org.lossmeter.report.CampaignFiles;
+import org.lossmeter.rules.trial.Verdict;
+
+class ResumeCheckTest {
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @CsvSource({"LOSS", "INVALID"})
+  void refusesDeletedAttemptThatMayHaveLostWritesUnlessAgentHoldsIt(Verdict verdict)
+      throws IOException {
+    publishDeletedAttempt(verdict);
+
+    assertThatThrownBy(() -> ResumeCheck.requirePublishedAttempts(directory, Set.of()))
+        .isInstanceOf(UsageException.class)
+        .hasMessageContainingAll(AttemptSummaries.DIRECTORY, "could hide a loss");
+    assertThatNoException()
+        .isThrownBy(
+            () -> ResumeCheck.requirePublishedAttempts(directory, Set.of(AttemptSummaries.DIGEST)));
+  }
+
+  @Test
+  void acceptsDeletedAttemptThatLostNothing() throws IOException {
+    publishDeletedAttempt(Verdict.ZERO_LOSS);
+
+    assertThatNoException()
+        .isThrownBy(() -> ResumeCheck.requirePublishedAttempts(directory, Set.of()));
+  }
+
+  private void publishDeletedAttempt(Verdict verdict) throws IOException {
+    TrialQueue queue =
+        new TrialQueue(CampaignPlanTest.loadPlan("{faults: [pause], profiles: {a: {}}}"));
+    queue.recordResult(
+        new AttemptKey("0001-a-pause", 1, "id"), AttemptSummaries.createSummary(verdict));
+    CampaignFiles.writeJson(directory, queue.buildResult(CampaignIdentity.generate("plan")));
+  }
+}

@@ -1,0 +1,98 @@
+package org.lossmeter.coordinator.campaign;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.lossmeter.rules.campaign.AttemptEvidence;
+import org.lossmeter.rules.trial.Verdict;
+
+class TrialQueueTest {
+  private static final String TRIAL_ID = "0001-a-pause";
+  private static final AttemptEvidence INTERRUPTED =
+      new AttemptEvidence(false, 0, true, true, true, false, null, 0, 0, null);
+  private static final AttemptEvidence DEGRADED =
+      new AttemptEvidence(false, 0, false, false, false, false, 9_000L, 0, 0, null);
+  private static final AttemptEvidence SUSTAINED =
+      new AttemptEvidence(false, 0, true, false, false, false, 700L, 0, 0, null);
+
+  private TrialQueue queue =
+      new TrialQueue(
+          CampaignPlanTest.loadPlan("{max_reruns: 1, faults: [pause], profiles: {a: {}}}"));
+
+  @Test
+  void neverRerunsLoss() {
+    recordResult(1, Verdict.LOSS);
+
+    assertThat(queue.listQueuedTrials()).isEmpty();
+    assertThat(queue.countFinishedTrials()).isEqualTo(1);
+  }
+
+  @Test
+  void countsReplayedAttemptOnceAgainstRerunLimit() {
+    recordResult(1, Verdict.INCONCLUSIVE);
+    recordResult(1, Verdict.INCONCLUSIVE);
+    assertThat(queue.listQueuedTrials()).hasSize(1);
+
+    recordResult(2, Verdict.INVALID);
+    assertThat(queue.listQueuedTrials()).isEmpty();
+  }
+
+  @Test
+  void chargesNoRerunForInterruptedAttempts() {
+    recordResult(1, Verdict.INVALID, INTERRUPTED);
+    recordResult(2, Verdict.INVALID, INTERRUPTED);
+
+    assertThat(queue.listQueuedTrials()).hasSize(1);
+    assertThat(queue.getNextAttemptNumber(TRIAL_ID)).isEqualTo(3);
+  }
+
+  @Test
+  void treatsRunningTrialAsNeitherQueuedNorFinished() {
+    queue.recordStart(new AttemptKey(TRIAL_ID, 1, "id"));
+
+    assertThat(queue.listQueuedTrials()).isEmpty();
+    assertThat(queue.countFinishedTrials()).isZero();
+  }
+
+  @Test
+  void requeuesDegradedAttemptsUpToLimitBeforeChargingReruns() {
+    for (int number = 1; number <= TrialQueue.MAX_REQUEUE_COUNT + 2; number++) {
+      assertThat(queue.listQueuedTrials()).hasSize(1);
+      recordResult(number, Verdict.INCONCLUSIVE, DEGRADED);
+    }
+
+    assertThat(queue.listQueuedTrials()).isEmpty();
+  }
+
+  @Test
+  void runsOneTrialOfProfileUntilItsRateIsMeasuredAndSustained() {
+    queue =
+        new TrialQueue(
+            CampaignPlanTest.loadPlan(
+                "{repeats: 3, faults: [pause], settings: {load.rate: auto}, profiles: {a: {}}}"));
+    queue.recordStart(new AttemptKey(TRIAL_ID, 1, "id1"));
+    assertThat(queue.listQueuedTrials()).isEmpty();
+    assertThat(queue.countQueuedTrials()).isEqualTo(2);
+
+    recordResult(1, Verdict.INCONCLUSIVE, DEGRADED);
+    assertThat(queue.listQueuedTrials())
+        .singleElement()
+        .matches(trial -> trial.settings().load().autoRate());
+
+    recordResult(2, Verdict.ZERO_LOSS, SUSTAINED);
+    assertThat(queue.listQueuedTrials())
+        .extracting(trial -> trial.settings().load())
+        .hasSize(2)
+        .allMatch(load -> load.rate() == 700 && !load.autoRate());
+  }
+
+  private void recordResult(int number, Verdict verdict) {
+    recordResult(number, verdict, AttemptEvidence.NONE);
+  }
+
+  private void recordResult(int number, Verdict verdict, AttemptEvidence evidence) {
+    queue.recordResult(
+        new AttemptKey(TRIAL_ID, number, "id" + number),
+        AttemptSummaries.createSummary(verdict, evidence));
+  }
+}

@@ -1,0 +1,71 @@
+package org.lossmeter.coordinator.fleet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.lossmeter.common.Endpoint;
+import org.lossmeter.control.MachineInfo;
+import org.lossmeter.coordinator.placement.Placement;
+import org.lossmeter.coordinator.placement.Placer;
+import org.lossmeter.coordinator.placement.ResourceModel;
+import org.lossmeter.coordinator.placement.TrialDemand;
+import org.lossmeter.settings.NetworkCapacity;
+import org.lossmeter.settings.SettingsLoader;
+
+class ReservationsTest {
+  private static final Endpoint AGENT = new Endpoint("host", 1);
+  private static final long TERABYTE = 1L << 40;
+
+  private final Reservations reservations = new Reservations(NetworkCapacity.DEFAULT);
+  private final TrialDemand trial =
+      ResourceModel.estimateDemand(SettingsLoader.load(null, List.of(), 2));
+
+  @Test
+  void admitsNoTrialWhileTheDiskOfABusyMachineIsFull() {
+    reportFreeDisk(TERABYTE);
+    Runnable release = reservations.reserveResources(placeTrial());
+    reservations.reserveResources(placeTrial());
+
+    reportFreeDisk(0);
+    assertThat(countAdmittedTrials()).isZero();
+    release.run();
+    assertThat(countAdmittedTrials()).isZero();
+
+    reportFreeDisk(TERABYTE);
+    assertThat(countAdmittedTrials()).isPositive();
+  }
+
+  @Test
+  void admitsFewerTrialsAfterADegradedAttemptAndRecovers() {
+    reportFreeDisk(TERABYTE);
+    int initialCount = countAdmittedTrials();
+    Placement placement = placeTrial();
+    Stream.generate(() -> reservations.reserveResources(placement))
+        .limit(4)
+        .toList()
+        .forEach(Runnable::run);
+
+    reservations.recordHealth(placement, /* degraded= */ true);
+    reportFreeDisk(TERABYTE);
+    assertThat(countAdmittedTrials()).isEqualTo(3);
+
+    for (int index = 0; index < 50; index++) {
+      reservations.recordHealth(placement, /* degraded= */ false);
+    }
+    assertThat(countAdmittedTrials()).isEqualTo(initialCount).isGreaterThan(4);
+  }
+
+  private void reportFreeDisk(long freeDiskBytes) {
+    reservations.updateCapacity(AGENT, new MachineInfo(32, TERABYTE, freeDiskBytes, "", 0));
+  }
+
+  private Placement placeTrial() {
+    return Placer.requirePlacement(trial, reservations.listMachines());
+  }
+
+  private int countAdmittedTrials() {
+    return Placer.countConcurrentTrials(trial, reservations.listMachines(), 100);
+  }
+}

@@ -1,0 +1,35 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+    xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.lossmeter</groupId>
+    <artifactId>lossmeter</artifactId>
+    <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>lossmeter-ledger</artifactId>
+  <description>The quorum ledger that records reservations and outcomes.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.lossmeter</groupId>
+      <artifactId>lossmeter-process</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.lossmeter</groupId>
+      <artifactId>lossmeter-storage</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.hdrhistogram</groupId>
+      <artifactId>HdrHistogram</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.lossmeter</groupId>
+      <artifactId>lossmeter-storage</artifactId>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

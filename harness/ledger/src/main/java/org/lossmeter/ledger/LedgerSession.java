@@ -1,0 +1,114 @@
+package org.lossmeter.ledger;
+
+import io.netty.channel.EventLoopGroup;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.lossmeter.ledger.client.ControllerSession;
+import org.lossmeter.ledger.network.SocketNetwork;
+import org.lossmeter.network.Dialer;
+import org.lossmeter.network.EventLoops;
+import org.lossmeter.recording.SealEvidence;
+import org.lossmeter.recording.SealedStream;
+import org.lossmeter.settings.AttemptPlan;
+
+/**
+ * A controller's access to the ledger: decisions, the seal, and reading sealed streams.
+ *
+ * <p>Thread-safe. Futures complete and consumers run on the session's own thread, which must not be
+ * blocked. Operations retry without a deadline, because silence may mean that the controller itself
+ * is cut off. They fail with {@link MajorityLostException} or {@link SupersededException}, and so
+ * does every later operation.
+ */
+public final class LedgerSession implements AutoCloseable {
+  private final EventLoopGroup group = EventLoops.createGroup(1, "ledger-session");
+  private final ControllerSession session;
+
+  private LedgerSession(AttemptPlan plan, Dialer dialer, long controllerId) {
+    SocketNetwork network = new SocketNetwork(plan, dialer, group.next());
+    session = new ControllerSession(network.getMembership(), controllerId, network);
+    network.start(session);
+  }
+
+  /** {@code controllerId} must be higher than that of every earlier controller process. */
+  public static LedgerSession open(AttemptPlan plan, Dialer dialer, long controllerId) {
+    return new LedgerSession(plan, dialer, controllerId);
+  }
+
+  /** Completes once a majority is in service and refuses the proposals of earlier controllers. */
+  public CompletableFuture<Void> awaitReady() {
+    return submitOperation(session::awaitReady);
+  }
+
+  /**
+   * Returns the one value that is ever decided for {@code key}: {@code proposal} or an earlier one.
+   * Also works after the seal. A value may have 1 MiB, and all values together 8 MiB.
+   */
+  public CompletableFuture<byte[]> decide(String key, byte[] proposal) {
+    byte[] value = proposal.clone();
+    return submitOperation(() -> session.decide(key, value));
+  }
+
+  /** Decides every value that an earlier controller may have decided, and returns all decisions. */
+  public CompletableFuture<Map<String, byte[]>> recoverDecisions() {
+    return submitOperation(session::recoverDecisions);
+  }
+
+  /**
+   * Fences all streams, including those not yet created, and decides their final lengths. Every
+   * controller gets the same result. Streams without entries are omitted.
+   */
+  public CompletableFuture<SealEvidence> seal() {
+    return submitOperation(session::seal);
+  }
+
+  /**
+   * Passes each entry of {@code stream} to {@code consumer} once, in order. Fails if the consumer
+   * throws or the entries do not match the sealed digest. Concurrent reads use different nodes.
+   */
+  public CompletableFuture<Void> readStream(SealedStream stream, Consumer<byte[]> consumer) {
+    return submitOperation(() -> session.readStream(stream, consumer));
+  }
+
+  /**
+   * Completes with a description of each node once the majority is lost. Fails if the session is
+   * superseded or closed first.
+   */
+  public CompletableFuture<String> awaitMajorityLoss() {
+    return session
+        .awaitFailure()
+        .thenApply(
+            failure -> {
+              if (failure instanceof MajorityLostException) {
+                return Objects.requireNonNull(failure.getMessage());
+              }
+              throw failure;
+            });
+  }
+
+  /** Fails the pending operations and ends the session's thread. */
+  @Override
+  public void close() {
+    session.awaitFailure().complete(new IllegalStateException("The ledger session is closed"));
+    EventLoops.shutDownGroup(group);
+  }
+
+  private <T> CompletableFuture<T> submitOperation(Supplier<CompletableFuture<T>> operation) {
+    CompletableFuture<T> failure =
+        session.awaitFailure().thenCompose(CompletableFuture::failedFuture);
+    if (failure.isDone()) {
+      return failure;
+    }
+    try {
+      return CompletableFuture.supplyAsync(operation, group)
+          .thenCompose(Function.identity())
+          .applyToEither(failure, Function.identity());
+    } catch (RejectedExecutionException closedConcurrently) {
+      return failure;
+    }
+  }
+}

@@ -1,0 +1,135 @@
+package org.lossmeter.ledger.network;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import org.lossmeter.ledger.log.LogExecutors;
+import org.lossmeter.ledger.log.LogFormat;
+import org.lossmeter.ledger.node.LedgerNode;
+import org.lossmeter.ledger.node.NodeIdentity;
+import org.lossmeter.ledger.protocol.Limits;
+import org.lossmeter.ledger.protocol.Message;
+import org.lossmeter.ledger.protocol.NodeState;
+import org.lossmeter.network.EventLoops;
+import org.lossmeter.network.Listeners;
+import org.lossmeter.process.ProcessContext;
+import org.lossmeter.rpc.FrameServer;
+import org.lossmeter.rpc.Handshake;
+import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.ProcessConfiguration;
+import org.lossmeter.storage.Storage;
+import org.lossmeter.storage.StorageFile;
+
+/** Runs a {@link LedgerNode} on one event loop, with one thread each for disk writes and reads. */
+public final class LedgerServer implements AutoCloseable {
+  private static final long SHUTDOWN_TIMEOUT_SECONDS = 10;
+
+  private final EventLoopGroup group = EventLoops.createGroup(1, "ledger");
+  private final EventLoop loop = group.next();
+  private final ExecutorService writer = createDiskExecutor("ledger-writer");
+  private final ExecutorService reader = createDiskExecutor("ledger-reader");
+  private final StorageFile file;
+  private final LedgerNode node;
+
+  /** Scans the node's file in {@code storage}, and returns once the node listens. */
+  public LedgerServer(ProcessContext context, Storage storage) throws IOException {
+    AttemptPlan plan = context.getPlan();
+    ProcessConfiguration configuration = context.getConfiguration();
+    NodeIdentity identity =
+        new NodeIdentity(
+            plan.attemptId(),
+            plan.getProcess(context.getName()).number() - 1,
+            configuration.incarnation());
+    SocketNetwork network = new SocketNetwork(plan, context.getDialer(), loop);
+    file = storage.openFile(LogFormat.FILE_NAME);
+    node =
+        new LedgerNode(
+            network.getMembership(),
+            identity,
+            file,
+            new LogExecutors(this::executeOnLoop, writer, reader),
+            network);
+    Handshake handshake = Handshake.of(plan);
+    Listeners.bind(
+        group,
+        configuration.bindHost(),
+        context.getPort(),
+        new ChannelInitializer<>() {
+          @Override
+          protected void initChannel(Channel channel) {
+            FrameServer.configure(channel.pipeline(), handshake, Limits.MAX_FRAME_BYTES);
+            channel.pipeline().addLast(new RequestChannel(channel));
+          }
+        });
+    network.start(node);
+  }
+
+  /** Returns the node's state. Blocks, so it must not be called on the event loop. */
+  public NodeState getState() {
+    return CompletableFuture.supplyAsync(node::getState, loop).join();
+  }
+
+  @Override
+  public void close() throws IOException {
+    EventLoops.shutDownGroup(group);
+    try {
+      group.awaitTermination(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      for (ExecutorService executor : List.of(writer, reader)) {
+        executor.shutdown();
+        executor.awaitTermination(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    file.close();
+  }
+
+  private void executeOnLoop(Runnable task) {
+    try {
+      loop.execute(
+          () -> {
+            FailFast.runTask(task);
+            flushNode();
+          });
+    } catch (RejectedExecutionException e) {
+      if (!loop.isShuttingDown()) {
+        throw e;
+      }
+    }
+  }
+
+  private void flushNode() {
+    FailFast.runTask(() -> node.flush(System.nanoTime()));
+  }
+
+  private static ExecutorService createDiskExecutor(String name) {
+    return Executors.newSingleThreadExecutor(new DefaultThreadFactory(name, /* daemon= */ true));
+  }
+
+  private final class RequestChannel extends MessageChannel {
+    RequestChannel(Channel channel) {
+      super(channel);
+    }
+
+    @Override
+    void handleMessage(Message message) {
+      node.handleRequest(this, message, System.nanoTime());
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+      // Tasks run after all ready connections were read, so their entries share one fsync.
+      loop.execute(LedgerServer.this::flushNode);
+    }
+  }
+}

@@ -1,0 +1,110 @@
+package org.lossmeter.ledger;
+
+import static org.awaitility.Awaitility.await;
+
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.lossmeter.ledger.log.LogFormat;
+import org.lossmeter.ledger.network.LedgerServer;
+import org.lossmeter.ledger.protocol.NodeState;
+import org.lossmeter.network.Dialer;
+import org.lossmeter.network.EventLoops;
+import org.lossmeter.network.LinkTable;
+import org.lossmeter.process.ProcessContext;
+import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.ProcessConfiguration;
+import org.lossmeter.settings.Role;
+import org.lossmeter.settings.SettingsLoader;
+
+/** Ledger nodes on real sockets and files inside the test's process, with writers and sessions. */
+final class LedgerCluster implements AutoCloseable {
+  static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  private final Path directory;
+  private final AttemptPlan plan;
+  private final EventLoopGroup writerGroup = EventLoops.createGroup(2, "test-writer");
+  private final Map<Integer, LedgerServer> servers = new HashMap<>();
+  private final Map<Integer, Integer> incarnations = new HashMap<>();
+  private final List<LedgerSession> sessions = new ArrayList<>();
+
+  LedgerCluster(Path directory, int nodeCount, int quorumTimeoutSeconds) {
+    this.directory = directory;
+    List<String> overrides =
+        List.of("ledger.nodes=" + nodeCount, "ledger.quorum_timeout=" + quorumTimeoutSeconds + "s");
+    plan = AttemptPlan.createLoopback(SettingsLoader.load(null, overrides, 2));
+  }
+
+  void startNodes(int... numbers) throws IOException {
+    for (int number : numbers) {
+      ProcessConfiguration configuration =
+          new ProcessConfiguration(
+              plan,
+              Role.LEDGER.formatName(number),
+              incarnations.merge(number, 1, Integer::sum),
+              "127.0.0.1",
+              Files.createDirectories(getDataDirectory(number)).toString(),
+              Files.createDirectories(directory.resolve("runtime-" + number)).toString(),
+              null,
+              null);
+      servers.put(number, LedgerNodeMain.startServer(new ProcessContext(configuration)));
+    }
+  }
+
+  void stopNodes(int... numbers) throws IOException {
+    for (int number : numbers) {
+      servers.remove(number).close();
+    }
+  }
+
+  void awaitInService(int... numbers) {
+    for (int number : numbers) {
+      await()
+          .atMost(TIMEOUT)
+          .pollInterval(Duration.ofMillis(10))
+          .until(() -> servers.get(number).getState() == NodeState.IN_SERVICE);
+    }
+  }
+
+  Path getDataDirectory(int number) {
+    return directory.resolve("data-" + number);
+  }
+
+  Path getFile(int number) {
+    return getDataDirectory(number).resolve(LogFormat.FILE_NAME);
+  }
+
+  NumberedStream openWriter(String stream) {
+    return new NumberedStream(
+        plan, new Dialer(plan, "worker-1", new LinkTable()), writerGroup.next(), stream);
+  }
+
+  /** Opens a session that supersedes all earlier ones. */
+  LedgerSession openSession() {
+    LedgerSession session =
+        LedgerSession.open(plan, new Dialer(plan, "controller", new LinkTable()), sessions.size());
+    sessions.add(session);
+    return session;
+  }
+
+  static <T> T awaitResult(CompletableFuture<T> future) {
+    return future.orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS).join();
+  }
+
+  @Override
+  public void close() throws IOException {
+    sessions.forEach(LedgerSession::close);
+    EventLoops.shutDownGroup(writerGroup);
+    for (LedgerServer server : servers.values()) {
+      server.close();
+    }
+  }
+}

@@ -1,0 +1,122 @@
+package org.lossmeter.load.stream;
+
+import java.util.HashSet;
+import java.util.Set;
+import org.lossmeter.recording.Marker;
+import org.lossmeter.recording.Outcome;
+import org.lossmeter.recording.Outcomes;
+
+/** One client's reservations and outcomes, rebuilt from its records in stream order. */
+final class ClientReplay {
+  private final int clientId;
+  private final Outcomes outcomes;
+  private final Set<String> markedSteps = new HashSet<>();
+  private Outcome openRunOutcome = Outcome.ACKNOWLEDGED;
+  private long openRunFirstSequence = 1;
+  private String node = "";
+  private long reservedThrough;
+  private long resolvedThrough;
+  private long markedThrough;
+  private long releasedAbove = Long.MAX_VALUE;
+
+  /** Adds each run of equal outcomes to {@code outcomes} as soon as the run ends. */
+  ClientReplay(int clientId, Outcomes outcomes) {
+    this.clientId = clientId;
+    this.outcomes = outcomes;
+  }
+
+  void addReservation(long count) {
+    reservedThrough = Math.addExact(reservedThrough, count);
+  }
+
+  void setNode(String newNode) {
+    closeRun();
+    node = newNode;
+  }
+
+  void addOutcomes(Outcome outcome, long count) {
+    if (count == 0 || node.isEmpty() != (outcome == Outcome.UNCOVERED)) {
+      throw createFailure("has " + count + " outcomes from node \"" + node + "\"");
+    }
+    if (openRunOutcome != outcome) {
+      closeRun();
+      openRunOutcome = outcome;
+    }
+    resolvedThrough = requireReserved(Math.addExact(resolvedThrough, count));
+  }
+
+  Marker createMarker(String step, long before, long after) {
+    if (!markedSteps.add(step) && !step.equals(Marker.WINDOW_STEP)) {
+      throw createFailure("has two markers for step " + step);
+    }
+    markedThrough = Math.max(markedThrough, requireReserved(after));
+    return new Marker(clientId, step, before, after);
+  }
+
+  /** Applies the worker's own release, which follows the outcomes of all writes that it sent. */
+  void releaseAfterDrain(long sentThrough) {
+    if (sentThrough != resolvedThrough || sentThrough < markedThrough) {
+      throw createFailure(
+          "drained at sequence number "
+              + sentThrough
+              + " with outcomes through "
+              + resolvedThrough
+              + " and markers through "
+              + markedThrough);
+    }
+    releaseAbove(sentThrough);
+  }
+
+  void releaseAbove(long sentThrough) {
+    if (releasedAbove < sentThrough) {
+      throw createFailure(
+          "sent sequence number "
+              + sentThrough
+              + " after releasing the numbers above "
+              + releasedAbove);
+    }
+    releasedAbove = sentThrough;
+  }
+
+  void requireUnreleased() {
+    if (releasedAbove != Long.MAX_VALUE) {
+      throw createFailure("has a record after its release");
+    }
+  }
+
+  /** Returns false if the stream shows that a number above {@code sentThrough} was sent. */
+  boolean agreesWithRelease(long sentThrough) {
+    return requireReserved(sentThrough) >= Math.max(resolvedThrough, markedThrough);
+  }
+
+  /** Adds the remaining issued writes. Released numbers were never issued. */
+  void completeOutcomes() {
+    closeRun();
+    long issuedThrough = Math.min(reservedThrough, releasedAbove);
+    if (resolvedThrough < issuedThrough) {
+      outcomes.add(clientId, resolvedThrough + 1, issuedThrough, Outcome.UNCOVERED, "");
+    }
+  }
+
+  private void closeRun() {
+    if (openRunFirstSequence <= resolvedThrough) {
+      outcomes.add(clientId, openRunFirstSequence, resolvedThrough, openRunOutcome, node);
+      openRunFirstSequence = resolvedThrough + 1;
+    }
+  }
+
+  private long requireReserved(long sequence) {
+    if (sequence > reservedThrough) {
+      throw createFailure(
+          "sent sequence number "
+              + sequence
+              + ", but the sealed ledger reserves only through "
+              + reservedThrough);
+    }
+    return sequence;
+  }
+
+  private IllegalArgumentException createFailure(String problem) {
+    return new IllegalArgumentException("client " + clientId + " " + problem);
+  }
+}

@@ -1,0 +1,86 @@
+package org.lossmeter.load.stream;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.lossmeter.recording.Marker;
+
+/** Packs records into ledger entries. A record never spans two entries. Not thread-safe. */
+final class EntryWriter {
+  /** Well below the ledger's limit of 1 MiB. */
+  private static final int FULL_ENTRY_BYTES = 256 * 1024;
+
+  private final Consumer<byte[]> entrySink;
+  private final ByteBuf buffer = Unpooled.buffer();
+  private final List<byte[]> finishedEntries = new ArrayList<>();
+  private long entryCount;
+
+  EntryWriter(Consumer<byte[]> entrySink) {
+    this.entrySink = entrySink;
+  }
+
+  void writeRecord(RecordType type, int clientId, long number) {
+    startRecord(type, clientId);
+    writeNumber(number);
+  }
+
+  void writeNode(int clientId, String node) {
+    startRecord(RecordType.NODE, clientId);
+    writeText(node);
+  }
+
+  void writeMarker(Marker marker) {
+    startRecord(RecordType.MARKER, marker.clientId());
+    writeText(marker.step());
+    writeNumber(marker.before());
+    writeNumber(marker.after());
+  }
+
+  /**
+   * Passes the records written so far, if any, to the sink. No other method calls the sink, so its
+   * failure cannot be swallowed by a reply or RPC handler, which would shift all later ranges.
+   */
+  void flushEntries() {
+    finishEntry();
+    finishedEntries.forEach(entrySink);
+    finishedEntries.clear();
+  }
+
+  /** Returns the number of finished entries, which is also the index of the open one. */
+  long getEntryCount() {
+    return entryCount;
+  }
+
+  private void finishEntry() {
+    if (buffer.readableBytes() > 0) {
+      finishedEntries.add(ByteBufUtil.getBytes(buffer));
+      buffer.clear();
+      entryCount++;
+    }
+  }
+
+  private void startRecord(RecordType type, int clientId) {
+    if (buffer.readableBytes() >= FULL_ENTRY_BYTES) {
+      finishEntry();
+    }
+    writeNumber(((long) clientId << RecordType.CODE_BITS) | type.code);
+  }
+
+  private void writeNumber(long number) {
+    long remaining = number;
+    for (; remaining >= 0x80; remaining >>>= 7) {
+      buffer.writeByte((byte) (remaining | 0x80));
+    }
+    buffer.writeByte((byte) remaining);
+  }
+
+  private void writeText(String text) {
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    writeNumber(bytes.length);
+    buffer.writeBytes(bytes);
+  }
+}

@@ -1,0 +1,100 @@
+package org.lossmeter.load.stream;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.lossmeter.recording.Marker;
+import org.lossmeter.recording.Outcome;
+import org.lossmeter.recording.Outcomes;
+
+/**
+ * The clients of one worker process, rebuilt from its own stream and its agent's release stream.
+ * Inconsistent records cause an {@link IllegalArgumentException}. Thread-safe.
+ */
+public final class WorkerReplay {
+  private final Int2ObjectHashMap<ClientReplay> clients = new Int2ObjectHashMap<>();
+  private final Map<Integer, Long> markByClientId = new TreeMap<>();
+  private final Outcomes recordedOutcomes = new Outcomes();
+  private final Map<MarkerKey, Marker> markers = new LinkedHashMap<>();
+
+  private record MarkerKey(int clientId, String step) {}
+
+  private boolean completed;
+
+  /** Takes the next entry of the worker's own stream. */
+  public synchronized void acceptWorkerEntry(byte[] entry) {
+    EntryReader reader = new EntryReader(entry);
+    while (reader.nextRecord()) {
+      ClientReplay client = getClient(reader.getClientId());
+      client.requireUnreleased();
+      switch (reader.getType()) {
+        case ACKNOWLEDGED -> client.addOutcomes(Outcome.ACKNOWLEDGED, reader.readNumber());
+        case UNANSWERED -> client.addOutcomes(Outcome.UNANSWERED, reader.readNumber());
+        case REJECTED -> client.addOutcomes(Outcome.REJECTED, reader.readNumber());
+        case UNCOVERED -> client.addOutcomes(Outcome.UNCOVERED, reader.readNumber());
+        case RESERVE -> client.addReservation(reader.readNumber());
+        case RELEASE -> client.releaseAfterDrain(reader.readNumber());
+        case NODE -> client.setNode(reader.readText());
+        case MARKER ->
+            addMarker(
+                client.createMarker(reader.readText(), reader.readNumber(), reader.readNumber()));
+      }
+    }
+  }
+
+  /** Takes the next entry of the agent's release stream. */
+  public synchronized void acceptReleaseEntry(byte[] entry) {
+    EntryReader reader = new EntryReader(entry);
+    while (reader.nextRecord()) {
+      if (reader.getType() != RecordType.RELEASE
+          || markByClientId.put(reader.getClientId(), reader.readNumber()) != null) {
+        throw new IllegalArgumentException(
+            "client "
+                + reader.getClientId()
+                + " has an unexpected "
+                + reader.getType()
+                + " record in a release stream");
+      }
+    }
+  }
+
+  /** Adds every issued write to {@code outcomes}, and returns the IDs of this process's clients. */
+  public synchronized Set<Integer> exportOutcomes(Outcomes outcomes) {
+    if (!completed) {
+      completeOutcomes();
+      completed = true;
+    }
+    outcomes.addAll(recordedOutcomes);
+    return new TreeSet<>(clients.keySet());
+  }
+
+  private void completeOutcomes() {
+    // The marks come from one file, so one that the worker's stream contradicts voids them all.
+    boolean marksValid = true;
+    for (Map.Entry<Integer, Long> mark : markByClientId.entrySet()) {
+      marksValid &= getClient(mark.getKey()).agreesWithRelease(mark.getValue());
+    }
+    if (marksValid) {
+      markByClientId.forEach((clientId, mark) -> getClient(clientId).releaseAbove(mark));
+    }
+    clients.values().forEach(ClientReplay::completeOutcomes);
+  }
+
+  public synchronized List<Marker> getMarkers() {
+    return List.copyOf(markers.values());
+  }
+
+  /** A repeated marker replaces the earlier one. */
+  private void addMarker(Marker marker) {
+    markers.put(new MarkerKey(marker.clientId(), marker.step()), marker);
+  }
+
+  private ClientReplay getClient(int clientId) {
+    return clients.computeIfAbsent(
+        clientId, (int newId) -> new ClientReplay(newId, recordedOutcomes));
+  }
+}

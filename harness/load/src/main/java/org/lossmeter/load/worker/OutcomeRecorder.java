@@ -1,0 +1,92 @@
+package org.lossmeter.load.worker;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import org.HdrHistogram.Histogram;
+import org.agrona.collections.Object2LongCounterMap;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.load.LatencySummary;
+import org.lossmeter.load.stream.ClientJournal;
+import org.lossmeter.recording.Outcome;
+
+/**
+ * Passes outcomes to the journal, and keeps the counters and latencies that no count depends on.
+ */
+final class OutcomeRecorder {
+  private static final int SIGNIFICANT_DIGITS = 2;
+
+  private final ClientJournal journal;
+  private final Object2LongCounterMap<Outcome> countByOutcome = new Object2LongCounterMap<>(0);
+  private final Object2LongCounterMap<String> acknowledgedByNode = new Object2LongCounterMap<>(0);
+  private final Histogram writeMicros = new Histogram(SIGNIFICANT_DIGITS);
+  private final Histogram commitMicros = new Histogram(SIGNIFICANT_DIGITS);
+  private final Deque<OldestOutcome> uncommitted = new ArrayDeque<>();
+  private long resolvedCount;
+  private long stalledCount;
+  private long lastTimedEntryIndex = -1;
+
+  private record OldestOutcome(long entryIndex, long micros) {}
+
+  OutcomeRecorder(ClientJournal journal) {
+    this.journal = journal;
+  }
+
+  void recordOutcome(
+      int clientIndex, Outcome outcome, String node, long sentMicros, long nowMicros) {
+    journal.recordOutcome(clientIndex, outcome, outcome == Outcome.UNCOVERED ? "" : node);
+    resolvedCount++;
+    countByOutcome.incrementAndGet(outcome);
+    if (outcome == Outcome.ACKNOWLEDGED) {
+      acknowledgedByNode.incrementAndGet(node);
+      writeMicros.recordValue(Math.max(0, nowMicros - sentMicros));
+    }
+    if (lastTimedEntryIndex != journal.getEntryCount()) {
+      lastTimedEntryIndex = journal.getEntryCount();
+      uncommitted.add(new OldestOutcome(lastTimedEntryIndex, nowMicros));
+    }
+  }
+
+  /** Counts a write that {@code conditions} left unanswered. */
+  void countStalledWrite() {
+    stalledCount++;
+  }
+
+  long getStalledCount() {
+    return stalledCount;
+  }
+
+  void handleCommit(long entryCount, long nowMicros) {
+    journal.handleCommit(entryCount);
+    while (!uncommitted.isEmpty() && uncommitted.element().entryIndex() < entryCount) {
+      commitMicros.recordValue(Math.max(0, nowMicros - uncommitted.remove().micros()));
+    }
+  }
+
+  long getResolvedCount() {
+    return resolvedCount;
+  }
+
+  long getCount(Outcome outcome) {
+    return countByOutcome.get(outcome);
+  }
+
+  Map<String, Long> getAcknowledgedByNode() {
+    Map<String, Long> counts = new HashMap<>();
+    acknowledgedByNode.forEach(counts::put);
+    return counts;
+  }
+
+  void resetWriteLatency() {
+    writeMicros.reset();
+  }
+
+  @Nullable LatencySummary summarizeWriteLatency() {
+    return LatencySummary.of(writeMicros);
+  }
+
+  @Nullable LatencySummary summarizeCommitLatency() {
+    return LatencySummary.of(commitMicros);
+  }
+}

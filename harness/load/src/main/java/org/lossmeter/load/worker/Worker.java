@@ -1,0 +1,293 @@
+package org.lossmeter.load.worker;
+
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.adapter.WriteClient;
+import org.lossmeter.ledger.LedgerWriter;
+import org.lossmeter.load.RateSchedule;
+import org.lossmeter.load.SlotCounters;
+import org.lossmeter.load.WorkerApi;
+import org.lossmeter.load.WorkerStatus;
+import org.lossmeter.load.stream.ClientJournal;
+import org.lossmeter.process.ProcessContext;
+import org.lossmeter.recording.Outcome;
+import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.LoadSettings;
+import org.lossmeter.settings.ProcessConfiguration;
+import org.lossmeter.settings.ProcessPlan;
+import org.lossmeter.settings.Role;
+import org.lossmeter.settings.TimeoutAction;
+
+/** A load worker's life cycle. Everything runs on one event loop, RPC calls included. */
+public final class Worker implements WorkerApi, LedgerWriter.Listener {
+
+  private static final long MAINTENANCE_INTERVAL_MICROS = 50_000;
+
+  private final LongSupplier clockNanos;
+  private final long originNanos;
+  private final int clientCount;
+  private final int incarnation;
+  private final TimeoutClock timeoutClock;
+  private final long batchIntervalMicros;
+  private final LedgerStream ledger;
+  private final ClientJournal journal;
+  private final OutcomeRecorder recorder;
+  private final ConnectionPool pool;
+  private final LoadGenerator generator;
+  private final CompletableFuture<WorkerStatus> stopped = new CompletableFuture<>();
+  private WorkerStatus.State state = WorkerStatus.State.CONNECTING;
+  private long loadStartMicros;
+  private long elapsedMicros;
+  private long nextBatchMicros;
+  private long lastMaintenanceMicros = -MAINTENANCE_INTERVAL_MICROS;
+  private boolean released;
+  private @Nullable IllegalStateException sendFailure;
+
+  /**
+   * {@code clockNanos} must be monotonic. The caller calls {@link #handleTick} every few
+   * milliseconds.
+   */
+  Worker(
+      ProcessConfiguration configuration,
+      WriteClient writeClient,
+      EventLoop loop,
+      Function<LedgerWriter.Listener, LedgerStream> ledgerFactory,
+      LongSupplier clockNanos)
+      throws IOException {
+    AttemptPlan plan = configuration.plan();
+    LoadSettings load = plan.settings().load();
+    int workerNumber = plan.getProcess(configuration.name()).number();
+    ClientAssignment assignment = new ClientAssignment(load, workerNumber);
+    this.incarnation = configuration.incarnation();
+    this.timeoutClock = new TimeoutClock(TimeUnit.MICROSECONDS.convert(load.timeout()));
+    this.batchIntervalMicros =
+        TimeUnit.MICROSECONDS.convert(plan.settings().ledger().batchInterval());
+    this.clockNanos = clockNanos;
+    // Workers on one machine then end their batches together, and share the ledger's fsyncs.
+    long nowNanos = clockNanos.getAsLong();
+    this.originNanos =
+        nowNanos - Math.floorMod(nowNanos, TimeUnit.MICROSECONDS.toNanos(batchIntervalMicros));
+    this.ledger = ledgerFactory.apply(this);
+    int[] clientIds = assignment.computeClientIds(incarnation);
+    this.clientCount = clientIds.length;
+    this.journal =
+        new ClientJournal(
+            clientIds,
+            assignment.computeWindowSizes(plan.settings().ledger().reservation()),
+            ledger::appendEntry);
+    this.recorder = new OutcomeRecorder(journal);
+    this.pool =
+        new ConnectionPool(
+            writeClient,
+            loop,
+            plan.getProcesses(Role.DATABASE).stream().map(ProcessPlan::name).toList(),
+            (clientIds.length + load.clientsPerConnection() - 1) / load.clientsPerConnection(),
+            connectionIndex -> cancelsOnTimeout(load, workerNumber, connectionIndex),
+            node -> new ClientConnection(node, recorder, this::readClockMicros));
+    this.generator =
+        new LoadGenerator(
+            configuration,
+            assignment,
+            journal,
+            pool,
+            random -> new AppendWorkload(plan.attemptId(), load, random));
+  }
+
+  /** The default is {@code both}, in which a connection that cannot cancel closes. */
+  private static boolean cancelsOnTimeout(
+      LoadSettings load, int workerNumber, int connectionIndex) {
+    return switch (Objects.requireNonNullElse(load.onTimeout(), TimeoutAction.BOTH)) {
+      case CLOSE -> false;
+      case CANCEL -> true;
+      case BOTH -> (workerNumber + connectionIndex) % 2 == 1;
+    };
+  }
+
+  /**
+   * Creates a worker that starts to connect and reserve. Must be called on {@code loop}. A failure
+   * of a tick goes to the thread's uncaught exception handler.
+   */
+  public static Worker start(ProcessContext context, WriteClient writeClient, EventLoop loop)
+      throws IOException {
+    Worker worker =
+        new Worker(
+            context.getConfiguration(),
+            writeClient,
+            loop,
+            listener -> LedgerStream.open(context, loop, listener),
+            System::nanoTime);
+    long intervalNanos =
+        TickInterval.computeInterval(
+                context.getPlan().settings(), writeClient.getGroupCommitInterval())
+            .toNanos();
+    Runnable tick = worker::handleTick;
+    long delayNanos = Math.floorMod(worker.originNanos - System.nanoTime(), intervalNanos);
+    loop.scheduleAtFixedRate(tick, delayNanos, intervalNanos, TimeUnit.NANOSECONDS)
+        .addListener(
+            ticks -> {
+              if (!ticks.isCancelled()) {
+                Thread.currentThread()
+                    .getUncaughtExceptionHandler()
+                    .uncaughtException(Thread.currentThread(), ticks.cause());
+              }
+            });
+    return worker;
+  }
+
+  @Override
+  public CompletableFuture<WorkerStatus> getStatus() {
+    sendDueWrites(readClockMicros());
+    return CompletableFuture.completedFuture(createStatus());
+  }
+
+  @Override
+  public CompletableFuture<Void> startLoad(long elapsedMillis) {
+    if (state == WorkerStatus.State.READY) {
+      elapsedMicros = TimeUnit.MILLISECONDS.toMicros(elapsedMillis);
+      loadStartMicros = readClockMicros() - elapsedMicros;
+      generator.joinSchedule(elapsedMicros);
+      state = WorkerStatus.State.RUNNING;
+    }
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public CompletableFuture<Void> setRateSchedule(RateSchedule schedule) {
+    if (schedule.changes().size() >= generator.getSchedule().changes().size()
+        && !schedule.equals(generator.getSchedule())) {
+      sendDueWrites(readClockMicros());
+      generator.setSchedule(schedule);
+      recorder.resetWriteLatency();
+    }
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public CompletableFuture<WorkerStatus> markBefore(String step) {
+    sendDueWrites(readClockMicros());
+    journal.markBefore(step, pool.countQueuedWrites(clientCount));
+    return CompletableFuture.completedFuture(createStatus());
+  }
+
+  @Override
+  public CompletableFuture<WorkerStatus> markAfter(String step) {
+    sendDueWrites(readClockMicros());
+    if (!released) {
+      journal.markAfter(step);
+    }
+    return CompletableFuture.completedFuture(createStatus());
+  }
+
+  @Override
+  public CompletableFuture<WorkerStatus> stopLoad() {
+    sendDueWrites(readClockMicros());
+    state = WorkerStatus.State.STOPPED;
+    pool.startDraining();
+    return stopped;
+  }
+
+  @Override
+  public void onCommit(long committedEntryCount) {
+    recorder.handleCommit(committedEntryCount, readClockMicros());
+  }
+
+  @Override
+  public void onFenced() {
+    state = WorkerStatus.State.STOPPED;
+    stopLoad()
+        .completeExceptionally(
+            new IOException("the ledger was sealed before the worker had drained"));
+  }
+
+  void handleTick() {
+    long nowMicros = readClockMicros();
+    if (sendFailure != null) {
+      throw sendFailure;
+    }
+    sendDueWrites(nowMicros);
+    timeoutClock.recordTick(nowMicros);
+    if (nowMicros - lastMaintenanceMicros >= MAINTENANCE_INTERVAL_MICROS) {
+      pool.maintainConnections(nowMicros, timeoutClock);
+      lastMaintenanceMicros = nowMicros;
+    }
+    if (nowMicros >= nextBatchMicros) {
+      nextBatchMicros = (nowMicros / batchIntervalMicros + 1) * batchIntervalMicros;
+      journal.flushEntries();
+      advanceState();
+    }
+  }
+
+  /** RPC calls run this too, so that their counters include every slot that is due. */
+  private void sendDueWrites(long nowMicros) {
+    if (state != WorkerStatus.State.RUNNING || sendFailure != null) {
+      return;
+    }
+    elapsedMicros = nowMicros - loadStartMicros;
+    try {
+      generator.sendDueWrites(
+          elapsedMicros, nowMicros, recorder.getResolvedCount(), ledger.isWritable());
+    } catch (RuntimeException | Error e) {
+      // The RPC server would only report it, so the next tick ends the process.
+      sendFailure = new IllegalStateException("sending the due writes failed", e);
+      throw sendFailure;
+    }
+  }
+
+  private void advanceState() {
+    // A restarted worker must join the schedule even while there is no primary.
+    if (state == WorkerStatus.State.CONNECTING
+        && journal.isCommitted()
+        && (incarnation > 1 || pool.isConnected())) {
+      state = WorkerStatus.State.READY;
+    } else if (state == WorkerStatus.State.STOPPED
+        && !stopped.isDone()
+        && generator.getSentCount() == recorder.getResolvedCount()) {
+      if (!released) {
+        released = true;
+        journal.releaseReservations();
+        journal.flushEntries();
+      } else if (journal.isCommitted()) {
+        stopped.complete(createStatus());
+      }
+    }
+  }
+
+  private WorkerStatus createStatus() {
+    long stalledInFlightCount = pool.countStalledWrites();
+    SlotCounters slots =
+        generator.createCounters(
+            recorder.getCount(Outcome.ACKNOWLEDGED),
+            recorder.getStalledCount() + stalledInFlightCount);
+    long skippedCount = slots.skippedDisconnected() + slots.skippedBackpressure();
+    return new WorkerStatus(
+        incarnation,
+        state,
+        TimeUnit.MICROSECONDS.toMillis(elapsedMicros),
+        generator.getScheduledCount(),
+        slots.sent() + skippedCount,
+        slots.sent(),
+        slots.acknowledged(),
+        recorder.getCount(Outcome.UNANSWERED),
+        recorder.getCount(Outcome.REJECTED),
+        skippedCount,
+        recorder.getAcknowledgedByNode(),
+        generator.getStallMillis(),
+        ledger.getBacklogBytes(),
+        recorder.summarizeCommitLatency(),
+        recorder.summarizeWriteLatency(),
+        slots,
+        slots.sent() - recorder.getResolvedCount() - stalledInFlightCount,
+        generator.getSchedule(),
+        pool.findSetupFailure());
+  }
+
+  private long readClockMicros() {
+    return TimeUnit.NANOSECONDS.toMicros(clockNanos.getAsLong() - originNanos);
+  }
+}

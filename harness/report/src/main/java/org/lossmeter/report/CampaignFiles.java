@@ -1,0 +1,81 @@
+package org.lossmeter.report;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.EnumSet;
+import org.lossmeter.common.DurableFiles;
+import org.lossmeter.common.Json;
+import org.lossmeter.common.UsageException;
+
+/** Reads and writes the result files of a campaign directory. Every write is atomic. */
+public final class CampaignFiles {
+  public static final String CAMPAIGN_JSON = "campaign.json";
+
+  private CampaignFiles() {}
+
+  public static void writeJson(Path campaignDirectory, CampaignResult result) throws IOException {
+    DurableFiles.replace(campaignDirectory.resolve(CAMPAIGN_JSON), Json.toIndentedBytes(result));
+  }
+
+  /** Writes every format except JSON, which {@link #writeJson} writes. */
+  public static void writeReports(Path campaignDirectory, CampaignResult result)
+      throws IOException {
+    CampaignReport report = CampaignReport.of(result, campaignDirectory);
+    for (ReportFormat format : EnumSet.complementOf(EnumSet.of(ReportFormat.JSON))) {
+      format.writeFile(report);
+    }
+  }
+
+  /**
+   * Reads {@code campaign.json} without verifying it. Format 1 is migrated, which reads its
+   * recordings.
+   *
+   * @throws UsageException if the file is missing, malformed or of another format version
+   */
+  public static CampaignResult read(Path campaignDirectory) throws IOException {
+    Path file = campaignDirectory.resolve(CAMPAIGN_JSON);
+    if (!Files.isRegularFile(file)) {
+      throw new UsageException(
+          campaignDirectory
+              + " has no "
+              + CAMPAIGN_JSON
+              + "; expected the --output directory of a campaign");
+    }
+    byte[] content = Files.readAllBytes(file);
+    try {
+      JsonNode document = Json.fromBytes(content, JsonNode.class);
+      int formatVersion = document.path("format_version").asInt();
+      if (formatVersion == Format1Campaign.FORMAT_VERSION) {
+        return Format1Campaign.migrateCampaign(campaignDirectory, document);
+      }
+      if (formatVersion != CampaignResult.FORMAT_VERSION) {
+        throw new UsageException(
+            file
+                + " has format_version "
+                + formatVersion
+                + "; this build reads versions 1 to "
+                + CampaignResult.FORMAT_VERSION);
+      }
+      return Json.fromBytes(content, CampaignResult.class);
+    } catch (UncheckedIOException | IllegalArgumentException e) {
+      throw new UsageException(file + " is malformed: " + e.getMessage(), e);
+    }
+  }
+
+  /**
+   * Returns whether the published verdict, rows and totals follow from the published attempts.
+   *
+   * @param campaign what {@link #read} returned for {@code campaignDirectory}
+   */
+  static boolean isConsistent(Path campaignDirectory, CampaignResult campaign) throws IOException {
+    JsonNode document =
+        Json.fromBytes(
+            Files.readAllBytes(campaignDirectory.resolve(CAMPAIGN_JSON)), JsonNode.class);
+    return document.path("format_version").asInt() == Format1Campaign.FORMAT_VERSION
+        ? Format1Campaign.isConsistent(document)
+        : campaign.recompute().equals(campaign);
+  }
+}

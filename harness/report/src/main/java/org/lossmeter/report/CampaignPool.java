@@ -1,0 +1,79 @@
+package org.lossmeter.report;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.lossmeter.report.campaign.CampaignChanges;
+import org.lossmeter.rules.campaign.AttemptSummary;
+import org.lossmeter.rules.campaign.Pooling;
+import org.lossmeter.rules.campaign.TrialSummary;
+
+/**
+ * Collects campaigns for one report. A campaign may be added twice, or as both a partial and a
+ * finished copy. Not thread-safe.
+ */
+public final class CampaignPool {
+  private final Path baseDirectory;
+  private final Map<String, JsonNode> settingsByDigest = new HashMap<>();
+  private final List<TrialSummary> trials = new ArrayList<>();
+  private final Set<CampaignInfo> campaigns =
+      new TreeSet<>(
+          Comparator.comparing((CampaignInfo campaign) -> Instant.parse(campaign.startedAt()))
+              .thenComparing(CampaignInfo::campaignId));
+
+  /** The pooled report refers to attempts by paths relative to {@code baseDirectory}. */
+  public CampaignPool(Path baseDirectory) {
+    this.baseDirectory = baseDirectory;
+  }
+
+  /** Adds the campaign that was read from {@code campaignDirectory}. */
+  public void addCampaign(Path campaignDirectory, CampaignResult result) {
+    campaigns.addAll(result.campaigns());
+    settingsByDigest.putAll(result.settings());
+    for (TrialSummary trial : result.trials()) {
+      trials.add(
+          trial.withAttempts(
+              trial.attempts().stream()
+                  .map(attempt -> rebaseAttempt(campaignDirectory, attempt))
+                  .toList()));
+    }
+  }
+
+  public CampaignReport buildReport(double targetBound) {
+    List<CampaignInfo> ordered = List.copyOf(campaigns);
+    List<String> ids = ordered.stream().map(CampaignInfo::campaignId).toList();
+    List<TrialSummary> merged =
+        Pooling.mergeCopies(trials).stream()
+            .sorted(Comparator.comparingInt(trial -> ids.indexOf(trial.campaignId())))
+            .toList();
+    int count = ordered.size();
+    List<String> changes =
+        count < 2
+            ? List.of()
+            : CampaignChanges.describeChanges(
+                selectCampaign(ordered.get(count - 2), merged),
+                selectCampaign(ordered.get(count - 1), merged));
+    return new CampaignReport(
+        CampaignResult.of(ordered, settingsByDigest, merged, targetBound), baseDirectory, changes);
+  }
+
+  private AttemptSummary rebaseAttempt(Path campaignDirectory, AttemptSummary attempt) {
+    return attempt.withDirectory(
+        AttemptReader.relativizePath(
+            baseDirectory, campaignDirectory.resolve(attempt.directory())));
+  }
+
+  private CampaignResult selectCampaign(CampaignInfo campaign, List<TrialSummary> merged) {
+    return CampaignResult.of(
+        List.of(campaign),
+        settingsByDigest,
+        merged.stream().filter(trial -> trial.campaignId().equals(campaign.campaignId())).toList());
+  }
+}

@@ -1,0 +1,36 @@
+package org.lossmeter.report;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.lossmeter.recording.DamagedRecordingException;
+import org.lossmeter.recording.Recording;
+import org.lossmeter.recording.RecordingReader;
+import org.lossmeter.rules.trial.Reconciler;
+import org.lossmeter.rules.trial.TrialResult;
+
+/** Computes a trial's result from the files of its recording. */
+public final class TrialAnalyzer {
+  private TrialAnalyzer() {}
+
+  /**
+   * Reads and reconciles a recording. A damaged one gives an invalid result.
+   *
+   * @throws IOException if a file exists but cannot be read, which says nothing about the trial
+   */
+  public static TrialResult analyze(Path recordingDirectory) throws IOException {
+    try {
+      return analyze(RecordingReader.read(recordingDirectory));
+    } catch (DamagedRecordingException e) {
+      return TrialResult.createInvalid(e.toInvalidity(), null);
+    }
+  }
+
+  public static TrialResult analyze(Recording recording) {
+    TrialResult result = Reconciler.reconcile(recording);
+    return result.lostByNode().isEmpty()
+        ? result
+        : result.withCauses(
+            LossCauses.describeCauses(
+                recording.trial(), recording.events(), result.lostByNode().keySet()));
+  }
+}

@@ -1,0 +1,25 @@
+package org.lossmeter.report;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.lossmeter.common.DurableFiles;
+import org.lossmeter.report.html.HtmlRenderer;
+import org.lossmeter.rules.trial.TrialResult;
+
+/** Writes the result files of a trial directory. */
+public final class TrialReport {
+  private TrialReport() {}
+
+  /**
+   * Atomically writes {@code report.html} and then {@code result.json}, so that the existence of
+   * the latter implies the former. The load plots appear if {@code metrics.json} already exists.
+   */
+  public static void write(Path trialDirectory, TrialResult result) throws IOException {
+    DurableFiles.replace(
+        trialDirectory.resolve(TrialFiles.REPORT),
+        HtmlRenderer.renderTrial(trialDirectory, result).getBytes(UTF_8));
+    DurableFiles.replace(trialDirectory.resolve(TrialFiles.RESULT), result::writeJson);
+  }
+}

@@ -1,0 +1,122 @@
+package org.lossmeter.report;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.lossmeter.recording.file.Manifest;
+import org.lossmeter.report.campaign.RecordedSettings;
+import org.lossmeter.rules.campaign.AttemptSummary;
+import org.lossmeter.rules.campaign.TrialSummary;
+import org.lossmeter.rules.trial.TrialResult;
+
+/**
+ * The outcome of checking published results against their recordings.
+ *
+ * @param problems one line per mismatch; empty if everything agrees
+ * @param corrections one line per intact format 1 result that counted log-only writes as present
+ */
+public record Verification(int recordingCount, List<String> problems, List<String> corrections) {
+  private static final String TRIALS_DIRECTORY = "trials";
+
+  /** Deep enough for {@code trials/TRIAL/ATTEMPT/recording/SHA256SUMS}. */
+  private static final int MAX_MANIFEST_DEPTH = 4;
+
+  /** Checks a trial's recording, and that it reproduces {@code result.json} byte for byte. */
+  public static Verification verifyTrial(Path trialDirectory) throws IOException {
+    Path recordingDirectory = TrialFiles.locateRecording(trialDirectory);
+    Path resultFile =
+        recordingDirectory.toAbsolutePath().normalize().resolveSibling(TrialFiles.RESULT);
+    TrialResult result = TrialAnalyzer.analyze(recordingDirectory);
+    return new Verification(
+        1,
+        ResultCheck.findProblem(resultFile, recordingDirectory, result).stream().toList(),
+        ResultCheck.describeCorrection(result).stream().toList());
+  }
+
+  /**
+   * Checks every attempt of {@code campaign}, its totals and verdict, and that it omits no
+   * recording.
+   */
+  public static Verification verifyCampaign(Path campaignDirectory, CampaignResult campaign)
+      throws IOException {
+    List<String> problems = new ArrayList<>();
+    List<String> corrections = new ArrayList<>();
+    Set<Path> listedDirectories = new HashSet<>();
+    Set<String> attemptIds = new HashSet<>();
+    for (TrialSummary trial : campaign.trials()) {
+      for (AttemptSummary attempt : trial.attempts()) {
+        listedDirectories.add(campaignDirectory.resolve(attempt.directory()).normalize());
+        if (attempt.attemptId() != null && !attemptIds.add(attempt.attemptId())) {
+          problems.add(
+              attempt.directory() + ": attempt " + attempt.attemptId() + " is listed twice");
+        }
+        TrialResult result =
+            TrialAnalyzer.analyze(
+                campaignDirectory.resolve(attempt.directory()).resolve(TrialFiles.RECORDING));
+        ResultCheck.describeCorrection(result)
+            .ifPresent(correction -> corrections.add(attempt.directory() + ": " + correction));
+        checkAttempt(campaignDirectory, trial, attempt, result)
+            .ifPresent(problem -> problems.add(attempt.directory() + ": " + problem));
+      }
+    }
+    campaign
+        .settings()
+        .forEach(
+            (digest, settings) -> {
+              if (!RecordedSettings.computeDigest(settings).equals(digest)) {
+                problems.add("campaign.json: settings " + digest + " do not match their digest");
+              }
+            });
+    if (problems.isEmpty() && !CampaignFiles.isConsistent(campaignDirectory, campaign)) {
+      problems.add(
+          "campaign.json: the verdict, rows or totals differ from those that its attempts give");
+    }
+    for (Path directory : findAttemptDirectories(campaignDirectory.resolve(TRIALS_DIRECTORY))) {
+      if (!listedDirectories.contains(directory)) {
+        problems.add(directory + ": the recording is not listed in campaign.json");
+      }
+    }
+    return new Verification(listedDirectories.size(), problems, corrections);
+  }
+
+  private static Optional<String> checkAttempt(
+      Path campaignDirectory, TrialSummary trial, AttemptSummary attempt, TrialResult result)
+      throws IOException {
+    Path directory = campaignDirectory.resolve(attempt.directory());
+
+    Optional<String> problem =
+        ResultCheck.findProblem(
+            directory.resolve(TrialFiles.RESULT), directory.resolve(TrialFiles.RECORDING), result);
+    if (problem.isPresent()) {
+      return problem;
+    }
+    if (!AttemptReader.readSummary(campaignDirectory, directory, result).equals(attempt)) {
+      return Optional.of("the entry in campaign.json differs from the recording");
+    }
+    if (!trial.settingsDigest().equals(attempt.settingsDigest())
+        || !trial.fault().equals(result.fault())) {
+      return Optional.of("the recorded settings are not those of trial " + trial.trialId());
+    }
+    return Optional.empty();
+  }
+
+  private static List<Path> findAttemptDirectories(Path trialsDirectory) throws IOException {
+    if (!Files.isDirectory(trialsDirectory)) {
+      return List.of();
+    }
+    Path manifest = Path.of(TrialFiles.RECORDING, Manifest.FILE_NAME);
+    try (Stream<Path> paths = Files.walk(trialsDirectory, MAX_MANIFEST_DEPTH)) {
+      return paths
+          .filter(path -> path.endsWith(manifest))
+          .map(path -> path.resolve("../..").normalize())
+          .sorted()
+          .toList();
+    }
+  }
+}

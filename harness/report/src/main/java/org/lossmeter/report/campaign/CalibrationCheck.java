@@ -1,0 +1,76 @@
+package org.lossmeter.report.campaign;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
+import org.lossmeter.recording.IdentitySet;
+import org.lossmeter.recording.Outcome;
+import org.lossmeter.recording.ProbeCodec;
+import org.lossmeter.rules.campaign.CalibrationOutcome;
+import org.lossmeter.rules.trial.Classification;
+import org.lossmeter.rules.trial.WriteClass;
+
+/** Compares a recording, identity by identity, with the database's lists of planted losses. */
+public final class CalibrationCheck {
+  private static final String PLANTED_FILE_NAME = "planted.csv";
+  private static final CSVFormat FORMAT =
+      CSVFormat.DEFAULT.builder().setHeader().setLenientEof(true).get();
+  private static final String VALUE_COLUMN = "value_hex";
+  private static final Pattern PROBE_HEADER =
+      Pattern.compile("\\p{XDigit}{" + 2 * ProbeCodec.HEADER_BYTES + "}");
+
+  private CalibrationCheck() {}
+
+  /** Returns the identities in every {@code planted.csv} under {@code logDirectory}. */
+  public static IdentitySet readPlanted(Path logDirectory) throws IOException {
+    IdentitySet planted = new IdentitySet();
+    if (Files.isDirectory(logDirectory)) {
+      try (Stream<Path> paths = Files.walk(logDirectory)) {
+        for (Path file :
+            paths.filter(path -> path.toString().endsWith(PLANTED_FILE_NAME)).toList()) {
+          readFile(file, planted);
+        }
+      }
+    }
+    return planted;
+  }
+
+  public static CalibrationOutcome compareIdentities(
+      Classification classification, IdentitySet planted) {
+    IdentitySet lost = classification.getIdentities(WriteClass.LOST);
+    long plantedLost = planted.intersect(lost).getCardinality();
+    long plantedIndeterminate =
+        planted
+            .intersect(classification.getIdentities(WriteClass.INDETERMINATE))
+            .subtract(classification.getIdentities(Outcome.REJECTED))
+            .getCardinality();
+    return CalibrationOutcome.of(
+        planted.getCardinality(),
+        plantedLost,
+        plantedIndeterminate,
+        lost.getCardinality() - plantedLost);
+  }
+
+  private static void readFile(Path file, IdentitySet planted) throws IOException {
+    try (CSVParser rows = CSVParser.parse(file, UTF_8, FORMAT)) {
+      for (CSVRecord row : rows) {
+        // A kill can tear the last line. Lines are written before the ack, so that write has none.
+        Matcher header = PROBE_HEADER.matcher(row.isSet(VALUE_COLUMN) ? row.get(VALUE_COLUMN) : "");
+        if (header.lookingAt()) {
+          byte[] value = HexFormat.of().parseHex(header.group());
+          long sequence = ProbeCodec.readSequence(value, 0);
+          planted.add(ProbeCodec.readClientId(value, 0), sequence, sequence);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,110 @@
+package org.lossmeter.report.campaign;
+
+import static org.lossmeter.common.Numbers.formatCount;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.lossmeter.recording.Reason;
+import org.lossmeter.report.Finding;
+import org.lossmeter.report.view.Phrases;
+import org.lossmeter.report.view.ProfileView;
+import org.lossmeter.rules.campaign.AttemptSummary;
+import org.lossmeter.rules.campaign.Objection;
+import org.lossmeter.rules.campaign.ProfileSummary;
+import org.lossmeter.rules.trial.LossBounds;
+import org.lossmeter.rules.trial.Verdict;
+
+/** Words the objections to zero loss. */
+public final class Findings {
+  private Findings() {}
+
+  /** Returns everything that stands against zero loss, losses first. */
+  public static List<Finding> listFindings(List<ProfileView> views) {
+    List<Finding> findings = new ArrayList<>();
+    if (views.stream().noneMatch(view -> view.getProfile().isUnderTest())) {
+      findings.add(
+          new Finding(
+              Verdict.INCONCLUSIVE,
+              "No profile is under test: each has expect: loss or database.calibration_loss."));
+    }
+    for (ProfileView view : views) {
+      for (Objection objection : view.getProfile().objections()) {
+        Verdict verdict =
+            objection.kind() == Objection.Kind.LOSS ? Verdict.LOSS : Verdict.INCONCLUSIVE;
+        describeObjection(view.getProfile(), objection)
+            .forEach(
+                text ->
+                    findings.add(
+                        new Finding(verdict, "Profile " + view.getName() + ": " + text + ".")));
+      }
+    }
+    findings.sort(Comparator.comparing(Finding::verdict));
+    return findings;
+  }
+
+  private static Stream<String> describeObjection(ProfileSummary profile, Objection objection) {
+    return switch (objection.kind()) {
+      case LOSS ->
+          profile.rows().stream()
+              .filter(row -> row.totals().countWithLoss() > 0)
+              .map(
+                  row ->
+                      Phrases.describeLoss(row.totals()) + " under " + Phrases.describeFault(row));
+      case UNRESOLVED_ATTEMPTS -> describeUnresolved(profile);
+      case CALIBRATION_FAILED ->
+          profile.listAttempts().stream()
+              .filter(AttemptSummary::hasFailedCalibration)
+              .map(
+                  attempt ->
+                      "calibration failed in "
+                          + attempt.directory()
+                          + ": "
+                          + Phrases.describeCalibration(
+                              Objects.requireNonNull(attempt.calibration())));
+      case NO_CONCLUSIVE_ATTEMPT ->
+          Stream.of(
+              "no conclusive attempt for "
+                  + formatCount(objection.count())
+                  + " of "
+                  + formatCount(profile.trials().size(), "planned trial"));
+      case CONTROL_WITHOUT_LOSS ->
+          Stream.of(
+              "the control never lost a write, so it does not show that its faults can cause loss");
+      case NOTHING_PLANTED ->
+          Stream.of("no valid attempt planted a loss, so the count is not calibrated");
+    };
+  }
+
+  private static Stream<String> describeUnresolved(ProfileSummary profile) {
+    return profile.listAttempts().stream()
+        .filter(AttemptSummary::isUnresolved)
+        .collect(
+            Collectors.groupingBy(AttemptSummary::reasons, LinkedHashMap::new, Collectors.toList()))
+        .values()
+        .stream()
+        .map(Findings::describeAttempts);
+  }
+
+  /** {@code attempts} have the same reasons. */
+  private static String describeAttempts(List<AttemptSummary> attempts) {
+    AttemptSummary first = attempts.get(0);
+    long upperBound =
+        attempts.stream()
+            .map(AttemptSummary::lossBounds)
+            .filter(Objects::nonNull)
+            .mapToLong(LossBounds::upper)
+            .sum();
+    return "%s ended with %s and %s, which a rerun does not cancel"
+        .formatted(
+            formatCount(attempts.size(), "attempt"),
+            first.reasons().stream().map(Reason::getLabel).collect(Collectors.joining(", ")),
+            first.counts() == null
+                ? "an uncounted fault"
+                : "loss bounds of 0 to " + formatCount(upperBound));
+  }
+}

@@ -1,0 +1,106 @@
+package org.lossmeter.report.format;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import java.util.regex.Pattern;
+import org.apache.commons.csv.CSVFormat;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.report.CampaignReport;
+import org.lossmeter.report.view.Phrases;
+import org.lossmeter.report.view.ProfileView;
+import org.lossmeter.rules.campaign.Answer;
+import org.lossmeter.rules.campaign.CampaignRow;
+import org.lossmeter.rules.trial.Counts;
+import org.lossmeter.rules.trial.Verdict;
+
+/** A campaign's rows as CSV. A row without evidence has empty cells, not zeros. */
+public final class CsvReport {
+  /** The first characters that make a spreadsheet evaluate a cell. */
+  private static final Pattern FORMULA_START = Pattern.compile("[=+\\-@\\s]");
+
+  private record Column(
+      String title, BiFunction<ProfileView, CampaignRow, @Nullable Object> accessor) {
+    Column(String title, Function<CampaignRow, @Nullable Object> rowAccessor) {
+      this(title, (view, row) -> rowAccessor.apply(row));
+    }
+  }
+
+  private CsvReport() {}
+
+  public static String format(CampaignReport report) throws IOException {
+    List<Column> columns = listColumns(report.result().verdict());
+    StringBuilder text = new StringBuilder();
+    CSVFormat format = CSVFormat.DEFAULT.builder().setRecordSeparator('\n').get();
+    format.printRecord(text, columns.stream().map(Column::title).toArray());
+    for (ProfileView view : report.result().describeProfiles()) {
+      for (CampaignRow row : view.getProfile().rows()) {
+        format.printRecord(
+            text, columns.stream().map(column -> column.accessor().apply(view, row)).toArray());
+      }
+    }
+    return text.toString();
+  }
+
+  private static List<Column> listColumns(Verdict verdict) {
+    return List.of(
+        createTextColumn("profile", CampaignRow::profile),
+        createTextColumn("fault", CampaignRow::fault),
+        createTextColumn("expectation", row -> row.expectation().getLabel()),
+        createTextColumn("result", row -> Phrases.describeLoss(row.totals())),
+        new Column("unplanned_database_fault", CampaignRow::unplannedDatabaseFault),
+        new Column("failovers", row -> row.totals().failovers()),
+        new Column("failovers_with_loss", row -> row.totals().failoversWithLoss()),
+        createCountColumn("issued", Counts::issued),
+        createCountColumn("acknowledged", Counts::countAcknowledged),
+        createCountColumn("lost", Counts::lost),
+        createCountColumn("loss_upper_bound", counts -> counts.computeLossBounds().upper()),
+        createCountColumn("unanswered_absent", Counts::unansweredAbsent),
+        createCountColumn("rejected_absent", Counts::rejectedAbsent),
+        createCountColumn("uncovered_absent", Counts::uncoveredAbsent),
+        createCountColumn("uncovered_present", Counts::uncoveredPresent),
+        new Column(
+            "worst_window_first_offset",
+            row -> row.worstWindow() == null ? null : row.worstWindow().firstOffset()),
+        new Column(
+            "worst_window_last_offset",
+            row -> row.worstWindow() == null ? null : row.worstWindow().lastOffset()),
+        new Column("invalid_attempts", row -> row.totals().invalidAttempts()),
+        new Column("inconclusive_attempts", row -> row.totals().inconclusiveAttempts()),
+        new Column("loss_probability_bound", CampaignRow::lossProbabilityBound),
+        new Column("target_bound", (view, row) -> view.getTargetBound()),
+        new Column("failovers_needed", (view, row) -> view.countTrialsNeeded(row)),
+        createTextColumn("settings_digest", CampaignRow::settingsDigest),
+        createTextColumn("build_version", CampaignRow::buildVersion),
+        new Column("answer", (view, row) -> view.findAnswer().map(Answer::getLabel).orElse(null)),
+        new Column("nights_needed", (view, row) -> view.countNightsNeeded()),
+        new Column("campaign_verdict", (view, row) -> verdict.getLabel()),
+        new Column("variant", CampaignRow::variant),
+        new Column(
+            "server_versions",
+            (view, row) -> escapeFormula(String.join("; ", view.getServers().versions()))),
+        new Column("recoveries", row -> row.totals().recoveries()),
+        new Column("recoveries_with_loss", row -> row.totals().recoveriesWithLoss()),
+        createCountColumn("acknowledged_log_only", Counts::acknowledgedLogOnly),
+        new Column("unresolved_attempts", row -> row.totals().unresolvedAttempts()),
+        new Column("uncounted_faults", row -> row.totals().uncountedFaults()),
+        new Column("repeated_seeds", CampaignRow::repeatedSeeds),
+        new Column("legacy_format", (view, row) -> view.getProfile().hasLegacyFormat()));
+  }
+
+  private static Column createTextColumn(String title, Function<CampaignRow, String> accessor) {
+    return new Column(title, row -> escapeFormula(accessor.apply(row)));
+  }
+
+  private static Column createCountColumn(String title, ToLongFunction<Counts> accessor) {
+    return new Column(
+        title,
+        row -> row.totals().counts() == null ? null : accessor.applyAsLong(row.totals().counts()));
+  }
+
+  private static String escapeFormula(String text) {
+    return FORMULA_START.matcher(text).lookingAt() ? "'" + text : text;
+  }
+}

@@ -1,0 +1,152 @@
+package org.lossmeter.report.format;
+
+import java.io.StringWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringJoiner;
+import javax.xml.stream.XMLOutputFactory;
+import javax.xml.stream.XMLStreamException;
+import javax.xml.stream.XMLStreamWriter;
+import org.lossmeter.report.CampaignResult;
+import org.lossmeter.report.view.CampaignTables;
+import org.lossmeter.report.view.Phrases;
+import org.lossmeter.report.view.ProfileView;
+import org.lossmeter.rules.campaign.Answer;
+import org.lossmeter.rules.campaign.AttemptSummary;
+import org.lossmeter.rules.campaign.CampaignRules;
+import org.lossmeter.rules.campaign.TrialSummary;
+import org.lossmeter.rules.trial.Verdict;
+
+/**
+ * A campaign as JUnit XML: a test case for each profile's answer, one for the verdict, and one per
+ * planned trial. Loss is a failure and missing evidence is an error; a control's loss passes. An
+ * answer passes only if it is yes, and is skipped if it is not yet.
+ */
+public final class JUnitReport {
+  private enum Status {
+    PASSED("system-out"),
+    SKIPPED("skipped"),
+    FAILURE("failure"),
+    ERROR("error");
+
+    final String elementName;
+
+    Status(String elementName) {
+      this.elementName = elementName;
+    }
+  }
+
+  private record TestCase(String className, String name, Status status, String message) {}
+
+  private JUnitReport() {}
+
+  public static String format(CampaignResult result) {
+    List<TestCase> testCases = new ArrayList<>();
+    for (ProfileView view : result.describeProfiles()) {
+      view.findAnswer()
+          .ifPresent(
+              answer ->
+                  testCases.add(
+                      new TestCase(
+                          "answer",
+                          view.getName(),
+                          toStatus(answer),
+                          String.join(" ", CampaignTables.listAnswers(List.of(view))))));
+    }
+    StringJoiner conclusion = new StringJoiner(" ").add(result.headline());
+    result.findings().forEach(finding -> conclusion.add(finding.message()));
+    result.warnings().forEach(conclusion::add);
+    testCases.add(
+        new TestCase("campaign", "verdict", toStatus(result.verdict()), conclusion.toString()));
+    for (TrialSummary trial : result.trials()) {
+      testCases.add(
+          new TestCase(
+              trial.profile() + "." + trial.fault(),
+              trial.trialId(),
+              toStatus(CampaignRules.decideTrialVerdict(trial)),
+              describeAttempts(trial)));
+    }
+    StringWriter text = new StringWriter();
+    try {
+      writeSuite(XMLOutputFactory.newDefaultFactory().createXMLStreamWriter(text), testCases);
+    } catch (XMLStreamException e) {
+      throw new IllegalStateException("cannot serialize the JUnit report", e);
+    }
+    return text + "\n";
+  }
+
+  private static void writeSuite(XMLStreamWriter xml, List<TestCase> testCases)
+      throws XMLStreamException {
+    xml.writeStartDocument("UTF-8", "1.0");
+    xml.writeCharacters("\n");
+    xml.writeStartElement("testsuite");
+    xml.writeAttribute("name", "lossmeter");
+    xml.writeAttribute("tests", Integer.toString(testCases.size()));
+    xml.writeAttribute("failures", countTestCases(testCases, Status.FAILURE));
+    xml.writeAttribute("errors", countTestCases(testCases, Status.ERROR));
+    xml.writeAttribute("skipped", countTestCases(testCases, Status.SKIPPED));
+    for (TestCase testCase : testCases) {
+      xml.writeCharacters("\n  ");
+      writeTestCase(xml, testCase);
+    }
+    xml.writeCharacters("\n");
+    xml.writeEndDocument();
+    xml.close();
+  }
+
+  private static void writeTestCase(XMLStreamWriter xml, TestCase testCase)
+      throws XMLStreamException {
+    String message = Phrases.replaceUnprintable(testCase.message());
+    xml.writeStartElement("testcase");
+    xml.writeAttribute("classname", Phrases.replaceUnprintable(testCase.className()));
+    xml.writeAttribute("name", Phrases.replaceUnprintable(testCase.name()));
+    Status status = testCase.status();
+    xml.writeStartElement(status.elementName);
+    if (status == Status.FAILURE || status == Status.ERROR) {
+      xml.writeAttribute(
+          "type", (status == Status.FAILURE ? Verdict.LOSS : Verdict.INCONCLUSIVE).getLabel());
+    }
+    if (status != Status.PASSED) {
+      xml.writeAttribute("message", message);
+    }
+    xml.writeCharacters(message);
+    xml.writeEndElement();
+    xml.writeEndElement();
+  }
+
+  private static String countTestCases(List<TestCase> testCases, Status status) {
+    return Long.toString(
+        testCases.stream().filter(testCase -> testCase.status() == status).count());
+  }
+
+  private static Status toStatus(Verdict verdict) {
+    return switch (verdict) {
+      case ZERO_LOSS -> Status.PASSED;
+      case LOSS -> Status.FAILURE;
+      case INCONCLUSIVE, INVALID -> Status.ERROR;
+    };
+  }
+
+  private static Status toStatus(Answer answer) {
+    return switch (answer) {
+      case YES -> Status.PASSED;
+      case NOT_YET -> Status.SKIPPED;
+      case NO -> Status.FAILURE;
+    };
+  }
+
+  private static String describeAttempts(TrialSummary trial) {
+    StringJoiner text = new StringJoiner("; ").setEmptyValue("the trial did not run");
+    for (AttemptSummary attempt : trial.attempts()) {
+      text.add(
+          attempt.directory()
+              + ": "
+              + attempt.verdict().getLabel()
+              + (attempt.lossBounds() == null
+                  ? ""
+                  : ", " + Phrases.formatBounds(attempt.lossBounds()) + " lost"));
+      Phrases.describeReasons(attempt.reasons(), attempt.reasonDetails()).forEach(text::add);
+    }
+    return text.toString();
+  }
+}

@@ -1,0 +1,150 @@
+package org.lossmeter.report.view;
+
+import static org.lossmeter.common.Numbers.formatCount;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.lossmeter.recording.FailoverEvidence;
+import org.lossmeter.recording.LoadEvidence;
+import org.lossmeter.recording.Reason;
+import org.lossmeter.recording.SealEvidence;
+import org.lossmeter.recording.TrialRecord;
+import org.lossmeter.recording.observation.LoadObservation;
+import org.lossmeter.recording.observation.Observations;
+import org.lossmeter.recording.observation.RoundObservation;
+import org.lossmeter.recording.observation.ServerObservation;
+import org.lossmeter.report.campaign.RecordedSettings;
+import org.lossmeter.rules.trial.TrialResult;
+
+/** The sentences that say what a trial tested and how it ran. */
+record EvidenceView(TrialResult result, TrialRecord trial) {
+  /** Returns the facts that limit what the verdict shows. */
+  List<String> listCaveats() {
+    List<String> lines = new ArrayList<>();
+    if (trial.hasFormat1()) {
+      lines.add(
+          "Recording format 1: it does not show the acks just before the fault, a settled cluster or the servers' settings, so it cannot support a promise of zero loss.");
+    }
+    if (isRecovery()) {
+      lines.add("This was a recovery, not a failover: the same node became primary again.");
+    }
+    Observations observations = trial.observations();
+    if (observations != null) {
+      describeShortfall(observations).ifPresent(lines::add);
+    }
+    return lines;
+  }
+
+  boolean isRecovery() {
+    FailoverEvidence failover = trial.failover();
+    return failover != null
+        && failover.oldPrimary().equals(failover.newPrimary())
+        && result.counts() != null
+        && !result.reasons().contains(Reason.NO_FAILOVER);
+  }
+
+  List<String> listEvidence() {
+    List<String> lines = new ArrayList<>();
+    lines.add("Tested: " + RecordedSettings.describeDatabase(trial.settings()));
+    Observations observations = trial.observations();
+    if (observations != null && !observations.servers().isEmpty()) {
+      lines.add("Server versions: " + describeVersions(observations.servers()));
+    }
+    lines.add("Fault: " + trial.fault() + describePrimaries());
+    lines.add("Load: " + RecordedSettings.describeLoad(trial.settings()) + describeDelivery());
+    SealEvidence seal = trial.seal();
+    LoadEvidence load = trial.load();
+    if (seal != null && load != null) {
+      lines.add(
+          String.format(
+              Locale.ROOT,
+              "Ledger: stalled clients for %,d ms; longest quorum gap %,d ms (limit %,d ms)",
+              load.ledgerStallMillis(),
+              seal.longestQuorumGapMillis(),
+              seal.quorumTimeoutMillis()));
+    }
+    if (result.counts() != null && !trial.hasCompleteLog()) {
+      lines.add(
+          trial.logReadable()
+              ? "Final read: the server had purged the oldest part of its log"
+              : "Final read: the log is not readable, so presence rests on the state");
+    }
+    return lines;
+  }
+
+  private String describePrimaries() {
+    FailoverEvidence failover = trial.failover();
+    return failover == null
+        ? ""
+        : String.format(
+            Locale.ROOT,
+            "; primary %s in term %d, then %s in term %d",
+            failover.oldPrimary(),
+            failover.oldTerm(),
+            failover.newPrimary(),
+            failover.newTerm());
+  }
+
+  private String describeDelivery() {
+    Observations observations = trial.observations();
+    if (observations != null) {
+      return (observations.rateMeasured() ? ", chosen by load.rate: auto" : "")
+          + "; sent "
+          + formatCount(observations.totalLoad().sent())
+          + " of "
+          + formatCount(observations.totalLoad().scheduled(), "scheduled write");
+    }
+    LoadEvidence load = trial.load();
+    return load == null
+        ? ""
+        : "; "
+            + formatCount(load.skippedSlots(), "scheduled write")
+            + " skipped without a connection";
+  }
+
+  private static String describeVersions(List<ServerObservation> servers) {
+    return servers.stream()
+        .collect(
+            Collectors.groupingBy(
+                ServerObservation::version,
+                TreeMap::new,
+                Collectors.mapping(ServerObservation::node, Collectors.joining(", "))))
+        .entrySet()
+        .stream()
+        .map(entry -> entry.getKey() + " (" + entry.getValue() + ")")
+        .collect(Collectors.joining("; "));
+  }
+
+  private static Optional<String> describeShortfall(Observations observations) {
+    LoadObservation total = observations.totalLoad();
+    List<String> parts = new ArrayList<>();
+    if (total.countDropped() > 0) {
+      parts.add(formatCount(total.countDropped()) + " dropped by late, stalled or dead workers");
+    }
+    if (total.skipped() > 0) {
+      parts.add(
+          formatCount(total.skipped())
+              + " skipped while the database was unreachable or accepted no more"
+              + observations.rounds().stream()
+                  .findFirst()
+                  .map(RoundObservation::faultStart)
+                  .map(load -> " (" + formatCount(load.skipped()) + " before the fault)")
+                  .orElse(""));
+    }
+    if (total.stalled() > 0) {
+      parts.add(formatCount(total.stalled()) + " stalled on purpose by conditions");
+    }
+    return parts.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "Load shortfall, of "
+                + formatCount(total.scheduled(), "scheduled write")
+                + ": "
+                + String.join("; ", parts)
+                + ".");
+  }
+}

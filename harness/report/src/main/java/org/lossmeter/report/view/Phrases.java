@@ -1,0 +1,115 @@
+package org.lossmeter.report.view;
+
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.lossmeter.common.Numbers;
+import org.lossmeter.recording.Reason;
+import org.lossmeter.rules.campaign.CalibrationOutcome;
+import org.lossmeter.rules.campaign.CampaignRow;
+import org.lossmeter.rules.campaign.CampaignTotals;
+import org.lossmeter.rules.campaign.Expectation;
+import org.lossmeter.rules.trial.LossBounds;
+
+/** Wording and number formats shared by all report formats. */
+public final class Phrases {
+  /**
+   * Stands in for every figure of a row without a conclusive attempt, which must never read as 0.
+   */
+  public static final String NO_EVIDENCE = "no evidence";
+
+  /** Introduces the answers of the profiles under test. */
+  public static final String QUESTION = "Can we promise zero loss?";
+
+  private static final MathContext PERCENT_PRECISION = new MathContext(3, RoundingMode.CEILING);
+  private static final Pattern UNPRINTABLE = Pattern.compile("[\\p{Cc}\\p{Cs}\\x{FFFE}\\x{FFFF}]");
+
+  private Phrases() {}
+
+  /**
+   * Formats a probability to three significant digits, rounded up so that a bound stays a bound.
+   */
+  public static String formatPercent(double probability) {
+    return BigDecimal.valueOf(probability)
+            .movePointRight(2)
+            .round(PERCENT_PRECISION)
+            .stripTrailingZeros()
+            .toPlainString()
+        + "%";
+  }
+
+  /**
+   * Returns, for example, {@code 12 lost in 2 of 25 failovers}, or {@code 0 to 40 lost in 3
+   * failovers, 1 unresolved attempt}.
+   */
+  public static String describeLoss(CampaignTotals totals) {
+    String unresolved =
+        totals.unresolvedAttempts() == 0
+            ? ""
+            : ", " + Numbers.formatCount(totals.unresolvedAttempts(), "unresolved attempt");
+    if (totals.counts() == null) {
+      return NO_EVIDENCE + unresolved;
+    }
+    return formatBounds(totals.counts().computeLossBounds())
+        + " lost in "
+        + (totals.countWithLoss() > 0 ? Numbers.formatCount(totals.countWithLoss()) + " of " : "")
+        + describeSamples(totals.failovers(), totals.recoveries())
+        + unresolved;
+  }
+
+  /** Returns one number if the bounds are equal, else {@code LOWER to UPPER}. */
+  public static String formatBounds(LossBounds bounds) {
+    return Numbers.formatCount(bounds.lower())
+        + (bounds.upper() > bounds.lower() ? " to " + Numbers.formatCount(bounds.upper()) : "");
+  }
+
+  /** Returns, for example, {@code 22 failovers and 3 recoveries}. */
+  public static String describeSamples(int failoverCount, int recoveryCount) {
+    String failovers = Numbers.formatCount(failoverCount, "failover");
+    if (recoveryCount == 0) {
+      return failovers;
+    }
+    return (failoverCount == 0 ? "" : failovers + " and ")
+        + Numbers.formatCount(recoveryCount)
+        + (recoveryCount == 1 ? " recovery" : " recoveries");
+  }
+
+  public static String describeFault(CampaignRow row) {
+    return row.unplannedDatabaseFault() ? row.fault() + " + unplanned fault" : row.fault();
+  }
+
+  public static String describeExpectation(Expectation expectation) {
+    return switch (expectation) {
+      case ZERO_LOSS -> "under test";
+      case LOSS -> "control";
+      case CALIBRATION -> "calibration";
+    };
+  }
+
+  public static String describeCalibration(CalibrationOutcome outcome) {
+    return String.format(
+        Locale.ROOT,
+        "of %,d planted writes, %,d are lost, %,d indeterminate and %,d misclassified; %,d other writes are lost",
+        outcome.planted(),
+        outcome.plantedLost(),
+        outcome.plantedIndeterminate(),
+        outcome.plantedMisclassified(),
+        outcome.unplantedLost());
+  }
+
+  /** Returns {@code label: detail} for each reason. The lists are parallel. */
+  public static List<String> describeReasons(List<Reason> reasons, List<String> details) {
+    return IntStream.range(0, reasons.size())
+        .mapToObj(index -> reasons.get(index).getLabel() + ": " + details.get(index))
+        .toList();
+  }
+
+  /** Replaces line breaks, terminal escapes and characters that XML forbids with spaces. */
+  public static String replaceUnprintable(String text) {
+    return UNPRINTABLE.matcher(text).replaceAll(" ");
+  }
+}

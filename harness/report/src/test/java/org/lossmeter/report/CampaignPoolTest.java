@@ -1,0 +1,172 @@
+package org.lossmeter.report;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.lossmeter.report.SyntheticAttempt.CLEAN;
+import static org.lossmeter.rules.campaign.Expectation.ZERO_LOSS;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.rules.trial.Verdict;
+
+class CampaignPoolTest {
+  @TempDir Path directory;
+
+  private SyntheticCampaign first;
+  private SyntheticCampaign second;
+  private CampaignPool pool;
+
+  @BeforeEach
+  void runFirstCampaign() throws IOException {
+    first = new SyntheticCampaign(directory, 1).planTrial("safe", ZERO_LOSS).addAttempts(CLEAN);
+    second = new SyntheticCampaign(directory, 2);
+    pool = new CampaignPool(directory.resolve("pooled"));
+  }
+
+  @Test
+  void poolsDifferentSeedsAndCountsEachAttemptOnce() throws IOException {
+    second.planTrial("safe", ZERO_LOSS).addAttempts(CLEAN);
+
+    CampaignReport report = poolCampaigns(first, second, first);
+
+    assertThat(report.result().rows())
+        .extracting(row -> row.totals().failovers())
+        .containsExactly(2);
+    assertThat(report.result().warnings()).isEmpty();
+    assertThat(report.changes()).containsExactly("No change in build, settings or losses.");
+    assertThat(ReportFormat.HTML.renderReport(report))
+        .contains(
+            "57 more clean trials, or 57 more nights",
+            "href=\"../night%202/trials/attempt-1/report.html\"")
+        .doesNotContain("recording_damaged");
+  }
+
+  @Test
+  void completesPartialCopyOfSameCampaign() throws IOException {
+    pool.addCampaign(first.directory, first.planTrial("safe", ZERO_LOSS).build());
+
+    CampaignResult result = poolCampaigns(first.addAttempts(CLEAN)).result();
+
+    assertThat(result.verdict()).isEqualTo(Verdict.ZERO_LOSS);
+    assertThat(result.totals().failovers()).isEqualTo(2);
+  }
+
+  @Test
+  void separatesSettingsAndNamesChangesInOrderOfStartTime() throws IOException {
+    second
+        .planTrial("safe", ZERO_LOSS, "replication.fallback_timeout=10s")
+        .addAttempts(SyntheticAttempt.LOSS);
+
+    CampaignReport report = poolCampaigns(second, first);
+
+    assertThat(report.result().rows())
+        .extracting(row -> row.totals().failovers())
+        .containsExactly(1, 1);
+    assertThat(report.result().headline())
+        .contains("safe (variant 2)", "fallback_timeout=10s")
+        .doesNotContain("variant 1");
+    assertThat(report.changes())
+        .containsExactly(
+            "Profile safe, kill-9: 13,500 lost in 1 of 1 failover; previously 0 lost in 1 failover.",
+            "Profile safe: replication.fallback_timeout changed from unset to 10s; different settings are not pooled.");
+  }
+
+  @Test
+  void separatesBuilds() throws IOException {
+    second.buildVersion = "0.0.1+other";
+
+    CampaignReport report =
+        poolCampaigns(first, second.planTrial("safe", ZERO_LOSS).addAttempts(CLEAN));
+
+    assertThat(report.result().rows())
+        .extracting(row -> row.totals().failovers())
+        .containsExactly(1, 1);
+    assertThat(report.changes()).singleElement().asString().contains("to 0.0.1+other");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2.0,on,version changed from 1.0 to 2.0",
+    "1.0,off,strict_mode changed from on to off"
+  })
+  void separatesReportedServers(String version, String strictMode, String expectedChange)
+      throws IOException {
+    second.setServer(version, strictMode);
+
+    CampaignReport report =
+        poolCampaigns(first, second.planTrial("safe", ZERO_LOSS).addAttempts(CLEAN));
+
+    assertThat(report.result().rows())
+        .extracting(row -> row.totals().failovers())
+        .containsExactly(1, 1);
+    assertThat(report.changes()).singleElement().asString().contains(expectedChange);
+  }
+
+  @Test
+  void separatesCampaignsWithUnknownServerSetting() throws IOException {
+    for (SyntheticCampaign campaign : List.of(first, second)) {
+      campaign.setServer("1.0", "unknown");
+      campaign.planTrial("attached", ZERO_LOSS).addAttempts(CLEAN);
+    }
+
+    assertThat(poolCampaigns(first, second).result().rows())
+        .extracting(row -> row.totals().failovers())
+        .containsExactly(1, 1, 1);
+  }
+
+  @Test
+  void flagsRepeatedSeed() throws IOException {
+    second.planTrial("safe", ZERO_LOSS, "seed=1001").addAttempts(CLEAN);
+
+    assertThat(poolCampaigns(first, second).result().warnings())
+        .singleElement()
+        .asString()
+        .contains("1 trial repeated the seed");
+  }
+
+  @Test
+  void poolsMeasuredRatesAndStatesTheirRange() throws IOException {
+    second.measuredRate = 1_200;
+    first.planTrial("auto", ZERO_LOSS, "load.rate=auto").addAttempts(CLEAN);
+    second.planTrial("auto", ZERO_LOSS, "load.rate=auto").addAttempts(CLEAN);
+    CampaignFiles.writeJson(second.directory, second.build());
+
+    CampaignReport report = poolCampaigns(first, second);
+
+    assertThat(report.result().rows())
+        .extracting(row -> row.totals().failovers())
+        .containsExactly(1, 2);
+    assertThat(ReportFormat.TEXT.renderReport(report))
+        .contains("a measured 1,000 to 1,200 writes/s");
+    assertThat(
+            Verification.verifyCampaign(second.directory, CampaignFiles.read(second.directory))
+                .problems())
+        .isEmpty();
+  }
+
+  @Test
+  void prefersLateRecordingToInvalidRecordInEarlierCopy() throws IOException {
+    SyntheticCampaign earlierCopy =
+        new SyntheticCampaign(directory.resolve("copy"), 2)
+            .planTrial("safe", ZERO_LOSS)
+            .addAttempts(SyntheticAttempt.AGENT_LOST, CLEAN);
+    second.planTrial("safe", ZERO_LOSS).addAttempts(SyntheticAttempt.LOSS, CLEAN);
+
+    CampaignResult result = poolCampaigns(earlierCopy, second).result();
+
+    assertThat(result.verdict()).isEqualTo(Verdict.LOSS);
+    assertThat(result.totals().attempts()).isEqualTo(2);
+  }
+
+  private CampaignReport poolCampaigns(SyntheticCampaign... campaigns) {
+    for (SyntheticCampaign campaign : campaigns) {
+      pool.addCampaign(campaign.directory, campaign.build());
+    }
+    return pool.buildReport(0.05);
+  }
+}

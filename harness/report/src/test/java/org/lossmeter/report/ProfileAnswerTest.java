@@ -1,0 +1,151 @@
+package org.lossmeter.report;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.lossmeter.report.SyntheticAttempt.CLEAN;
+import static org.lossmeter.rules.campaign.Expectation.ZERO_LOSS;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
+import org.jsoup.Jsoup;
+import org.jsoup.nodes.Document;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.common.Json;
+import org.lossmeter.report.campaign.RecordedSettings;
+import org.lossmeter.rules.campaign.Answer;
+import org.lossmeter.rules.campaign.Expectation;
+
+class ProfileAnswerTest {
+  /** The bound that one clean trial gives. */
+  private static final double TARGET_BOUND = 0.95;
+
+  private SyntheticCampaign campaign;
+
+  @BeforeEach
+  void planOneTrial(@TempDir Path directory) {
+    campaign = new SyntheticCampaign(directory, 1).planTrial("safe", ZERO_LOSS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "INTERRUPTED,yes",
+    "UNCOVERED,not_yet",
+    "TIMED_OUT,not_yet",
+    "FORMAT_1,not_yet",
+    "LOG_ONLY,no",
+    "LOSS,no",
+    "UNPLANNED_LOSS,no"
+  })
+  void givesSameAnswerFirstInEveryFormat(SyntheticAttempt firstAttempt, String expected)
+      throws IOException {
+    campaign.addAttempts(firstAttempt);
+    if (firstAttempt != SyntheticAttempt.FORMAT_1) {
+      campaign.addAttempts(CLEAN);
+    }
+    CampaignReport report = buildReport();
+    String sentence = "Profile safe: " + expected.replace('_', ' ') + ". ";
+    JsonNode json = Json.getMapper().readTree(ReportFormat.JSON.renderReport(report));
+    Document html = Jsoup.parse(ReportFormat.HTML.renderReport(report));
+    Document junit = Jsoup.parse(ReportFormat.JUNIT.renderReport(report));
+    List<CSVRecord> csv =
+        CSVParser.parse(
+                ReportFormat.CSV.renderReport(report),
+                CSVFormat.DEFAULT.builder().setHeader().get())
+            .getRecords();
+
+    assertThat(json.at("/profiles/0/name").asText()).isEqualTo("safe");
+    assertThat(json.at("/profiles/0/answer").asText()).isEqualTo(expected);
+    assertThat(ReportFormat.TEXT.renderReport(report))
+        .startsWith("Can we promise zero loss?\n  " + sentence);
+    assertThat(ReportFormat.MARKDOWN.renderReport(report))
+        .startsWith("# Can we promise zero loss?\n\n" + sentence);
+    assertThat(csv.get(0).get("answer")).isEqualTo(expected);
+    assertThat(html.select("#answers .answer").text()).isEqualTo(expected.replace('_', ' '));
+    assertThat(html.select(".yes").isEmpty()).isNotEqualTo(expected.equals("yes"));
+    assertThat(junit.select("testcase[classname=answer] system-out").isEmpty())
+        .isNotEqualTo(expected.equals("yes"));
+  }
+
+  @Test
+  void answersCleanProfileBesideLosingOne() throws IOException {
+    campaign.addAttempts(CLEAN).planTrial("unsafe", ZERO_LOSS).addAttempts(SyntheticAttempt.LOSS);
+
+    assertThat(buildReport().result().profiles())
+        .extracting(ProfileAnswer::answer)
+        .containsExactly(Answer.YES, Answer.NO);
+  }
+
+  @Test
+  void withholdsYesWhileControlLostNothing() throws IOException {
+    campaign.addAttempts(CLEAN).planTrial("control", Expectation.LOSS).addAttempts(CLEAN);
+
+    assertThat(buildReport().result().profiles())
+        .extracting(ProfileAnswer::answer)
+        .containsExactly(Answer.NOT_YET);
+  }
+
+  @Test
+  void countsNightsForFaultWithFewestTrials() throws IOException {
+    campaign.addAttempts(CLEAN).planTrial("safe", ZERO_LOSS).addAttempts(CLEAN);
+    for (int index = 0; index < 3; index++) {
+      campaign.planTrial("safe", ZERO_LOSS, "fault.type=power-cut").addAttempts(CLEAN);
+    }
+
+    ProfileAnswer answer = campaign.build().profiles().get(0);
+
+    assertThat(answer.nightsNeeded()).isEqualTo(149);
+    assertThat(answer.explanation()).contains("593 more clean trials, or 149 more nights");
+    assertThat(answer.serverVersions()).containsExactly("1.0");
+  }
+
+  @Test
+  void withholdsYesFromServersThatRanOnlySomeFaults() throws IOException {
+    campaign.addAttempts(CLEAN).setServer("2.0", "on");
+    campaign.planTrial("safe", ZERO_LOSS, "fault.type=power-cut").addAttempts(CLEAN);
+
+    assertThat(buildReport().result().profiles())
+        .extracting(ProfileAnswer::answer)
+        .containsExactly(Answer.NOT_YET, Answer.NOT_YET);
+  }
+
+  @Test
+  void chargesUncountedFaultToEveryVariantThatMayHaveRunIt() throws IOException {
+    campaign.addAttempts(CLEAN).setServer("2.0", "on");
+    campaign.planTrial("safe", ZERO_LOSS).addAttempts(SyntheticAttempt.TIMED_OUT, CLEAN);
+
+    assertThat(buildReport().result().profiles())
+        .extracting(ProfileAnswer::answer)
+        .containsExactly(Answer.NOT_YET, Answer.NOT_YET);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"builtin|manager=builtin, require_quorum=false", "external|manager=external"})
+  void namesOnlySettingsThatManagerObeys(String manager, String expectedSuffix) throws IOException {
+    JsonNode settings =
+        Json.getMapper()
+            .readTree(
+                """
+        {"replication": {"mode": "sync", "ack_point": "fsync"},
+         "failover": {"manager": "%s", "require_quorum": false}}"""
+                    .formatted(manager));
+
+    assertThat(RecordedSettings.describeDatabase(settings))
+        .endsWith("ack_point=fsync, " + expectedSuffix);
+  }
+
+  private CampaignReport buildReport() {
+    CampaignPool pool = new CampaignPool(campaign.directory);
+    pool.addCampaign(campaign.directory, campaign.build());
+    return pool.buildReport(TARGET_BOUND);
+  }
+}

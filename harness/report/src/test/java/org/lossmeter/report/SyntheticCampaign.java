@@ -1,0 +1,125 @@
+package org.lossmeter.report;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.lossmeter.common.BuildInfo;
+import org.lossmeter.common.Json;
+import org.lossmeter.recording.Recording;
+import org.lossmeter.recording.RecordingWriter;
+import org.lossmeter.recording.observation.ServerObservation;
+import org.lossmeter.report.campaign.AutoRate;
+import org.lossmeter.rules.campaign.Expectation;
+import org.lossmeter.rules.trial.TrialResult;
+import org.lossmeter.settings.SettingsLoader;
+import org.lossmeter.settings.TrialSettings;
+
+/** Writes a campaign directory of synthetic recordings through the production writers. */
+final class SyntheticCampaign {
+  final Path directory;
+  String buildVersion = BuildInfo.getVersion();
+  int clientCount = 2;
+  long measuredRate = 1_000;
+
+  private final CampaignBuilder builder;
+  private final int day;
+  private TrialSettings settings;
+  private ServerObservation server;
+  private int trialCount;
+  private int attemptCount;
+
+  SyntheticCampaign(Path parentDirectory, int day) {
+    this.day = day;
+    directory = parentDirectory.resolve("night " + day);
+    builder =
+        new CampaignBuilder(
+            "night-" + day, Instant.parse("2027-01-01T00:00:00Z").plus(Duration.ofDays(day)));
+    setServer("1.0", "on");
+  }
+
+  /** Sets what the server reports in later attempts. */
+  void setServer(String version, String strictMode) {
+    server =
+        new ServerObservation(
+            "database-1", version, new TreeMap<>(Map.of("strict_mode", strictMode)));
+  }
+
+  SyntheticCampaign planTrial(String profile, Expectation expectation, String... overrides) {
+    List<String> allOverrides =
+        new ArrayList<>(
+            List.of(
+                "seed=" + (1_000 * day + ++trialCount),
+                "fault.type=kill-9",
+                "load.clients=" + clientCount,
+                "load.workers=2",
+                "load.rate=60000"));
+    allOverrides.addAll(List.of(overrides));
+    settings = SettingsLoader.load(null, allOverrides, 8);
+    builder.addTrial("trial-" + trialCount, profile, expectation, settings);
+    return this;
+  }
+
+  /** Adds attempts to the trial that was planned last. */
+  SyntheticCampaign addAttempts(SyntheticAttempt... kinds) throws IOException {
+    boolean autoRate = settings.load().autoRate();
+    for (SyntheticAttempt kind : kinds) {
+      Path attemptDirectory = getAttemptDirectory(++attemptCount);
+      Path recordingDirectory = attemptDirectory.resolve(TrialFiles.RECORDING);
+      Recording recording =
+          kind.createRecording(
+              HexFormat.of().toHexDigits(1_000L * day + attemptCount),
+              buildVersion,
+              autoRate ? settings.withRate(measuredRate) : settings,
+              autoRate
+                  ? Map.of(AutoRate.LIMIT_LABEL, Long.toString(settings.load().rate()))
+                  : Map.of(),
+              server);
+      RecordingWriter.commit(
+          recordingDirectory, RecordingWriter.writeFiles(recording, recordingDirectory));
+      Files.write(attemptDirectory.resolve(TrialFiles.METRICS), createMetrics());
+      TrialResult result = TrialAnalyzer.analyze(recording);
+      TrialReport.write(attemptDirectory, result);
+      builder.addAttempt(
+          "trial-" + trialCount, AttemptReader.readSummary(directory, attemptDirectory, result));
+    }
+    return this;
+  }
+
+  Path getAttemptDirectory(int attemptNumber) {
+    return directory.resolve("trials/attempt-" + attemptNumber);
+  }
+
+  CampaignResult build() {
+    return builder.build();
+  }
+
+  String renderReport(ReportFormat format) throws IOException {
+    return format.renderReport(CampaignReport.of(build(), directory));
+  }
+
+  /** Returns 60 s of samples with a 3 s outage. */
+  private static byte[] createMetrics() {
+    return Json.toBytes(
+        Map.of(
+            "samples",
+            LongStream.rangeClosed(1, 600)
+                .mapToObj(
+                    index ->
+                        Map.of(
+                            "elapsed_millis",
+                            100 * index,
+                            "acknowledged",
+                            6_000 * (Math.min(index, 300) + Math.max(0, index - 330)),
+                            "ledger_backlog_bytes",
+                            index * index % 4_001))
+                .toList()));
+  }
+}

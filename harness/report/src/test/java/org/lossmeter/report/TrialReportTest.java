@@ -1,0 +1,105 @@
+package org.lossmeter.report;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.recording.Recording;
+import org.lossmeter.recording.observation.LoadObservation;
+import org.lossmeter.recording.observation.Observations;
+import org.lossmeter.recording.observation.ServerObservation;
+import org.lossmeter.report.html.HtmlRenderer;
+import org.lossmeter.rules.trial.EvidenceSummaries;
+import org.lossmeter.rules.trial.TrialResult;
+import org.lossmeter.settings.SettingsLoader;
+
+class TrialReportTest {
+  @TempDir Path directory;
+
+  @Test
+  void statesServerVersionAndNoCaveatForCleanFailover() throws IOException {
+    for (String report : renderReports(createRecording(SyntheticAttempt.CLEAN, "kill-9"))) {
+      assertThat(report)
+          .contains("Server versions: 9.6.0 (database-1)", "sent 60,000 of 60,000", "(exact)")
+          .doesNotContain("Caveats", "load.rate: auto");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "SHORTFALL|kill-9|Load shortfall, of 60,000 scheduled writes: 5,000 dropped",
+        "RECOVERY|crash-restart|This was a recovery, not a failover",
+        "FORMAT_1|kill-9|Recording format 1",
+        "LOG_ONLY|kill-9|Loss bounds: 0 to 1. The new primary has 1 acknowledged write only in its log"
+      })
+  void statesWhatLimitsTheVerdict(SyntheticAttempt kind, String fault, String expected)
+      throws IOException {
+    for (String report : renderReports(createRecording(kind, fault))) {
+      assertThat(report).contains(expected);
+    }
+  }
+
+  @Test
+  void doesNotCallMissedFailoverRecovery() throws IOException {
+    for (String report : renderReports(createRecording(SyntheticAttempt.RECOVERY, "kill-9"))) {
+      assertThat(report).contains("no_failover").doesNotContain("recovery");
+    }
+  }
+
+  @Test
+  void statesMeasuredRateAndEachKindOfShortfall() throws IOException {
+    Recording clean = createRecording(SyntheticAttempt.CLEAN, "kill-9");
+    Observations original = clean.trial().observations();
+    Observations observations =
+        new Observations(
+            original.roles(),
+            original.rounds(),
+            List.of(),
+            List.of(),
+            original.servers(),
+            original.finalServers(),
+            /* rateMeasured= */ true,
+            new LoadObservation(60_000, 60_000, 59_000, 700, 20, 0, Map.of()));
+
+    for (String report :
+        renderReports(
+            new Recording(
+                EvidenceSummaries.addObservations(clean.trial(), observations),
+                clean.events(),
+                clean.outcomes(),
+                clean.markers(),
+                clean.state(),
+                clean.log()))) {
+      assertThat(report)
+          .contains(
+              "1,000 writes/s, chosen by load.rate: auto",
+              "300 dropped",
+              "700 skipped",
+              "20 stalled");
+    }
+  }
+
+  private static Recording createRecording(SyntheticAttempt kind, String fault) {
+    return kind.createRecording(
+        "00000000000000a1",
+        "test",
+        SettingsLoader.load(
+            null, List.of("fault.type=" + fault, "load.clients=4", "load.rate=1000"), 8),
+        Map.of(),
+        new ServerObservation("database-1", "9.6.0", new TreeMap<>()));
+  }
+
+  private List<String> renderReports(Recording recording) throws IOException {
+    TrialResult result = TrialAnalyzer.analyze(recording);
+    return List.of(TrialText.format(result), HtmlRenderer.renderTrial(directory, result));
+  }
+}

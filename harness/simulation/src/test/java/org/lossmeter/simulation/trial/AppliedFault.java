@@ -1,0 +1,148 @@
+package org.lossmeter.simulation.trial;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.lossmeter.control.BoundStep;
+import org.lossmeter.recording.observation.StepEffect;
+import org.lossmeter.settings.Action;
+import org.lossmeter.settings.FaultStep;
+import org.lossmeter.settings.Role;
+import org.lossmeter.settings.Signal;
+import org.lossmeter.settings.WipeMode;
+import org.lossmeter.simulation.database.SimulatedNode;
+import org.lossmeter.simulation.kernel.IoPath;
+import org.lossmeter.simulation.kernel.SimulatedProcess;
+import org.lossmeter.storage.MemoryStorage;
+
+/** The part of one fault step that concerns the processes of one machine. */
+final class AppliedFault {
+  private final TrialEnvironment environment;
+  private final BoundStep bound;
+  private final FaultStep step;
+  private final Map<String, MemoryStorage> snapshots;
+  private final List<Supplier<StepEffect>> effects = new ArrayList<>();
+  private final List<Runnable> reversals = new ArrayList<>();
+
+  /** {@code snapshots} holds the machine's disk copies by process name. */
+  AppliedFault(
+      TrialEnvironment environment, BoundStep bound, Map<String, MemoryStorage> snapshots) {
+    this.environment = environment;
+    this.bound = bound;
+    this.step = bound.step();
+    this.snapshots = snapshots;
+  }
+
+  String getId() {
+    return bound.id();
+  }
+
+  CompletableFuture<Void> applyTo(SupervisedProcess process) {
+    String name = process.getPlan().name();
+    if (bound.peers().contains(name)) {
+      addEffect(name, process.getProcess().isAlive());
+    }
+    if (bound.targets().contains(name)) {
+      environment.truth().recordInjection(bound);
+      boolean needsDeadTarget = step.action() == Action.RESTART || step.action() == Action.WIPE;
+      addEffect(
+          name,
+          step.action() == Action.SNAPSHOT || process.getProcess().isAlive() != needsDeadTarget);
+      if (step.action() == Action.RESTART) {
+        return process.restartProcess();
+      }
+      affectTarget(name, process);
+    }
+    return CompletableFuture.completedFuture(null);
+  }
+
+  List<StepEffect> listEffects() {
+    return effects.stream().map(Supplier::get).toList();
+  }
+
+  void revertEffects() {
+    if (!reversals.isEmpty()) {
+      environment.truth().recordReversal(step);
+      reversals.forEach(Runnable::run);
+      reversals.clear();
+    }
+  }
+
+  private void affectTarget(String name, SupervisedProcess target) {
+    switch (step.action()) {
+      case SIGNAL -> sendSignal(target);
+      case POWER_CUT -> killProcess(target);
+      case SNAPSHOT -> snapshots.put(name, getNode(name).copyDisk());
+      case WIPE -> {
+        if (!target.getProcess().isAlive()) {
+          getNode(name)
+              .replaceDisk(
+                  step.wipe() == WipeMode.SNAPSHOT ? snapshots.get(name) : new MemoryStorage());
+        }
+      }
+      case LINK_STALL -> impairLinks(name, IoPath.FaultKind.STALL);
+      case LINK_DELAY -> impairLinks(name, IoPath.FaultKind.DELAY);
+      case LINK_RESET -> impairLinks(name, IoPath.FaultKind.FAILURE);
+      case DISK_STALL ->
+          impairPaths(name, null, IoPath.FaultKind.STALL, List.of(getNode(name).getDiskQueue()));
+      case DISK_DELAY ->
+          impairPaths(name, null, IoPath.FaultKind.DELAY, List.of(getNode(name).getDiskQueue()));
+      default -> throw new AssertionError("no scenario sends an agent the action " + step.action());
+    }
+  }
+
+  private void sendSignal(SupervisedProcess target) {
+    SimulatedProcess process = target.getProcess();
+    switch (step.signal()) {
+      case KILL, TERM -> killProcess(target);
+      case CONT -> process.removeSuspension(Signal.STOP);
+      case STOP -> {
+        process.addSuspension(Signal.STOP);
+        reversals.add(() -> process.removeSuspension(Signal.STOP));
+      }
+    }
+  }
+
+  private void killProcess(SupervisedProcess target) {
+    if (target.getPlan().role() == Role.DATABASE) {
+      getNode(target.getPlan().name()).killProcess(step.action() == Action.POWER_CUT);
+    } else {
+      target.killProcess(step.autoRestart());
+    }
+  }
+
+  private void impairLinks(String target, IoPath.FaultKind kind) {
+    for (String peer : bound.peers()) {
+      IoPath outbound = environment.getPath(target, peer);
+      IoPath inbound = environment.getPath(peer, target);
+      List<IoPath> paths =
+          switch (step.direction()) {
+            case OUTBOUND -> List.of(outbound);
+            case INBOUND -> List.of(inbound);
+            case BOTH -> List.of(outbound, inbound);
+          };
+      impairPaths(target, peer, kind, paths);
+    }
+  }
+
+  private void impairPaths(String target, String peer, IoPath.FaultKind kind, List<IoPath> paths) {
+    long delayNanos = step.delay() == null ? 0 : step.delay().toNanos();
+    List<IoPath.Fault> faults =
+        paths.stream().map(path -> path.addFault(kind, delayNanos)).toList();
+    reversals.add(() -> faults.forEach(IoPath.Fault::removeFault));
+    effects.add(
+        () ->
+            new StepEffect(
+                target, peer, faults.stream().mapToLong(IoPath.Fault::getAffectedCount).sum()));
+  }
+
+  private void addEffect(String process, boolean affected) {
+    effects.add(() -> StepEffect.ofProcess(process, affected ? 1 : 0));
+  }
+
+  private SimulatedNode getNode(String name) {
+    return environment.cluster().getNode(name);
+  }
+}

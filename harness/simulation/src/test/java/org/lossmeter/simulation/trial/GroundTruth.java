@@ -1,0 +1,131 @@
+package org.lossmeter.simulation.trial;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.lossmeter.control.BoundStep;
+import org.lossmeter.database.replication.DatabaseNode;
+import org.lossmeter.database.replication.PrimaryRole;
+import org.lossmeter.settings.Action;
+import org.lossmeter.settings.FaultStep;
+import org.lossmeter.settings.Role;
+import org.lossmeter.settings.Signal;
+import org.lossmeter.simulation.database.SimulatedNode;
+import org.lossmeter.simulation.database.WriteIds;
+import org.lossmeter.simulation.kernel.Simulator;
+
+/**
+ * What really happened in a trial. It is recorded where it happens, at the clients, nodes and
+ * agents, and uses nothing that the controller or the ledger observed.
+ */
+final class GroundTruth {
+  /** A node became writable at {@code startNanos}, with {@code loggedWriteIds} in its log. */
+  record Promotion(String node, long term, long startNanos, Set<Integer> loggedWriteIds) {
+    @Override
+    public String toString() {
+      return node + " in term " + term + " at " + startNanos / Simulator.MILLISECOND + " ms";
+    }
+  }
+
+  /** A success reply of {@code primary} that a client has read. */
+  record Ack(int writeId, long sendNanos, Promotion primary) {}
+
+  private final Simulator simulator;
+  private final List<FaultStep> faultSteps;
+  private final List<Ack> acks = new ArrayList<>();
+  private final Map<PrimaryRole, Promotion> promotions = new LinkedHashMap<>();
+  private final List<Long> disruptionNanos = new ArrayList<>();
+  private final Map<FaultStep, Long> reversalNanos = new LinkedHashMap<>();
+  private final Set<String> stalledNodes = new HashSet<>();
+  private long loadStartNanos = Long.MAX_VALUE;
+
+  GroundTruth(Simulator simulator, List<FaultStep> faultSteps) {
+    this.simulator = simulator;
+    this.faultSteps = faultSteps;
+  }
+
+  /** Must run after every event. */
+  void observeNode(SimulatedNode node) throws IOException {
+    if (node.isPrimary() && getPromotion(node) == null) {
+      DatabaseNode database = node.getDatabase();
+      promotions.put(
+          database.getPrimaryRole(),
+          new Promotion(
+              node.getName(),
+              database.createReport().term(),
+              simulator.getNowNanos(),
+              new HashSet<>(WriteIds.readLog(database))));
+    }
+  }
+
+  void recordAck(Ack ack) {
+    acks.add(ack);
+  }
+
+  void recordLoadStart() {
+    loadStartNanos = Math.min(loadStartNanos, simulator.getNowNanos());
+  }
+
+  /** Ignores harness faults, and steps that only restore a process. */
+  void recordInjection(BoundStep bound) {
+    FaultStep step = bound.step();
+    // A power cut begins with steps that the controller adds.
+    boolean targetsDatabase =
+        bound.targets().stream().anyMatch(target -> target.startsWith(Role.DATABASE.getLabel()));
+    if ((targetsDatabase || faultSteps.contains(step))
+        && step.action() != Action.SNAPSHOT
+        && step.action() != Action.RESTART
+        && step.signal() != Signal.CONT) {
+      recordDisruption();
+    }
+  }
+
+  void recordDisruption() {
+    disruptionNanos.add(simulator.getNowNanos());
+  }
+
+  void recordReversal(FaultStep step) {
+    reversalNanos.put(step, simulator.getNowNanos());
+  }
+
+  void recordApplyStall(String node, boolean stalled) {
+    if (stalled) {
+      stalledNodes.add(node);
+    } else if (stalledNodes.remove(node)) {
+      faultSteps.stream()
+          .filter(step -> step.action() == Action.APPLY_STALL)
+          .forEach(this::recordReversal);
+    }
+  }
+
+  /** Returns the promotion of a node that is primary. */
+  Promotion getPromotion(SimulatedNode node) {
+    return promotions.get(node.getDatabase().getPrimaryRole());
+  }
+
+  List<Promotion> listPromotions() {
+    return List.copyOf(promotions.values());
+  }
+
+  List<Ack> getAcks() {
+    return acks;
+  }
+
+  long getLoadStartNanos() {
+    return loadStartNanos;
+  }
+
+  /** Returns when each step that can cause a failure reached a target, in order. */
+  List<Long> getDisruptionNanos() {
+    return disruptionNanos;
+  }
+
+  /** Returns when the effect of each step last ended. */
+  Map<FaultStep, Long> getReversalNanos() {
+    return reversalNanos;
+  }
+}

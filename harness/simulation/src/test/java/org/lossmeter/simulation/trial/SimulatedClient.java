@@ -1,0 +1,175 @@
+package org.lossmeter.simulation.trial;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import org.lossmeter.database.replication.WriteSession;
+import org.lossmeter.database.runtime.IoTask;
+import org.lossmeter.recording.Outcome;
+import org.lossmeter.simulation.database.NodeScheduler;
+import org.lossmeter.simulation.database.SimulatedNode;
+import org.lossmeter.simulation.database.WriteIds;
+import org.lossmeter.simulation.kernel.IoPath;
+import org.lossmeter.simulation.kernel.SimulatedProcess;
+import org.lossmeter.simulation.kernel.Simulator;
+
+/**
+ * One client's connection. It uses the first node that reports the primary's role, even a deposed
+ * one, until an error or {@code load.timeout}.
+ */
+final class SimulatedClient {
+  private static final long SEARCH_INTERVAL_NANOS = 100 * Simulator.MILLISECOND;
+
+  interface OutcomeListener {
+    void recordOutcome(int writeId, Outcome outcome, String node);
+  }
+
+  private record PendingWrite(int writeId, long sendNanos) {}
+
+  private final TrialEnvironment environment;
+  private final Simulator simulator;
+  private final String host;
+  private final SimulatedProcess process;
+  private final OutcomeListener listener;
+  private final Queue<PendingWrite> pendingWrites = new ArrayDeque<>();
+  private Connection connection;
+  private long nextSearchNanos;
+
+  SimulatedClient(
+      TrialEnvironment environment,
+      String host,
+      SimulatedProcess process,
+      OutcomeListener listener) {
+    this.environment = environment;
+    this.simulator = environment.getSimulator();
+    this.host = host;
+    this.process = process;
+    this.listener = listener;
+  }
+
+  boolean isConnected() {
+    return connection != null;
+  }
+
+  int getPendingCount() {
+    return pendingWrites.size();
+  }
+
+  /** Closes the connection at a timeout, and searches for a primary while there is none. */
+  void maintainConnection() {
+    long nowNanos = simulator.getNowNanos();
+    PendingWrite oldest = pendingWrites.peek();
+    if (oldest != null
+        && nowNanos - oldest.sendNanos()
+            >= environment.plan().settings().load().timeout().toNanos()) {
+      closeConnection();
+    }
+    if (connection == null && nowNanos >= nextSearchNanos) {
+      nextSearchNanos = nowNanos + SEARCH_INTERVAL_NANOS;
+      environment.cluster().getNodes().forEach(node -> new Connection(node).requestRole());
+    }
+  }
+
+  void sendWrite(int writeId) {
+    PendingWrite write = new PendingWrite(writeId, simulator.getNowNanos());
+    pendingWrites.add(write);
+    Connection sender = connection;
+    sender.sendRequest(() -> sender.executeWrite(write));
+  }
+
+  private void closeConnection() {
+    String node = connection.node.getName();
+    pendingWrites.forEach(
+        write -> listener.recordOutcome(write.writeId(), Outcome.UNANSWERED, node));
+    pendingWrites.clear();
+    connection = null;
+  }
+
+  private final class Connection {
+    private final SimulatedNode node;
+    private final NodeScheduler server;
+    private final IoPath outbound;
+    private final IoPath inbound;
+    private final Executor requests;
+    private final Executor replies;
+
+    Connection(SimulatedNode node) {
+      this.node = node;
+      server = node.getScheduler();
+      outbound = environment.getPath(host, node.getName());
+      inbound = environment.getPath(node.getName(), host);
+      requests = outbound.openChannel();
+      replies = inbound.openChannel();
+    }
+
+    void requestRole() {
+      sendRequest(
+          () -> {
+            if (node.isPrimary()) {
+              replies.execute(
+                  () ->
+                      process.runTask(
+                          () -> connection = Objects.requireNonNullElse(connection, this)));
+            }
+          });
+    }
+
+    void sendRequest(IoTask request) {
+      if (outbound.isFailing() || inbound.isFailing()) {
+        runIfCurrent(SimulatedClient.this::closeConnection);
+      } else {
+        requests.execute(() -> node.receivePacket(server, request, this::sendReset));
+      }
+    }
+
+    void executeWrite(PendingWrite write) throws IOException {
+      if (!node.isPrimary()) {
+        sendReply(() -> finishWrite(write, Outcome.REJECTED));
+        sendReset();
+        return;
+      }
+      GroundTruth.Ack ack =
+          new GroundTruth.Ack(
+              write.writeId(), write.sendNanos(), environment.truth().getPromotion(node));
+      WriteIds.submitWrite(
+          node.getDatabase().getPrimaryRole(),
+          write.writeId(),
+          new WriteSession() {
+            @Override
+            public void acknowledgeWrite(long listLength) {
+              sendReply(
+                  () -> {
+                    environment.truth().recordAck(ack);
+                    finishWrite(write, Outcome.ACKNOWLEDGED);
+                  });
+            }
+
+            @Override
+            public void abortWrites() {
+              sendReset();
+            }
+          });
+    }
+
+    private void finishWrite(PendingWrite write, Outcome outcome) {
+      pendingWrites.remove(write);
+      listener.recordOutcome(write.writeId(), outcome, node.getName());
+    }
+
+    private void sendReset() {
+      sendReply(SimulatedClient.this::closeConnection);
+    }
+
+    private void sendReply(Runnable reply) {
+      replies.execute(() -> process.runTask(() -> runIfCurrent(reply)));
+    }
+
+    private void runIfCurrent(Runnable task) {
+      if (connection == this) {
+        task.run();
+      }
+    }
+  }
+}

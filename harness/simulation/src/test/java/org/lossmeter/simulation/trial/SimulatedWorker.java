@@ -1,0 +1,198 @@
+package org.lossmeter.simulation.trial;
+
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.lossmeter.load.RateSchedule;
+import org.lossmeter.load.SlotCounters;
+import org.lossmeter.load.WorkerApi;
+import org.lossmeter.load.WorkerStatus;
+import org.lossmeter.recording.Marker;
+import org.lossmeter.recording.Outcome;
+import org.lossmeter.settings.LoadSettings;
+import org.lossmeter.settings.ProcessPlan;
+import org.lossmeter.simulation.kernel.SimulatedProcess;
+import org.lossmeter.simulation.kernel.Simulator;
+
+/** One incarnation of a load worker with one client. Outcomes that it has not sent die with it. */
+final class SimulatedWorker implements WorkerApi {
+  private static final long MAX_LATENESS_NANOS = 250 * Simulator.MILLISECOND;
+
+  private final LoadSettings load;
+  private final SimulatedLedger ledger;
+  private final GroundTruth truth;
+  private final Executor ledgerChannel;
+  private final SimulatedProcess process;
+  private final SimulatedClient client;
+  private final int incarnation;
+  private final int clientId;
+  private final List<Runnable> unsentEntries = new ArrayList<>();
+  private final Map<String, Integer> markerByStep = new HashMap<>();
+  private final Map<String, Long> acknowledgedByNode = new TreeMap<>();
+  private final Map<Outcome, Long> outcomeCounts = new EnumMap<>(Outcome.class);
+  private final CompletableFuture<WorkerStatus> drained = new CompletableFuture<>();
+  private WorkerStatus.State state = WorkerStatus.State.CONNECTING;
+  private RateSchedule schedule = RateSchedule.UNCHANGED;
+  private long originNanos;
+  private long elapsedNanos;
+  private long scheduledCount;
+  private int sentCount;
+  private long skippedCount;
+  private long droppedCount;
+
+  SimulatedWorker(TrialEnvironment environment, ProcessPlan plan, int incarnation) {
+    this.incarnation = incarnation;
+    load = environment.plan().settings().load();
+    ledger = environment.ledger();
+    truth = environment.truth();
+    ledgerChannel = environment.getPath(plan.name(), SimulatedLedger.HOST).openChannel();
+    process = new SimulatedProcess(environment.getSimulator());
+    client = new SimulatedClient(environment, plan.name(), process, this::recordOutcome);
+    clientId = (incarnation - 1) * load.workers() + plan.number();
+    long tickNanos = TimeUnit.SECONDS.toNanos(load.workers()) / load.rate();
+    process.scheduleRepeatedly(
+        () -> environment.getSimulator().getRandom().nextLong(2 * tickNanos), this::handleTick);
+  }
+
+  SimulatedProcess getProcess() {
+    return process;
+  }
+
+  @Override
+  public CompletableFuture<WorkerStatus> getStatus() {
+    sendDueWrites();
+    return CompletableFuture.completedFuture(createStatus());
+  }
+
+  @Override
+  public CompletableFuture<Void> startLoad(long elapsedMillis) {
+    if (state == WorkerStatus.State.CONNECTING || state == WorkerStatus.State.READY) {
+      truth.recordLoadStart();
+      state = WorkerStatus.State.RUNNING;
+      elapsedNanos = elapsedMillis * Simulator.MILLISECOND;
+      originNanos = process.readClockNanos() - elapsedNanos;
+      scheduledCount = countSlots(elapsedNanos);
+    }
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public CompletableFuture<Void> setRateSchedule(RateSchedule newSchedule) {
+    schedule = newSchedule;
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public CompletableFuture<WorkerStatus> markBefore(String step) {
+    CompletableFuture<WorkerStatus> status = getStatus();
+    markerByStep.put(step, sentCount);
+    return status;
+  }
+
+  @Override
+  public CompletableFuture<WorkerStatus> markAfter(String step) {
+    Integer before = markerByStep.remove(step);
+    if (before != null) {
+      Marker marker = new Marker(clientId, step, before, sentCount);
+      unsentEntries.add(() -> ledger.recordMarker(marker));
+    }
+    return getStatus();
+  }
+
+  @Override
+  public CompletableFuture<WorkerStatus> stopLoad() {
+    sendDueWrites();
+    state = WorkerStatus.State.STOPPED;
+    return drained;
+  }
+
+  private void handleTick() {
+    if (drained.isDone()) {
+      return;
+    }
+    // A separate task runs after the replies that were queued while the process was stopped.
+    process.scheduleTask(0, client::maintainConnection);
+    if (state == WorkerStatus.State.CONNECTING && client.isConnected()) {
+      state = WorkerStatus.State.READY;
+    }
+    sendDueWrites();
+    if (state == WorkerStatus.State.STOPPED && client.getPendingCount() == 0) {
+      unsentEntries.add(() -> process.runTask(() -> drained.complete(createStatus())));
+    }
+    if (!unsentEntries.isEmpty()) {
+      List<Runnable> batch = List.copyOf(unsentEntries);
+      unsentEntries.clear();
+      ledgerChannel.execute(() -> batch.forEach(Runnable::run));
+    }
+  }
+
+  private void sendDueWrites() {
+    if (state != WorkerStatus.State.RUNNING) {
+      return;
+    }
+    elapsedNanos = process.readClockNanos() - originNanos;
+    long lateCount = countSlots(Math.max(0, elapsedNanos - MAX_LATENESS_NANOS));
+    for (long dueCount = countSlots(elapsedNanos); scheduledCount < dueCount; scheduledCount++) {
+      int writeId = Identities.encodeWriteId(clientId, sentCount + 1);
+      if (scheduledCount < lateCount) {
+        droppedCount++;
+      } else if (client.isConnected() && ledger.reserveWrite(writeId)) {
+        sentCount++;
+        client.sendWrite(writeId);
+      } else {
+        skippedCount++;
+      }
+    }
+  }
+
+  private long countSlots(long untilNanos) {
+    return (long) Math.ceil(schedule.computeSlotsThrough(load, untilNanos) / load.workers());
+  }
+
+  private void recordOutcome(int writeId, Outcome outcome, String node) {
+    outcomeCounts.merge(outcome, 1L, Long::sum);
+    if (outcome == Outcome.ACKNOWLEDGED) {
+      acknowledgedByNode.merge(node, 1L, Long::sum);
+    }
+    unsentEntries.add(() -> ledger.recordOutcome(writeId, outcome, node));
+  }
+
+  private WorkerStatus createStatus() {
+    long acknowledgedCount = outcomeCounts.getOrDefault(Outcome.ACKNOWLEDGED, 0L);
+    long offeredCount = sentCount + skippedCount;
+    return new WorkerStatus(
+        incarnation,
+        state,
+        elapsedNanos / Simulator.MILLISECOND,
+        scheduledCount,
+        offeredCount,
+        sentCount,
+        acknowledgedCount,
+        outcomeCounts.getOrDefault(Outcome.UNANSWERED, 0L),
+        outcomeCounts.getOrDefault(Outcome.REJECTED, 0L),
+        skippedCount,
+        new TreeMap<>(acknowledgedByNode),
+        0,
+        0,
+        null,
+        null,
+        new SlotCounters(
+            offeredCount + droppedCount,
+            sentCount,
+            skippedCount,
+            0,
+            droppedCount,
+            0,
+            acknowledgedCount,
+            0),
+        client.getPendingCount(),
+        schedule,
+        null);
+  }
+}

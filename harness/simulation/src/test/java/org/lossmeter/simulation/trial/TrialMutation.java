@@ -1,0 +1,112 @@
+package org.lossmeter.simulation.trial;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.lossmeter.common.Json;
+import org.lossmeter.controller.port.AgentPort;
+import org.lossmeter.recording.Reason;
+import org.lossmeter.recording.Recording;
+import org.lossmeter.recording.observation.Observations;
+import org.lossmeter.rules.trial.EvidenceSummaries;
+import org.lossmeter.rules.trial.TrialResult;
+import org.lossmeter.rules.trial.Verdict;
+import org.lossmeter.rules.trial.VerdictRules;
+import org.lossmeter.settings.TrialSettings;
+
+/**
+ * Defects that the simulation must detect. Each changes the harness's settings, requests or
+ * observations, or removes a rule's reason from the result. The ground truth keeps the scenario's
+ * settings.
+ */
+enum TrialMutation {
+  NONE,
+  /** One ack at any time before the fault counts as load. */
+  ACCEPT_IDLE_PRIMARY(Reason.INSUFFICIENT_ACKS),
+  /**
+   * The read follows the last step at once, while the failure that it caused is still undetected.
+   */
+  READ_BEFORE_REACTION,
+  /** A primary that restarted or kept its role counts as a failover. */
+  ACCEPT_RECOVERY_AS_FAILOVER,
+  /** Every effect ends with the step list. */
+  LIFT_EFFECTS_AFTER_LAST_STEP,
+  /** Only the last primary matters, even if a former one returned. */
+  IGNORE_FAILBACK(Reason.UNREAD_PRIMARY);
+
+  private final Reason ignoredReason;
+
+  TrialMutation() {
+    this(null);
+  }
+
+  TrialMutation(Reason ignoredReason) {
+    this.ignoredReason = ignoredReason;
+  }
+
+  TrialSettings alterSettings(Scenario scenario) {
+    List<String> overrides = new ArrayList<>(scenario.overrides());
+    switch (this) {
+      case READ_BEFORE_REACTION -> {
+        overrides.replaceAll(TrialMutation::appendHeal);
+        overrides.add("failover.settle_time=100ms");
+      }
+      case ACCEPT_RECOVERY_AS_FAILOVER -> overrides.add("fault.requires_failover=false");
+      case LIFT_EFFECTS_AFTER_LAST_STEP -> overrides.replaceAll(TrialMutation::appendHeal);
+      default -> {
+        return scenario.settings();
+      }
+    }
+    return Scenario.loadSettings(overrides);
+  }
+
+  /** Returns a server for the controller's requests to {@code agent}. */
+  AgentPort alterAgent(AgentPort agent) {
+    if (this != READ_BEFORE_REACTION) {
+      return agent;
+    }
+    return (AgentPort)
+        Proxy.newProxyInstance(
+            AgentPort.class.getClassLoader(),
+            new Class<?>[] {AgentPort.class},
+            (proxy, method, arguments) ->
+                method.getName().equals("revertFaults")
+                        && arguments[0].toString().startsWith("fault/")
+                    ? CompletableFuture.completedFuture(null)
+                    : method.invoke(agent, arguments));
+  }
+
+  /** Hides that a harness fault cut the clients off, so that their skipped writes count as load. */
+  Recording alterRecording(Recording recording) {
+    if (this != ACCEPT_IDLE_PRIMARY) {
+      return recording;
+    }
+    ObjectNode observations = Json.getMapper().valueToTree(recording.trial().observations());
+    observations.putArray("harness_steps");
+    return new Recording(
+        EvidenceSummaries.addObservations(
+            recording.trial(), Json.getMapper().convertValue(observations, Observations.class)),
+        recording.events(),
+        recording.outcomes(),
+        recording.markers(),
+        recording.state(),
+        recording.log());
+  }
+
+  Verdict alterVerdict(TrialResult result) {
+    if (ignoredReason == null || result.counts() == null) {
+      return result.verdict();
+    }
+    Set<Reason> reasons = new HashSet<>(result.reasons());
+    reasons.remove(ignoredReason);
+    return VerdictRules.decideVerdict(result.counts(), reasons);
+  }
+
+  private static String appendHeal(String override) {
+    return override.replaceFirst("^(fault\\.steps=.*)]$", "$1, {action: heal}]");
+  }
+}

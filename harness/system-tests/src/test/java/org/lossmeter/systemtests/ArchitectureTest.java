@@ -1,0 +1,147 @@
+package org.lossmeter.systemtests;
+
+import static com.tngtech.archunit.base.DescribedPredicate.describe;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.time.Instant;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.recording.IdentitySet;
+import org.lossmeter.recording.Marker;
+import org.lossmeter.recording.Outcomes;
+import org.lossmeter.recording.ProbeCodec;
+import org.lossmeter.recording.RowCollector;
+
+class ArchitectureTest {
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("org.lossmeter");
+
+  private static final String[] COUNTING_PACKAGES = {
+    "org.lossmeter.core..",
+    "org.lossmeter.ledger..",
+    "org.lossmeter.load..",
+    "org.lossmeter.controller.."
+  };
+
+  private static final DescribedPredicate<JavaAccess<?>> READS_WALL_CLOCK =
+      matchTarget(
+          "java\\.lang\\.System\\.currentTimeMillis\\(\\)",
+          "java\\.time\\..*\\.now\\(.*",
+          "java\\.time\\.(Clock|InstantSource)\\..*",
+          "java\\.util\\.Date\\.<init>\\(\\)",
+          "java\\.util\\.(Gregorian)?Calendar\\..*",
+          "org\\.agrona\\..*Epoch.*Clock\\..*");
+
+  @Test
+  void modulesHaveNoDependencyCycle() {
+    slices().matching("org.lossmeter.(*)..").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  @Test
+  void coreUsesNoSocketAndNoClock() {
+    noClasses()
+        .that()
+        .resideInAPackage("org.lossmeter.core..")
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching(
+            "(javax?\\.net|io\\.netty)\\..*|java\\.nio\\.channels\\..*(Socket|Datagram).*")
+        .orShould()
+        .accessTargetWhere(
+            READS_WALL_CLOCK.or(matchTarget("java\\.lang\\.System\\.nanoTime\\(\\)")))
+        .check(CLASSES);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listCountingPackages")
+  void countingCodeReadsNoWallClock(String countingPackage) {
+    noClasses()
+        .that()
+        .resideInAPackage(countingPackage)
+        .should()
+        .accessTargetWhere(READS_WALL_CLOCK)
+        .check(CLASSES);
+  }
+
+  @Test
+  void wallClockRuleDetectsCallsAndMethodReferences() {
+    assertThatThrownBy(
+            () ->
+                noClasses()
+                    .should()
+                    .accessTargetWhere(READS_WALL_CLOCK)
+                    .check(new ClassFileImporter().importClasses(WallClockReader.class)))
+        .hasMessageContainingAll("System.currentTimeMillis()", "Instant.now()");
+  }
+
+  @ParameterizedTest
+  @MethodSource("listCountingPackages")
+  void countingCodeIsNotDatabaseSpecific(String countingPackage) {
+    noClasses()
+        .that()
+        .resideInAPackage(countingPackage)
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(
+            "org.lossmeter.database..",
+            "org.lossmeter.adapters..",
+            "java.sql..",
+            "redis.clients..",
+            "io.lettuce..",
+            "com.mysql..",
+            "org.mariadb..",
+            "org.postgresql..")
+        .check(CLASSES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"org.lossmeter.database..", "org.lossmeter.failover.."})
+  void systemUnderTestUsesNeitherLedgerNorProbes(String testedPackage) {
+    noClasses()
+        .that()
+        .resideInAPackage(testedPackage)
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(
+            "org.lossmeter.ledger..",
+            "org.lossmeter.load..",
+            "org.lossmeter.agent..",
+            "org.lossmeter.controller..")
+        .orShould()
+        .dependOnClassesThat()
+        .belongToAnyOf(
+            ProbeCodec.class, RowCollector.class, IdentitySet.class, Outcomes.class, Marker.class)
+        .check(CLASSES);
+  }
+
+  static Stream<String> listCountingPackages() {
+    return Stream.of(COUNTING_PACKAGES);
+  }
+
+  private static DescribedPredicate<JavaAccess<?>> matchTarget(String... signaturePatterns) {
+    Pattern pattern = Pattern.compile(String.join("|", signaturePatterns));
+    return describe(
+        "the target matches " + pattern,
+        access -> pattern.matcher(access.getTarget().getFullName()).matches());
+  }
+
+  static final class WallClockReader {
+    final long millis = System.currentTimeMillis();
+    final List<Supplier<Instant>> clocks = List.of(Instant::now);
+  }
+}

@@ -1,0 +1,146 @@
+package org.lossmeter.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.NullNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.recording.IdentitySet;
+import org.lossmeter.recording.Outcome;
+import org.lossmeter.recording.Outcomes;
+import org.lossmeter.recording.Recording;
+import org.lossmeter.recording.RecordingWriter;
+import org.lossmeter.recording.RowScan;
+import org.lossmeter.recording.SealEvidence;
+import org.lossmeter.recording.TrialRecord;
+import org.lossmeter.report.TrialAnalyzer;
+import org.lossmeter.rules.trial.Counts;
+
+/** Runs the documented DuckDB query, which shares no code with the reconciler. */
+class RecountQueryTest {
+  private static final Path QUERY_FILE = Path.of("../../docs/recount.sql");
+
+  @TempDir Path directory;
+
+  @Test
+  void agreesWithReconcilerOnRealRecording() throws Exception {
+    assertQueryAgrees(RecordedTrialTest.FIXTURE.resolve("recording"));
+    assertQueryAgrees(
+        RecordedCampaignTest.FIXTURE.resolve(RecordedCampaignTest.LOG_ONLY).resolve("recording"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void agreesWithReconcilerOnRandomRecording(boolean logReadable) throws Exception {
+    Random random = new Random(23);
+    Outcomes outcomes = new Outcomes();
+    for (int clientId = 1; clientId <= 20; clientId++) {
+      for (long first = 1; first < 1_000; first += 10) {
+        outcomes.add(
+            clientId, first, first + 9, List.of(Outcome.values()).get(random.nextInt(4)), "");
+      }
+    }
+    TrialRecord trial =
+        new TrialRecord(
+            1,
+            "test",
+            "a1",
+            Map.of(),
+            "kill-9",
+            1,
+            NullNode.getInstance(),
+            Map.of(),
+            null,
+            new SealEvidence(1, List.of(), 2_000, 0),
+            null,
+            null,
+            null,
+            logReadable);
+    Recording recording =
+        new Recording(
+            trial,
+            List.of(),
+            outcomes,
+            List.of(),
+            generateScan(random),
+            logReadable ? generateScan(random) : RowScan.empty());
+    RecordingWriter.commit(directory, RecordingWriter.writeFiles(recording, directory));
+
+    assertQueryAgrees(directory);
+  }
+
+  private static RowScan generateScan(Random random) {
+    IdentitySet valid = new IdentitySet();
+    for (int index = 0; index < 800; index++) {
+      long first = random.nextLong(1, 1_100);
+      valid.add(random.nextInt(1, 22), first, first + random.nextInt(30));
+    }
+    return RowScan.of(valid);
+  }
+
+  private static void assertQueryAgrees(Path recordingDirectory) throws IOException, SQLException {
+    Counts counts = TrialAnalyzer.analyze(recordingDirectory).counts();
+    assertThat(runQuery(recordingDirectory))
+        .isEqualTo(
+            Map.of(
+                "acknowledged",
+                List.of(
+                    counts.acknowledgedPresent(),
+                    counts.lost() + counts.acknowledgedLogOnly(),
+                    counts.acknowledgedLogOnly()),
+                "unanswered",
+                List.of(
+                    counts.unansweredPresent(),
+                    counts.unansweredAbsent(),
+                    counts.unansweredLogOnly()),
+                "rejected",
+                List.of(
+                    counts.rejectedPresent(), counts.rejectedAbsent(), counts.rejectedLogOnly()),
+                "uncovered",
+                List.of(
+                    counts.uncoveredPresent(), counts.uncoveredAbsent(), counts.uncoveredLogOnly()),
+                "bounds",
+                List.of(counts.lost(), counts.computeLossBounds().upper())));
+  }
+
+  /** Returns the present, absent and log-only writes by outcome, and the loss bounds. */
+  private static Map<String, List<Long>> runQuery(Path recordingDirectory)
+      throws IOException, SQLException {
+    Map<String, List<Long>> cells = new HashMap<>();
+    for (Outcome outcome : Outcome.values()) {
+      cells.put(outcome.getLabel(), List.of(0L, 0L, 0L));
+    }
+    try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+        Statement statement = connection.createStatement()) {
+      statement.execute(
+          "SET file_search_path = " + statement.enquoteLiteral(recordingDirectory.toString()));
+      try (ResultSet rows = statement.executeQuery(Files.readString(QUERY_FILE))) {
+        long lowerBound = 0;
+        long upperBound = 0;
+        while (rows.next()) {
+          lowerBound += rows.getLong("lost");
+          upperBound += rows.getLong("upper_bound");
+          cells.put(
+              rows.getString("outcome"),
+              List.of(rows.getLong("present"), rows.getLong("absent"), rows.getLong("log_only")));
+        }
+        cells.put("bounds", List.of(lowerBound, upperBound));
+      }
+    }
+    return cells;
+  }
+}

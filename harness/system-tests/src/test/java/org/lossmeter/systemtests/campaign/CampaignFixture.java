@@ -1,0 +1,75 @@
+package org.lossmeter.systemtests.campaign;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.lossmeter.report.CampaignFiles;
+import org.lossmeter.report.CampaignResult;
+import org.lossmeter.report.Verification;
+import org.lossmeter.rules.campaign.AttemptSummary;
+import org.lossmeter.rules.trial.Verdict;
+import org.lossmeter.systemtests.LossmeterProcess;
+
+/** Runs campaigns of small trials in one directory. Closing it kills those that still run. */
+final class CampaignFixture implements AutoCloseable {
+  private final Path directory;
+  private final List<String> fleetOptions;
+  private final List<LossmeterProcess> processes = new ArrayList<>();
+
+  CampaignFixture(Path directory, List<String> fleetOptions) {
+    this.directory = directory;
+    this.fleetOptions = fleetOptions;
+  }
+
+  void writeCampaign(int trialCount, int maxReruns, String load) throws IOException {
+    Files.writeString(
+        directory.resolve("campaign.yaml"),
+        """
+        repeats: %s
+        max_reruns: %s
+        faults: [kill-9]
+        settings:
+          load: {%s}
+        profiles:
+          safe: {}
+        """
+            .formatted(trialCount, maxReruns, load));
+  }
+
+  LossmeterProcess startCampaign(String output, String... options) throws IOException {
+    List<String> arguments =
+        new ArrayList<>(List.of("campaign", "campaign.yaml", "--output", output));
+    arguments.addAll(fleetOptions);
+    arguments.addAll(List.of(options));
+    LossmeterProcess process = new LossmeterProcess(directory, arguments);
+    processes.add(process);
+    return process;
+  }
+
+  String readStatus(String output) throws IOException {
+    return new LossmeterProcess(directory, "status", output).awaitExit(0).readStdout();
+  }
+
+  /** Returns the result after checking it against every recording in {@code output}. */
+  CampaignResult readVerifiedResult(String output) throws IOException {
+    CampaignResult result = CampaignFiles.read(directory.resolve(output));
+    assertThat(Verification.verifyCampaign(directory.resolve(output), result).problems()).isEmpty();
+    return result;
+  }
+
+  /** Returns the verdicts of each trial's attempts. */
+  List<List<Verdict>> readVerdicts(String output) throws IOException {
+    return readVerifiedResult(output).trials().stream()
+        .map(trial -> trial.attempts().stream().map(AttemptSummary::verdict).toList())
+        .toList();
+  }
+
+  @Override
+  public void close() {
+    processes.forEach(LossmeterProcess::close);
+  }
+}

@@ -1,0 +1,181 @@
+package org.lossmeter.systemtests.campaign;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.lossmeter.rules.trial.Verdict.INVALID;
+import static org.lossmeter.rules.trial.Verdict.LOSS;
+import static org.lossmeter.rules.trial.Verdict.ZERO_LOSS;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.lossmeter.common.Endpoint;
+import org.lossmeter.report.CampaignFiles;
+import org.lossmeter.report.CampaignResult;
+import org.lossmeter.settings.ProcessPlan;
+import org.lossmeter.settings.Role;
+import org.lossmeter.systemtests.LossmeterProcess;
+
+/** Fails machines and the coordinator while a real coordinator schedules simulated trials. */
+class InventoryCampaignTest {
+  private static final String LOAD = "clients: 8, rate: 500, duration: 5s, workers: 2";
+
+  @TempDir Path directory;
+  private SimulatedFleet fleet;
+  private CampaignFixture fixture;
+
+  @BeforeEach
+  void startFleet() throws IOException {
+    fleet = new SimulatedFleet(directory.resolve("fleet"), 12, 4);
+    fixture = new CampaignFixture(directory, fleet.listOptions());
+  }
+
+  @AfterEach
+  void stopFleet() throws IOException {
+    fixture.close();
+    fleet.close();
+  }
+
+  @Test
+  void boundsRerunsAndContinuesWithoutUnreachableMachine() throws Exception {
+    Endpoint unreachable = fleet.listAgents().get(0);
+    fleet.disconnectAgent(unreachable);
+    fixture.writeCampaign(2, 1, LOAD);
+    LossmeterProcess campaign = fixture.startCampaign("out", "--parallel=1");
+
+    for (int index = 0; index < 3; index++) {
+      fleet.awaitControllers(index + 1).get(index).abortAttempt();
+    }
+    fleet.awaitControllers(4).get(3).finishAttempt(0);
+
+    assertThat(campaign.awaitExit(5).readStderr()).contains(unreachable + " is unreachable");
+    assertThat(fixture.readVerdicts("out"))
+        .containsExactly(List.of(INVALID, INVALID), List.of(INVALID, ZERO_LOSS));
+    assertThat(fleet.countStoredAttempts()).isZero();
+  }
+
+  @Test
+  void sendsNoFurtherTrialToMachineThatFailedAStart() throws Exception {
+    fleet.failCalls(0, "startAttempt");
+    fixture.writeCampaign(1, 1, LOAD);
+    LossmeterProcess campaign = fixture.startCampaign("out");
+
+    SimulatedController rerun = fleet.awaitControllers(2).get(1);
+    assertThat(rerun.getPlan().getAgents()).doesNotContain(fleet.listAgents().get(0));
+    rerun.finishAttempt(0);
+
+    assertThat(campaign.awaitExit(0).readStderr()).contains("No space left on device");
+    assertThat(fixture.readVerdicts("out")).containsExactly(List.of(INVALID, ZERO_LOSS));
+  }
+
+  @Test
+  void rebuildsCampaignOnEmptyDiskAndFencesOldCoordinator() throws Exception {
+    fixture.writeCampaign(3, 0, LOAD);
+    LossmeterProcess old = fixture.startCampaign("old", "--parallel=1");
+    fleet.awaitControllers(1).get(0).finishAttempt(7);
+    SimulatedController running = fleet.awaitControllers(2).get(1);
+    running.awaitStart();
+    assertThat(fixture.startCampaign("new").awaitExit(2).readStderr()).contains("another run");
+
+    LossmeterProcess successor = fixture.startCampaign("new", "--resume");
+    assertThat(old.awaitExit(1).readStderr()).contains("newer coordinator");
+    running.finishAttempt(0);
+    fleet.awaitControllers(3).get(2).finishAttempt(0);
+
+    successor.awaitExit(3);
+    assertThat(fixture.readVerdicts("new"))
+        .containsExactly(List.of(LOSS), List.of(ZERO_LOSS), List.of(ZERO_LOSS));
+    CampaignResult result = fixture.readVerifiedResult("new");
+    assertThat(result.totals().counts().lost()).isEqualTo(7);
+    assertThat(result.campaigns())
+        .isEqualTo(CampaignFiles.read(directory.resolve("old")).campaigns());
+  }
+
+  @Test
+  void collectsTrialThatFinishedWhileCoordinatorWasDown() throws Exception {
+    fixture.writeCampaign(1, 0, LOAD);
+    LossmeterProcess campaign = fixture.startCampaign("out");
+    SimulatedController controller = fleet.awaitControllers(1).get(0);
+    controller.awaitStart();
+
+    campaign.killProcess();
+    controller.finishAttempt(1);
+
+    fixture.startCampaign("out", "--resume").awaitExit(3);
+    assertThat(fixture.readVerdicts("out")).containsExactly(List.of(LOSS));
+  }
+
+  @Test
+  void movesControllerWhenItsMachineIsLost() throws Exception {
+    fixture.writeCampaign(1, 0, LOAD);
+    LossmeterProcess campaign = fixture.startCampaign("out");
+    SimulatedController original = fleet.awaitControllers(1).get(0);
+    campaign.waitUntil(() -> fixture.readStatus("out").contains(": load"));
+
+    fleet.disconnectAgent(original.getAgent());
+    SimulatedController successor = fleet.awaitControllers(2).get(1);
+    successor.finishAttempt(0);
+
+    campaign.awaitExit(0);
+    assertThat(successor.getPlan().controllerGeneration()).isEqualTo(1);
+    assertThat(successor.getPlan().getProcesses(Role.DATABASE))
+        .extracting(ProcessPlan::agent)
+        .doesNotContain(successor.getAgent());
+    assertThat(fixture.readVerdicts("out")).containsExactly(List.of(ZERO_LOSS));
+  }
+
+  @Test
+  void reportsLossFromMachineThatReturnsAfterCleanRerunStarted() throws Exception {
+    fixture.writeCampaign(1, 1, LOAD);
+    LossmeterProcess campaign = fixture.startCampaign("out");
+    SimulatedController first = fleet.awaitControllers(1).get(0);
+    campaign.waitUntil(() -> fixture.readStatus("out").contains(": load"));
+    ProcessPlan ledgerNode = first.getPlan().getProcess("ledger-1");
+
+    fleet.disconnectAgent(ledgerNode.agent());
+    first.commitRecording(3, List.of(ledgerNode));
+    first.abortAttempt();
+    SimulatedController rerun = fleet.awaitControllers(2).get(1);
+    campaign.awaitStderr(ledgerNode.agent() + " is lost");
+    fleet.reconnectAgent(ledgerNode.agent());
+    campaign.awaitStderr(ledgerNode.agent() + " is reachable");
+    rerun.finishAttempt(0);
+
+    campaign.awaitExit(3);
+    assertThat(fixture.readVerdicts("out")).containsExactly(List.of(LOSS, ZERO_LOSS));
+  }
+
+  @Test
+  void stopsRunningTrialAtDeadlineWithPartialResult() throws Exception {
+    fixture.writeCampaign(3, 0, LOAD);
+    LossmeterProcess campaign = fixture.startCampaign("out", "--deadline=15s", "--parallel=2");
+
+    assertThat(campaign.awaitExit(5).readStdout()).contains("no evidence");
+    assertThat(campaign.readStderr()).contains("Stopped by the campaign's deadline");
+    assertThat(fixture.readVerdicts("out"))
+        .containsExactly(List.of(INVALID), List.of(INVALID), List.of());
+    assertThat(fleet.countStoredAttempts()).isZero();
+  }
+
+  @Test
+  void refusesToResumeWithDamagedRecordingOrOtherSettings() throws Exception {
+    fixture.writeCampaign(1, 1, LOAD);
+    LossmeterProcess campaign = fixture.startCampaign("out", "--data-budget=0");
+    fleet.awaitControllers(1).get(0).finishAttempt(1);
+    campaign.awaitExit(3);
+    String attempt =
+        fixture.readVerifiedResult("out").trials().get(0).attempts().get(0).directory();
+
+    Files.writeString(directory.resolve("out/" + attempt + "/recording/state.csv"), "");
+    assertThat(fixture.startCampaign("out", "--resume").awaitExit(2).readStderr())
+        .contains("is damaged");
+
+    fixture.writeCampaign(2, 1, LOAD);
+    assertThat(fixture.startCampaign("out", "--resume").awaitExit(2).readStderr())
+        .contains("other settings");
+  }
+}

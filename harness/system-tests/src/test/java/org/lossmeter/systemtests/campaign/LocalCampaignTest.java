@@ -1,0 +1,133 @@
+package org.lossmeter.systemtests.campaign;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.lossmeter.rules.trial.Verdict.INVALID;
+import static org.lossmeter.rules.trial.Verdict.ZERO_LOSS;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.lossmeter.coordinator.attempt.JsonFiles;
+import org.lossmeter.process.Commands;
+import org.lossmeter.systemtests.LossmeterProcess;
+
+/** Runs campaigns on real processes, and stops them in the ways that an operator would. */
+class LocalCampaignTest {
+  private static final String LOAD = "clients: 8, rate: 500, workers: 2, duration: ";
+
+  @TempDir Path directory;
+  private CampaignFixture fixture;
+
+  @BeforeEach
+  void createFixture() {
+    fixture = new CampaignFixture(directory, List.of());
+  }
+
+  @AfterEach
+  void stopCampaigns() {
+    fixture.close();
+  }
+
+  @Test
+  void resumesAfterSigkillWithEveryTrialCountedOnce() throws Exception {
+    fixture.writeCampaign(2, 0, LOAD + "5s");
+    LossmeterProcess campaign = fixture.startCampaign("out", "--parallel=1");
+    campaign.waitUntil(() -> isLoadRunning("0002"));
+    List<ProcessHandle> children = campaign.getHandle().descendants().toList();
+
+    campaign.killProcess();
+    assertThat(fixture.readStatus("out")).contains("Stopped");
+    fixture.startCampaign("out", "--resume").awaitExit(0);
+
+    assertThat(fixture.readVerdicts("out"))
+        .containsExactly(List.of(ZERO_LOSS), List.of(INVALID, ZERO_LOSS));
+    assertNothingLeft(children);
+
+    byte[] expectedJson = Files.readAllBytes(directory.resolve("out/campaign.json"));
+    fixture.startCampaign("out", "--resume").awaitExit(0);
+    assertThat(directory.resolve("out/campaign.json")).hasBinaryContent(expectedJson);
+  }
+
+  @Test
+  void locksOutputAndLeavesNothingAfterCtrlC() throws Exception {
+    fixture.writeCampaign(2, 0, LOAD + "30m");
+    LossmeterProcess campaign = fixture.startCampaign("out", "--parallel=1");
+    campaign.waitUntil(() -> isLoadRunning("0001"));
+    assertThat(fixture.startCampaign("out", "--resume").awaitExit(2).readStderr())
+        .contains("is locked");
+    assertThat(fixture.readStatus("out")).contains("Running: 0 of 2 trials finished, 1 running");
+    List<ProcessHandle> children = campaign.getHandle().descendants().toList();
+    long pausedPid = children.get(children.size() - 1).pid();
+    Commands.runCommand(List.of("sh", "-c", "kill -s STOP " + pausedPid), Map.of());
+
+    campaign.interruptGroup();
+
+    campaign.awaitExit(5);
+    assertThat(fixture.readVerdicts("out")).containsExactly(List.of(INVALID), List.of());
+    assertNothingLeft(children);
+  }
+
+  @Test
+  void startsNoTrialThatCannotFinishBeforeDeadline() throws Exception {
+    fixture.writeCampaign(1, 0, LOAD + "30m");
+
+    LossmeterProcess campaign = fixture.startCampaign("out", "--deadline=20m").awaitExit(5);
+
+    assertThat(campaign.readStderr()).contains("no further trial can finish before the deadline");
+    assertThat(fixture.readVerdicts("out")).containsExactly(List.of());
+  }
+
+  @Test
+  void estimatesButRefusesCampaignThatExceedsDisk() throws Exception {
+    fixture.writeCampaign(1, 0, "clients: 400, rate: 600000, workers: 2, duration: 100h");
+
+    assertThat(fixture.startCampaign("out", "--dry-run").awaitExit(0).readStdout())
+        .contains("cores", "disk", "hours");
+    assertThat(fixture.startCampaign("out").awaitExit(2).readStderr())
+        .contains("not enough disk space");
+    assertThat(directory.resolve("out")).doesNotExist();
+  }
+
+  @Test
+  void refusesOutputDirectoryWithForeignFiles() throws Exception {
+    fixture.writeCampaign(1, 0, LOAD + "5s");
+    Path file = Files.createDirectories(directory.resolve("out/data")).resolve("notes.txt");
+    Files.writeString(file, "unrelated");
+
+    assertThat(fixture.startCampaign("out").awaitExit(2).readStderr()).contains("is not empty");
+    assertThat(fixture.startCampaign("out", "--resume").awaitExit(2).readStderr())
+        .contains("no campaign to resume");
+    assertThat(file).hasContent("unrelated");
+  }
+
+  private boolean isLoadRunning(String trialNumber) throws IOException {
+    Path trials = directory.resolve("out/trials");
+    if (!Files.isDirectory(trials)) {
+      return false;
+    }
+    try (DirectoryStream<Path> attempts = Files.newDirectoryStream(trials, trialNumber + "-*")) {
+      for (Path attempt : attempts) {
+        if (JsonFiles.readIfExists(attempt.resolve("processes.json"), JsonNode.class)
+            .filter(processes -> processes.path("phase").asText().equals("load"))
+            .isPresent()) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private void assertNothingLeft(List<ProcessHandle> children) {
+    // A zombie that init has not yet reaped has no command.
+    assertThat(children).hasSizeGreaterThan(10).allMatch(child -> child.info().command().isEmpty());
+    assertThat(directory.resolve("out/data")).doesNotExist();
+  }
+}

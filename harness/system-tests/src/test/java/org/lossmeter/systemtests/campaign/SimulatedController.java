@@ -1,0 +1,194 @@
+package org.lossmeter.systemtests.campaign;
+
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.lossmeter.common.BuildInfo;
+import org.lossmeter.common.Endpoint;
+import org.lossmeter.common.Json;
+import org.lossmeter.control.AgentApi;
+import org.lossmeter.control.AttemptProgress;
+import org.lossmeter.control.FileTransfer;
+import org.lossmeter.control.Phase;
+import org.lossmeter.recording.IdentitySet;
+import org.lossmeter.recording.Invalidity;
+import org.lossmeter.recording.Marker;
+import org.lossmeter.recording.Outcome;
+import org.lossmeter.recording.Outcomes;
+import org.lossmeter.recording.Reason;
+import org.lossmeter.recording.Recording;
+import org.lossmeter.recording.RecordingWriter;
+import org.lossmeter.recording.RowScan;
+import org.lossmeter.recording.SealEvidence;
+import org.lossmeter.recording.TrialRecord;
+import org.lossmeter.recording.observation.LoadObservation;
+import org.lossmeter.recording.observation.NodeRole;
+import org.lossmeter.recording.observation.Observations;
+import org.lossmeter.recording.observation.ReadObservation;
+import org.lossmeter.recording.observation.RoleObservation;
+import org.lossmeter.recording.observation.RoundObservation;
+import org.lossmeter.recording.observation.StepEffect;
+import org.lossmeter.recording.observation.StepObservation;
+import org.lossmeter.rules.trial.EvidenceSummaries;
+import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.ProcessPlan;
+import org.lossmeter.settings.Role;
+
+/** Reports a running load to its agent, and ends the attempt when and how the test says. */
+final class SimulatedController {
+  static final long WRITE_COUNT = 1000;
+  private static final long FAULT_SEQUENCE = 100;
+
+  private final AttemptPlan plan;
+  private final Function<Endpoint, AgentApi> agents;
+  private final Path recordingDirectory;
+
+  SimulatedController(
+      AttemptPlan plan, Function<Endpoint, AgentApi> agents, Path recordingDirectory) {
+    this.plan = plan;
+    this.agents = agents;
+    this.recordingDirectory = recordingDirectory;
+    publishPhase(Phase.LOAD, null);
+  }
+
+  AttemptPlan getPlan() {
+    return plan;
+  }
+
+  Endpoint getAgent() {
+    return plan.getProcess("controller").agent();
+  }
+
+  void abortAttempt() {
+    awaitStart();
+    publishPhase(Phase.ABORTED, new Invalidity(Reason.LEDGER_MAJORITY_LOST, "two nodes are down"));
+  }
+
+  void finishAttempt(long lostCount) throws IOException {
+    commitRecording(lostCount, plan.getProcesses(Role.LEDGER));
+    publishPhase(Phase.DONE, null);
+  }
+
+  void commitRecording(long lostCount, List<ProcessPlan> ledgerNodes) throws IOException {
+    awaitStart();
+    String checksums = RecordingWriter.writeFiles(createRecording(lostCount), recordingDirectory);
+    String digest = RecordingWriter.computeDigest(checksums);
+    for (ProcessPlan ledgerNode : ledgerNodes) {
+      AgentApi agent = agents.apply(ledgerNode.agent());
+      for (String name : FileTransfer.listNames(recordingDirectory)) {
+        byte[] content = Files.readAllBytes(recordingDirectory.resolve(name));
+        agent.stageChunk(plan.attemptId(), digest, name, 0, content).join();
+      }
+      agent.commitRecording(plan.attemptId(), checksums).join();
+    }
+  }
+
+  /** Waits until every agent of the attempt has its plan. */
+  void awaitStart() {
+    await()
+        .pollDelay(Duration.ZERO)
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> plan.getAgents().stream().allMatch(this::hasPlan));
+  }
+
+  private boolean hasPlan(Endpoint agent) {
+    return agents.apply(agent).listAttempts().join().stream()
+        .anyMatch(
+            listing -> listing.attemptId().equals(plan.attemptId()) && listing.plan() != null);
+  }
+
+  private void publishPhase(Phase phase, Invalidity abort) {
+    agents
+        .apply(getAgent())
+        .publishProgress(
+            plan.attemptId(), new AttemptProgress(phase, 0, 0, 0, 0, "", null, abort, null))
+        .join();
+  }
+
+  private Recording createRecording(long lostCount) {
+    Outcomes outcomes = new Outcomes();
+    outcomes.add(1, 1, FAULT_SEQUENCE, Outcome.ACKNOWLEDGED, "database-1");
+    outcomes.add(1, FAULT_SEQUENCE + 1, WRITE_COUNT, Outcome.ACKNOWLEDGED, "database-2");
+    IdentitySet present = new IdentitySet();
+    present.add(1, 1, WRITE_COUNT - lostCount);
+    RowScan rows = new RowScan(present, new IdentitySet(), List.of(), 0, present.getCardinality());
+    TrialRecord trial =
+        new TrialRecord(
+            TrialRecord.FORMAT_VERSION,
+            BuildInfo.getVersion(),
+            plan.attemptId(),
+            plan.labels(),
+            plan.settings().fault().type(),
+            plan.settings().seed(),
+            Json.getMapper().valueToTree(plan.settings()),
+            Map.of(),
+            /* invalidity= */ null,
+            new SealEvidence(1, List.of(), 2000, 0),
+            /* faultEvidence= */ null,
+            /* failover= */ null,
+            /* load= */ null,
+            /* logReadable= */ true);
+    List<Marker> markers =
+        List.of(
+            new Marker(1, Marker.WINDOW_STEP, 0, 0),
+            new Marker(1, Marker.REFERENCE_STEP, FAULT_SEQUENCE, FAULT_SEQUENCE));
+    return new Recording(
+        EvidenceSummaries.addObservations(trial, createObservations()),
+        List.of(),
+        outcomes,
+        markers,
+        rows,
+        rows);
+  }
+
+  /** Describes a failover from database-1 to database-2 under one write per second. */
+  private static Observations createObservations() {
+    LoadObservation fault = createLoad(FAULT_SEQUENCE, "database-1");
+    LoadObservation promotion = createLoad(FAULT_SEQUENCE + 4, "database-2");
+    LoadObservation end = createLoad(WRITE_COUNT, "database-2");
+    StepObservation kill =
+        new StepObservation(
+            Marker.REFERENCE_STEP,
+            "signal",
+            List.of("database-1"),
+            List.of(),
+            fault.millis(),
+            fault.millis(),
+            StepObservation.Status.APPLIED,
+            "",
+            List.of(StepEffect.ofProcess("database-1", 1)));
+    return new Observations(
+        List.of(
+            new RoleObservation(0, "database-1", NodeRole.PRIMARY, 1, "first", null, false),
+            RoleObservation.ofRole(fault.millis() + 1, "database-1", NodeRole.UNREACHABLE),
+            new RoleObservation(
+                promotion.millis(), "database-2", NodeRole.PRIMARY, 2, "second", null, false)),
+        List.of(
+            new RoundObservation(
+                List.of(kill),
+                true,
+                fault.millis(),
+                LoadObservation.ZERO,
+                fault,
+                promotion,
+                end,
+                new ReadObservation("database-2", end.millis(), end.millis()))),
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        /* rateMeasured= */ false,
+        end);
+  }
+
+  private static LoadObservation createLoad(long sequence, String primary) {
+    return new LoadObservation(
+        1000 * sequence, sequence, sequence, 0, 0, 0, Map.of(primary, sequence));
+  }
+}

@@ -1,0 +1,175 @@
+package org.lossmeter.systemtests.campaign;
+
+import static org.awaitility.Awaitility.await;
+
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.lossmeter.agent.AgentOptions;
+import org.lossmeter.agent.attempt.Attempt;
+import org.lossmeter.agent.service.AgentService;
+import org.lossmeter.agent.service.AttemptRegistry;
+import org.lossmeter.common.Endpoint;
+import org.lossmeter.common.Json;
+import org.lossmeter.control.AgentApi;
+import org.lossmeter.control.Credentials;
+import org.lossmeter.network.EventLoops;
+import org.lossmeter.rpc.RpcServer;
+import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.TrialSettings;
+
+/**
+ * Lightweight agents in this JVM. Each is the production agent service behind a real TLS listener,
+ * with its own data directory. It hands out addresses that it has not reserved, so it finds no
+ * local process in a plan and starts none; a {@link SimulatedController} plays the trial instead.
+ */
+final class SimulatedFleet implements AutoCloseable {
+  private static final String HOST = AgentOptions.LOOPBACK_HOST;
+  private static final long MEMORY_BYTES_PER_CORE = 4L << 30;
+
+  private final Path directory;
+  private final Credentials credentials;
+  private final EventLoopGroup group = EventLoops.createGroup(4, "simulated-agents");
+  private final Map<Endpoint, AgentApi> services = new LinkedHashMap<>();
+  private final Map<Endpoint, RpcServer> servers = new HashMap<>();
+  private final List<AttemptRegistry> registries = new ArrayList<>();
+  private final List<SimulatedController> controllers = new CopyOnWriteArrayList<>();
+
+  private final Map<Path, String> failingMethods = new ConcurrentHashMap<>();
+
+  SimulatedFleet(Path directory, int agentCount, int coresPerAgent) throws IOException {
+    this.directory = Files.createDirectories(directory);
+    Credentials.generate(directory.resolve("credentials"));
+    credentials = Credentials.load(directory.resolve("credentials"));
+    for (int index = 0; index < agentCount; index++) {
+      startServer(createService(directory.resolve("agent-" + index), coresPerAgent), 0);
+    }
+    Files.write(
+        directory.resolve("inventory.yaml"), Json.toBytes(Map.of("hosts", services.keySet())));
+  }
+
+  /** Returns the command line options that select this fleet. */
+  List<String> listOptions() {
+    return List.of(
+        "--inventory=" + directory.resolve("inventory.yaml"),
+        "--credentials=" + directory.resolve("credentials"));
+  }
+
+  List<Endpoint> listAgents() {
+    return List.copyOf(services.keySet());
+  }
+
+  /** Waits until at least {@code count} controllers have started, and returns all, in order. */
+  List<SimulatedController> awaitControllers(int count) {
+    await().atMost(Duration.ofMinutes(2)).until(() -> controllers.size() >= count);
+    return List.copyOf(controllers);
+  }
+
+  int countStoredAttempts() {
+    return registries.stream().mapToInt(registry -> registry.listAttempts().size()).sum();
+  }
+
+  /** Cuts {@code agent} off from the coordinator. Simulated controllers still reach it. */
+  void disconnectAgent(Endpoint agent) {
+    servers.remove(agent).close();
+  }
+
+  /** Makes every call of {@code methodName} on one agent fail, as on a full disk. */
+  void failCalls(int agentIndex, String methodName) {
+    failingMethods.put(directory.resolve("agent-" + agentIndex), methodName);
+  }
+
+  void reconnectAgent(Endpoint agent) throws IOException {
+    startServer(services.get(agent), agent.port());
+  }
+
+  @Override
+  public void close() throws IOException {
+    servers.values().forEach(RpcServer::close);
+    for (AttemptRegistry registry : registries) {
+      for (Attempt attempt : registry.listAttempts()) {
+        attempt.stopAttempt(/* keepData= */ false);
+      }
+    }
+    EventLoops.shutDownGroup(group);
+  }
+
+  private void startServer(AgentApi service, int port) throws IOException {
+    RpcServer server =
+        RpcServer.start(
+            group,
+            HOST,
+            port,
+            credentials.handshake(),
+            credentials.serverContext(),
+            AgentApi.class,
+            service);
+    Endpoint agent = new Endpoint(HOST, server.getPort());
+    servers.put(agent, server);
+    services.putIfAbsent(agent, service);
+  }
+
+  private AgentApi createService(Path dataDirectory, int cores) throws IOException {
+    AgentOptions options =
+        new AgentOptions(
+            dataDirectory,
+            new Endpoint(HOST, 0),
+            HOST,
+            0,
+            0,
+            cores,
+            cores * MEMORY_BYTES_PER_CORE,
+            null,
+            null,
+            false);
+    AttemptRegistry registry = new AttemptRegistry(options, group);
+    registries.add(registry);
+    AgentApi service = new AgentService(options, registry);
+    return (AgentApi)
+        Proxy.newProxyInstance(
+            AgentApi.class.getClassLoader(),
+            new Class<?>[] {AgentApi.class},
+            (proxy, method, arguments) ->
+                method.getName().equals(failingMethods.get(dataDirectory))
+                    ? CompletableFuture.failedFuture(new IOException("No space left on device"))
+                    : switch (method.getName()) {
+                      case "prepareAttempt" ->
+                          service
+                              .prepareAttempt(
+                                  (long) arguments[0],
+                                  (String) arguments[1],
+                                  (TrialSettings) arguments[2],
+                                  0)
+                              .thenApply(
+                                  none ->
+                                      Collections.nCopies(
+                                          (int) arguments[3], new Endpoint(HOST, 1)));
+                      case "startAttempt" ->
+                          service
+                              .startAttempt((long) arguments[0], (AttemptPlan) arguments[1])
+                              .thenRun(
+                                  () -> startControllerOnce((AttemptPlan) arguments[1], service));
+                      default -> method.invoke(service, arguments);
+                    });
+  }
+
+  private void startControllerOnce(AttemptPlan plan, AgentApi service) {
+    // The proxy delegates equals to its service.
+    if (services.get(plan.getProcess("controller").agent()).equals(service)) {
+      controllers.add(
+          new SimulatedController(plan, services::get, directory.resolve(plan.attemptId())));
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package org.lossmeter.systemtests.trial;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.common.Json;
+import org.lossmeter.process.Commands;
+import org.lossmeter.recording.Invalidity;
+
+/** Processes that cannot run end a trial with their cause, and leave no data behind. */
+class ProcessFailureTest {
+  @TempDir Path directory;
+
+  @Test
+  void serverThatDiesAtStartEndsTheTrialWithItsMessage() throws IOException {
+    AdapterContractTest.assumeInstalled("redis");
+    try (RunningTrial trial =
+        new RunningTrial(directory, "database.type=redis", "database.settings.hz=often")) {
+      trial.awaitResult(4);
+
+      assertThat(trial.process.readStdout())
+          .contains("exited with code 1", "parsed into an integer");
+      assertThat(readInvalidity(trial).beforeFault()).isTrue();
+    }
+  }
+
+  @Test
+  void crashLoopEndsTheTrialWithItsCause() throws Exception {
+    try (RunningTrial trial = new RunningTrial(directory, "load.duration=200s", "fault.at=190s")) {
+      trial.awaitLoad();
+      Set<Long> signalledPids = new HashSet<>();
+      trial.process.waitUntil(
+          () -> {
+            for (JsonNode entry : trial.readJson("processes.json").get("processes")) {
+              if (entry.get("name").asText().equals("controller")
+                  && entry.get("running").asBoolean()
+                  && signalledPids.add(entry.get("pid").asLong())) {
+                sendSignal("ALRM", entry.get("pid").asLong());
+              }
+            }
+            return Files.exists(trial.outputDirectory.resolve("result.json"));
+          });
+      trial.awaitResult(4);
+
+      assertThat(trial.process.readStdout())
+          .contains("crash loop", "controller exited with code 142");
+      assertThat(readInvalidity(trial).cause()).isNull();
+    }
+  }
+
+  @Test
+  void terminationAfterTheFaultBeganIsNotRecordedAsBeforeIt() throws Exception {
+    try (RunningTrial trial = new RunningTrial(directory, "load.duration=200s")) {
+      ProcessHandle primary = trial.awaitLoad().get("database-1");
+      trial.process.waitUntil(() -> !primary.isAlive());
+      trial.process.getHandle().destroy();
+      trial.awaitResult(4);
+
+      assertThat(readInvalidity(trial).beforeFault()).isFalse();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void terminationWhileTheLocalAgentIsStoppedLeavesNoData(boolean agentLost) throws Exception {
+    try (RunningTrial trial = new RunningTrial(directory, "load.duration=200s", "fault.at=190s")) {
+      sendSignal("STOP", trial.awaitLoad().get("controller").parent().orElseThrow().pid());
+      if (agentLost) {
+        trial.process.awaitStderr("is lost");
+      }
+      trial.process.getHandle().destroy();
+      trial.awaitResult(4);
+
+      assertThat(trial.outputDirectory.resolve("data")).doesNotExist();
+    }
+  }
+
+  private static Invalidity readInvalidity(RunningTrial trial) throws IOException {
+    return Json.getMapper()
+        .treeToValue(trial.readJson("recording/trial.json").get("invalidity"), Invalidity.class);
+  }
+
+  private static void sendSignal(String signal, long pid) throws IOException {
+    Commands.runCommand(List.of("sh", "-c", "kill -s " + signal + " " + pid), Map.of());
+  }
+}

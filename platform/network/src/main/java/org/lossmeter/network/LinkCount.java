@@ -1,0 +1,4 @@
+package org.lossmeter.network;
+
+/** The bytes held plus the connections blocked or reset from {@code sender} to {@code receiver}. */
+public record LinkCount(String sender, String receiver, long count) {}

@@ -1,0 +1,44 @@
+package org.lossmeter.network;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+
+/** Binds TCP listeners with the socket options that every process needs. */
+public final class Listeners {
+  private Listeners() {}
+
+  /**
+   * Listens on {@code host:port}; port 0 selects a free port. SO_REUSEADDR lets a process bind a
+   * port that its agent has reserved. Blocks, so it must not run on an event loop of {@code group}.
+   *
+   * @param initializer a sharable handler that is added to each accepted channel
+   */
+  public static Channel bind(
+      EventLoopGroup group, String host, int port, ChannelHandler initializer) throws IOException {
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(group)
+            .channel(EventLoops.getServerChannelClass())
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.TCP_NODELAY, true)
+            .childHandler(initializer)
+            .bind(host, port)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new IOException(
+          "Cannot listen on " + host + ":" + port + ": " + bound.cause().getMessage(),
+          bound.cause());
+    }
+    return bound.channel();
+  }
+
+  public static int getPort(Channel listener) {
+    return ((InetSocketAddress) listener.localAddress()).getPort();
+  }
+}

@@ -1,0 +1,28 @@
+package org.lossmeter.network;
+
+/** What the transport did with the replies of one client connection. Thread-safe. */
+public final class ReplyDelivery {
+  private volatile boolean stalled;
+  private volatile boolean drained;
+
+  /** Returns whether {@code conditions.timeout_share} has begun to withhold the replies. */
+  public boolean isStalled() {
+    return stalled;
+  }
+
+  /**
+   * Returns whether the input has ended and every byte that the socket accepted was read. If this
+   * is false after the close, a reply may have been discarded.
+   */
+  public boolean isDrained() {
+    return drained;
+  }
+
+  public void markStalled() {
+    stalled = true;
+  }
+
+  public void markDrained() {
+    drained = true;
+  }
+}

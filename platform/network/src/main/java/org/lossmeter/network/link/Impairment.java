@@ -1,0 +1,39 @@
+package org.lossmeter.network.link;
+
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import org.lossmeter.network.LinkRule;
+
+/**
+ * The combined effect of the rules on one direction of a link.
+ *
+ * @param counters the affected count of each distinct rule ID
+ */
+public record Impairment(
+    boolean stalled, boolean reset, long delayNanos, List<AtomicLong> counters) {
+  static final Impairment NONE = new Impairment(false, false, 0, List.of());
+
+  public static Impairment combineRules(
+      List<LinkRule> rules, Function<String, AtomicLong> counterById) {
+    if (rules.isEmpty()) {
+      return NONE;
+    }
+    return new Impairment(
+        rules.stream().anyMatch(rule -> rule.kind() == LinkRule.Kind.STALL),
+        rules.stream().anyMatch(rule -> rule.kind() == LinkRule.Kind.RESET),
+        rules.stream()
+            .filter(rule -> rule.kind() == LinkRule.Kind.DELAY)
+            .mapToLong(rule -> rule.delay().toNanos())
+            .sum(),
+        rules.stream().map(LinkRule::id).distinct().map(counterById).toList());
+  }
+
+  boolean hasRules() {
+    return !counters.isEmpty();
+  }
+
+  void addAffectedCount(long count) {
+    counters.forEach(counter -> counter.addAndGet(count));
+  }
+}

@@ -1,0 +1,32 @@
+package org.lossmeter.network.link;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import java.time.Duration;
+
+/** The direction from the socket to the handlers of the dialing side. */
+final class InboundQueue extends LinkQueue {
+  InboundQueue(ChannelHandlerContext context, Duration latency) {
+    super(context, latency);
+  }
+
+  @Override
+  void deliverBytes(ByteBuf bytes) {
+    context.fireChannelRead(bytes);
+  }
+
+  @Override
+  void flushDeliveries() {
+    context.fireChannelReadComplete();
+  }
+
+  @Override
+  void deliverEnd() {
+    context.close();
+  }
+
+  @Override
+  void setBackpressure(boolean enabled) {
+    ReadSuspension.LINK_FULL.setActive(context.channel(), enabled);
+  }
+}

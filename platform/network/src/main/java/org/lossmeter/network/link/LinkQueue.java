@@ -1,0 +1,173 @@
+package org.lossmeter.network.link;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.util.ReferenceCountUtil;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One direction of an emulated link: a FIFO queue that delivers bytes, and finally the end of the
+ * stream, when their delay has passed and no stall applies. The receiver always gets a prefix of
+ * what was sent. Confined to the channel's event loop.
+ */
+abstract class LinkQueue {
+  /** A stalled link accepts about as much as a TCP send buffer. */
+  static final int STALL_LIMIT_BYTES = 1 << 20;
+
+  /** A delayed link carries at most this much per delay, like a TCP window. */
+  static final int DELAY_LIMIT_BYTES = 16 << 20;
+
+  private static final int SEGMENT_OVERHEAD_BYTES = 96;
+
+  /** Null {@code bytes} mark the end of the stream. */
+  private record Segment(long arrivalNanos, @Nullable ByteBuf bytes) {}
+
+  final ChannelHandlerContext context;
+  private final long latencyNanos;
+  private final Queue<Segment> segments = new ArrayDeque<>();
+  private Impairment impairment = Impairment.NONE;
+  private @Nullable Future<?> timer;
+  private long heldBytes;
+  private boolean full;
+  private boolean ended;
+
+  LinkQueue(ChannelHandlerContext context, Duration latency) {
+    this.context = context;
+    this.latencyNanos = latency.toNanos();
+  }
+
+  /** Passes {@code bytes} and their ownership to the receiver. */
+  abstract void deliverBytes(ByteBuf bytes);
+
+  /** Ends a batch of deliveries. */
+  abstract void flushDeliveries();
+
+  /** Closes the channel after the bytes that were delivered. */
+  abstract void deliverEnd();
+
+  /** Stops or resumes the sender. */
+  abstract void setBackpressure(boolean enabled);
+
+  /** Returns whether bytes may bypass this queue. */
+  final boolean isTransparent() {
+    return latencyNanos == 0 && !impairment.hasRules() && heldBytes == 0 && !ended;
+  }
+
+  final Impairment getImpairment() {
+    return impairment;
+  }
+
+  /** Applies {@code newImpairment}, also to the bytes that are already queued. */
+  final void setImpairment(Impairment newImpairment) {
+    impairment = newImpairment;
+    cancelTimer();
+    deliverDueSegments();
+  }
+
+  /** Queues {@code bytes} and takes their ownership. */
+  final void addBytes(ByteBuf bytes) {
+    if (ended) {
+      bytes.release();
+      return;
+    }
+    ByteBuf held = bytes;
+    if (impairment.hasRules()) {
+      // A rule holds bytes for seconds; a copy frees the mostly empty receive buffer.
+      int length = bytes.readableBytes();
+      impairment.addAffectedCount(length);
+      held = context.alloc().ioBuffer(length, length).writeBytes(bytes);
+      bytes.release();
+    }
+    heldBytes += held.capacity() + SEGMENT_OVERHEAD_BYTES;
+    addSegment(held);
+  }
+
+  /** Queues the end of the stream, whose delivery closes the channel. Later bytes are dropped. */
+  final void endStream() {
+    if (!ended) {
+      ended = true;
+      addSegment(null);
+    }
+  }
+
+  /** If a rule applies, replaces all that the dead sender has sent with the end of the stream. */
+  final void handleSenderDeath() {
+    if (impairment.hasRules()) {
+      discardSegments();
+      addSegment(null);
+    }
+  }
+
+  /** Drops the queued bytes and all later ones. */
+  final void discardSegments() {
+    ended = true;
+    cancelTimer();
+    segments.forEach(segment -> ReferenceCountUtil.release(segment.bytes()));
+    segments.clear();
+    heldBytes = 0;
+  }
+
+  private void addSegment(@Nullable ByteBuf bytes) {
+    segments.add(new Segment(context.executor().ticker().nanoTime(), bytes));
+    deliverDueSegments();
+  }
+
+  final void deliverDueSegments() {
+    boolean delivered = false;
+    boolean endReached = false;
+    while (!impairment.stalled() && !segments.isEmpty()) {
+      long ageNanos = context.executor().ticker().nanoTime() - segments.element().arrivalNanos();
+      long remainingNanos = latencyNanos + impairment.delayNanos() - ageNanos;
+      if (remainingNanos > 0) {
+        startTimer(remainingNanos);
+        break;
+      }
+      ByteBuf bytes = segments.remove().bytes();
+      if (bytes == null) {
+        endReached = true;
+      } else {
+        heldBytes -= bytes.capacity() + SEGMENT_OVERHEAD_BYTES;
+        delivered = true;
+        deliverBytes(bytes);
+      }
+    }
+    if (delivered) {
+      flushDeliveries();
+    }
+    if (endReached) {
+      deliverEnd();
+    }
+    updateBackpressure();
+  }
+
+  private void updateBackpressure() {
+    boolean aboveLimit = heldBytes > (impairment.stalled() ? STALL_LIMIT_BYTES : DELAY_LIMIT_BYTES);
+    if (aboveLimit != full) {
+      full = aboveLimit;
+      setBackpressure(aboveLimit);
+    }
+  }
+
+  private void startTimer(long delayNanos) {
+    if (timer == null) {
+      timer = context.executor().schedule(this::handleTimer, delayNanos, TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private void handleTimer() {
+    timer = null;
+    deliverDueSegments();
+  }
+
+  private void cancelTimer() {
+    if (timer != null) {
+      timer.cancel(false);
+      timer = null;
+    }
+  }
+}

@@ -1,0 +1,70 @@
+package org.lossmeter.process;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.PrintStream;
+import java.util.concurrent.CompletableFuture;
+import org.lossmeter.common.Json;
+import org.lossmeter.network.LinkControl;
+
+/**
+ * Answers the agent's {@link ControlRequest}s inside a role process, one at a time and in order.
+ */
+public final class ControlServer {
+  private final BufferedReader input;
+  private final PrintStream output;
+  private final LinkControl links;
+  private CompletableFuture<Void> lastRequest = CompletableFuture.allOf();
+
+  public ControlServer(InputStream input, PrintStream output, LinkControl links) {
+    this.input = new BufferedReader(new InputStreamReader(input, UTF_8));
+    this.output = output;
+    this.links = links;
+  }
+
+  /** Serves the requests that have already arrived. */
+  public void serveBufferedRequests() throws IOException {
+    while (input.ready()) {
+      serveRequest(input.readLine());
+    }
+  }
+
+  public void serveUntilEndOfInput() {
+    input.lines().forEach(this::serveRequest);
+  }
+
+  public void reportReady() {
+    printLine(ControlRequest.READY_LINE);
+  }
+
+  /** Does not wait for the result, so a blocked event loop cannot hide the end of the input. */
+  private void serveRequest(String line) {
+    ControlRequest request = Json.fromBytes(line.getBytes(UTF_8), ControlRequest.class);
+    lastRequest =
+        lastRequest
+            .thenCompose(done -> request.applyTo(links))
+            .thenAccept(
+                counts ->
+                    printLine(
+                        ControlRequest.REPLY_PREFIX
+                            + request.id()
+                            + " "
+                            + new String(Json.toBytes(counts), UTF_8)))
+            .whenComplete(
+                (done, failure) -> {
+                  if (failure != null) {
+                    Thread thread = Thread.currentThread();
+                    thread.getUncaughtExceptionHandler().uncaughtException(thread, failure);
+                  }
+                });
+  }
+
+  private void printLine(String line) {
+    output.println(line);
+    output.flush();
+  }
+}

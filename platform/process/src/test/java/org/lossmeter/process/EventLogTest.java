@@ -1,0 +1,34 @@
+package org.lossmeter.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.lossmeter.common.Event;
+
+class EventLogTest {
+  @TempDir Path directory;
+
+  @Test
+  void keepsEventsOnBothSidesOfIncompleteLine() throws IOException {
+    Path file = directory.resolve(EventLog.FILE_NAME);
+    new EventLog("source", directory).record("first", "database-1", Map.of("detail", "two\nlines"));
+    Files.writeString(file, "\n{\"source\":\"sou", StandardOpenOption.APPEND);
+    new EventLog("source", directory).record("second", "", Map.of());
+
+    assertThat(EventLog.read(file))
+        .containsExactly(
+            new Event("source", "first", "database-1", Map.of("detail", "two\nlines")),
+            new Event("source", "second", "", Map.of()));
+  }
+
+  @Test
+  void readsNoEventsFromMissingFile() throws IOException {
+    assertThat(EventLog.read(directory.resolve(EventLog.FILE_NAME))).isEmpty();
+  }
+}

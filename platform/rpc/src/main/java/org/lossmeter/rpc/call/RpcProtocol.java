@@ -1,0 +1,63 @@
+package org.lossmeter.rpc.call;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.lang.reflect.Type;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.Json;
+
+/** The messages of an RPC connection, one JSON document per frame. */
+public final class RpcProtocol {
+  public static final int MAX_FRAME_BYTES = 16 << 20;
+
+  record Request(long id, String method, JsonNode arguments) {}
+
+  record Response(long id, @Nullable JsonNode result, @Nullable String error) {}
+
+  private RpcProtocol() {}
+
+  /**
+   * Returns the abstract methods of {@code api} by name.
+   *
+   * @throws IllegalArgumentException if one is overloaded or does not return a CompletableFuture
+   */
+  public static Map<String, Method> indexMethods(Class<?> api) {
+    Map<String, Method> methods = new HashMap<>();
+    for (Method method : api.getMethods()) {
+      if (Modifier.isAbstract(method.getModifiers())
+          && (method.getReturnType() != CompletableFuture.class
+              || methods.put(method.getName(), method) != null)) {
+        throw new IllegalArgumentException(
+            method + " must have a unique name and return CompletableFuture");
+      }
+    }
+    return methods;
+  }
+
+  static ByteBuf encodeMessage(Object message) {
+    byte[] bytes = Json.toBytes(message);
+    if (bytes.length > MAX_FRAME_BYTES) {
+      throw new IllegalArgumentException(
+          "RPC message of " + bytes.length + " bytes exceeds the limit of " + MAX_FRAME_BYTES);
+    }
+    return Unpooled.wrappedBuffer(bytes);
+  }
+
+  static <T> T decodeMessage(ByteBuf frame, Class<T> type) {
+    return Json.fromBytes(ByteBufUtil.getBytes(frame), type);
+  }
+
+  static @Nullable Object decodeValue(@Nullable JsonNode value, Type type) throws IOException {
+    return value == null || value.isNull()
+        ? null
+        : Json.getMapper().treeToValue(value, Json.getMapper().constructType(type));
+  }
+}

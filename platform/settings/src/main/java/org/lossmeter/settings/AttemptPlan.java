@@ -1,0 +1,95 @@
+package org.lossmeter.settings;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.lossmeter.common.Endpoint;
+
+/** Everything that the processes of one attempt must agree on. */
+public record AttemptPlan(
+    String attemptId,
+    String token,
+    Map<String, String> labels,
+    TrialSettings settings,
+    List<ProcessPlan> processes,
+    List<ProxyPlan> proxies,
+    int controllerGeneration) {
+
+  /** Returns a plan on free loopback ports, without proxies. */
+  public static AttemptPlan createLoopback(TrialSettings settings) {
+
+    Endpoint unusedAgent = new Endpoint(LoopbackPorts.HOST, 1);
+    List<ProcessPlan> processes = new ArrayList<>();
+    for (Role role : Role.values()) {
+      for (int number = 1; number <= settings.countProcesses(role); number++) {
+        Endpoint address = LoopbackPorts.reservePort();
+        processes.add(new ProcessPlan(role.formatName(number), role, number, unusedAgent, address));
+      }
+    }
+    String attemptId = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
+    return new AttemptPlan(
+        attemptId, UUID.randomUUID().toString(), Map.of(), settings, processes, List.of(), 0);
+  }
+
+  /** Omits {@code token}, which must not reach a log. */
+  @Override
+  public String toString() {
+    return "AttemptPlan[attemptId="
+        + attemptId
+        + ", controllerGeneration="
+        + controllerGeneration
+        + "]";
+  }
+
+  public ProcessPlan getProcess(String name) {
+    return processes.stream()
+        .filter(process -> process.name().equals(name))
+        .findFirst()
+        .orElseThrow(
+            () -> new IllegalArgumentException("attempt " + attemptId + " has no process " + name));
+  }
+
+  public List<ProcessPlan> getProcesses(Role role) {
+    return processes.stream().filter(process -> process.role() == role).toList();
+  }
+
+  @JsonIgnore
+  public List<Endpoint> getAgents() {
+    return processes.stream().map(ProcessPlan::agent).distinct().toList();
+  }
+
+  /** Returns this plan with the nodes of {@code cluster} as its database nodes, and no proxies. */
+  public AttemptPlan attachCluster(AttachedCluster cluster) {
+    return attachNodes(cluster.nodes());
+  }
+
+  /** Like {@link #attachCluster}, for a caller that knows only the addresses. */
+  public AttemptPlan attachNodes(List<Endpoint> nodes) {
+    List<ProcessPlan> attached = new ArrayList<>(processes);
+    attached.replaceAll(
+        process ->
+            process.role() != Role.DATABASE
+                ? process
+                : new ProcessPlan(
+                    process.name(),
+                    process.role(),
+                    process.number(),
+                    process.agent(),
+                    nodes.get(process.number() - 1)));
+    return new AttemptPlan(
+        attemptId, token, labels, settings, attached, List.of(), controllerGeneration);
+  }
+
+  /** Returns the address that {@code from} dials to reach {@code to}. */
+  public Endpoint resolveRoute(String from, String to) {
+    return proxies.stream()
+        .filter(proxy -> proxy.from().equals(from) && proxy.to().equals(to))
+        .map(ProxyPlan::address)
+        .findFirst()
+        .orElseGet(() -> getProcess(to).address());
+  }
+}

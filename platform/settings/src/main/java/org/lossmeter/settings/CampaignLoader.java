@@ -1,0 +1,165 @@
+package org.lossmeter.settings;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.lossmeter.common.UsageException;
+import org.lossmeter.settings.reader.FaultReader;
+import org.lossmeter.settings.reader.SettingsLayer;
+import org.lossmeter.settings.reader.TrialReader;
+import org.lossmeter.settings.yaml.Section;
+import org.lossmeter.settings.yaml.Value;
+import org.lossmeter.settings.yaml.YamlFile;
+
+/**
+ * Expands a campaign file into profiles x faults x repeats. The same file always gives the same
+ * trials.
+ */
+public final class CampaignLoader {
+  private static final int MAX_TRIALS = 100_000;
+  private static final int MAX_FAULTS = 1_000;
+
+  /** Seeds stay exact in JSON readers that store numbers as doubles. */
+  private static final long SEED_BOUND = 1L << 48;
+
+  private final List<PlannedTrial> trials = new ArrayList<>();
+  private final Section campaign;
+  private final SettingsLayer sharedSettings;
+  private final List<SettingsLayer> sharedFaults;
+  private final int sharedRepeats;
+  private final SplittableRandom seeds;
+  private final int cores;
+
+  private CampaignLoader(Section campaign, int cores) {
+    this.campaign = campaign;
+    this.sharedSettings =
+        campaign
+            .findValue("placement")
+            .map(value -> SettingsLayer.of("placement", value))
+            .orElse(SettingsLayer.EMPTY)
+            .applyLayer(readSettings(campaign));
+    this.sharedFaults =
+        readFaults(
+            campaign.findValue("faults").orElse(YamlFile.parseText("faults", "defaults", "all")));
+    this.sharedRepeats = campaign.getInt("repeats", 1, 1, MAX_TRIALS);
+    this.seeds =
+        new SplittableRandom(
+            campaign
+                .findValue("seed")
+                .map(seed -> seed.asLong(Long.MIN_VALUE, Long.MAX_VALUE))
+                .orElse(1L));
+    this.cores = cores;
+  }
+
+  public static CampaignSettings load(Path file, int cores) {
+    return loadDocument(YamlFile.readFile(file), cores);
+  }
+
+  /** {@code source} names the text in error messages. */
+  public static CampaignSettings loadText(String source, String text, int cores) {
+    return loadDocument(YamlFile.parseText("", source, text), cores);
+  }
+
+  private static CampaignSettings loadDocument(Value document, int cores) {
+    if (document.asMap().isEmpty()) {
+      throw new UsageException(
+          document.source() + " sets nothing; for the default campaign, write faults: all");
+    }
+    return new CampaignLoader(readSection(document), cores).expandCampaign(document);
+  }
+
+  private CampaignSettings expandCampaign(Value document) {
+    int maxReruns = campaign.getInt("max_reruns", 2, 0, 10);
+    Value profiles =
+        campaign
+            .findValue("profiles")
+            .orElse(YamlFile.parseText("profiles", document.source(), "default:"));
+    campaign.refuseUnknownNames();
+    profiles.asMap().forEach(this::addProfile);
+    if (trials.isEmpty()) {
+      throw document.createError("plans no trial, because its profiles or faults are empty");
+    }
+    return new CampaignSettings(List.copyOf(trials), maxReruns);
+  }
+
+  private void addProfile(String name, Value value) {
+    Section profile = readSection(value);
+    SettingsLayer settings = sharedSettings.applyLayer(readSettings(profile));
+    List<SettingsLayer> faults =
+        profile.findValue("faults").map(CampaignLoader::readFaults).orElse(sharedFaults);
+    int repeats = profile.getInt("repeats", sharedRepeats, 1, MAX_TRIALS);
+    Optional<Value> expectation =
+        profile.findValue("expect").filter(expect -> !expect.isWord("zero-loss"));
+    if (expectation.isPresent() && !expectation.get().isWord("loss")) {
+      throw expectation.get().createMismatch("loss or zero_loss");
+    }
+    profile.refuseUnknownNames();
+    if (trials.size() + (long) faults.size() * repeats > MAX_TRIALS) {
+      throw value.createError("takes the campaign past the limit of " + MAX_TRIALS + " trials");
+    }
+    for (SettingsLayer fault : faults) {
+      TrialSettings resolved = TrialReader.readSettings(settings.applyLayer(fault), cores, 0);
+      if (resolved.database().calibrationLoss() > 0
+          && expectation.isEmpty()
+          && profile.findValue("expect").isPresent()
+          && sharedSettings.findValue("database.calibration_loss").isEmpty()) {
+        throw value.createError(
+            "cannot expect zero_loss, because database.calibration_loss drops writes");
+      }
+      for (int repeat = 0; repeat < repeats; repeat++) {
+        trials.add(
+            new PlannedTrial(
+                name, resolved.withSeed(seeds.nextLong(SEED_BOUND)), expectation.isPresent()));
+      }
+    }
+  }
+
+  private static Section readSection(Value mapping) {
+    Map<String, Value> entries = mapping.asMap();
+    entries.forEach(
+        (name, value) -> {
+          if (SettingsLayer.startsWithGroup(name) && !name.equals("fault")) {
+            throw value.createError("is a trial setting; move it under settings");
+          }
+        });
+    return new Section(entries);
+  }
+
+  private static SettingsLayer readSettings(Section parent) {
+    SettingsLayer settings =
+        parent
+            .findValue("settings")
+            .map(value -> SettingsLayer.of("", value))
+            .orElse(SettingsLayer.EMPTY);
+    for (String name : List.of("seed", "fault.type", "fault.steps")) {
+      settings
+          .findValue(name)
+          .ifPresent(
+              value -> {
+                throw value.createError(
+                    "cannot be set here; a campaign has its own seed and faults");
+              });
+    }
+    return settings;
+  }
+
+  /** An entry is a preset's name, {@code all}, or a mapping of {@code fault.*} settings. */
+  private static List<SettingsLayer> readFaults(Value faults) {
+    return faults.asList(MAX_FAULTS, Function.identity()).stream()
+        .flatMap(
+            fault -> {
+              if (fault.isWord("all")) {
+                return readFaults(
+                    YamlFile.parseText("faults", "presets", FaultReader.PRESETS.toString()))
+                    .stream();
+              }
+              return Stream.of(SettingsLayer.of(fault.isMapping() ? "fault" : "fault.type", fault));
+            })
+        .toList();
+  }
+}

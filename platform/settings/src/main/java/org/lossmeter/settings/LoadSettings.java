@@ -1,0 +1,92 @@
+package org.lossmeter.settings;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.Endpoint;
+
+/**
+ * The {@code load.*} settings.
+ *
+ * @param autoRate whether the rate is still to be measured, with {@code rate} as its upper limit
+ * @param onTimeout null for the database's default: both if it can cancel a statement, or else
+ *     close
+ */
+public record LoadSettings(
+    int clients,
+    int workers,
+    long rate,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean autoRate,
+    @Nullable Duration duration,
+    @Nullable Long writes,
+    List<LoadStage> stages,
+    Duration timeout,
+    @Nullable TimeoutAction onTimeout,
+    int keys,
+    double keySkew,
+    double clientSkew,
+    List<PayloadSize> payloadBytes,
+    int clientsPerConnection,
+    @Nullable Endpoint tap) {
+  /** Returns these settings with a fixed rate. */
+  public LoadSettings withRate(long newRate) {
+    return new LoadSettings(
+        clients,
+        workers,
+        newRate,
+        false,
+        duration,
+        writes,
+        stages,
+        timeout,
+        onTimeout,
+        keys,
+        keySkew,
+        clientSkew,
+        payloadBytes,
+        clientsPerConnection,
+        tap);
+  }
+
+  /** Returns the configured length of the load. */
+  public Duration computeDuration() {
+    if (duration != null) {
+      return duration;
+    }
+    return writes != null
+        ? Duration.ofSeconds(writes).dividedBy(rate)
+        : stages.stream().map(LoadStage::duration).reduce(Duration.ZERO, Duration::plus);
+  }
+
+  /**
+   * Returns how many slots are due by {@code elapsedNanos}. The last rate continues past the end.
+   */
+  public double computeSlotsThrough(long elapsedNanos) {
+    double slots = 0;
+    long remainingNanos = elapsedNanos;
+    long lastRate = rate;
+    for (LoadStage stage : stages) {
+      long stageNanos = Math.min(remainingNanos, stage.duration().toNanos());
+      slots += stageNanos / 1e9 * stage.rate();
+      remainingNanos -= stageNanos;
+      lastRate = stage.rate();
+    }
+    return slots + remainingNanos / 1e9 * lastRate;
+  }
+
+  @JsonIgnore
+  public long getPeakRate() {
+    return stages.stream().mapToLong(LoadStage::rate).max().orElse(rate);
+  }
+
+  /** Returns the number of writes that the whole load schedules. */
+  public long computeWriteCount() {
+    return Math.round(computeSlotsThrough(computeDuration().toNanos()));
+  }
+
+  public int computeMaxPayloadBytes() {
+    return payloadBytes.stream().mapToInt(PayloadSize::bytes).max().orElseThrow();
+  }
+}

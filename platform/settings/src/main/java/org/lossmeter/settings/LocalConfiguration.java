@@ -1,0 +1,108 @@
+package org.lossmeter.settings;
+
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.UsageException;
+import org.lossmeter.settings.yaml.Section;
+import org.lossmeter.settings.yaml.Value;
+import org.lossmeter.settings.yaml.YamlFile;
+
+/**
+ * One machine's own configuration. It is never sent over the network.
+ *
+ * @param binaryDirectories by {@code database.type}, where its programs are if not on PATH
+ * @param hooks by name, a program and its arguments
+ * @param clusters by name, the existing clusters that {@code database.cluster} can refer to
+ */
+public record LocalConfiguration(
+    Map<String, String> binaryDirectories,
+    Map<String, List<String>> hooks,
+    Map<String, AttachedCluster> clusters) {
+  private static final int MAX_HOOK_ARGUMENTS = 1_000;
+
+  /**
+   * Reads {@code file}, or returns an empty configuration if it is null. Relative paths start at
+   * the file's directory.
+   */
+  public static LocalConfiguration load(@Nullable Path file) {
+    if (file == null) {
+      return new LocalConfiguration(Map.of(), Map.of(), Map.of());
+    }
+    return YamlFile.readFile(file)
+        .asRecord(
+            section ->
+                new LocalConfiguration(
+                    readMap(
+                        section, "binary_directories", directory -> resolvePath(file, directory)),
+                    readMap(section, "hooks", LocalConfiguration::readHook),
+                    readMap(section, "clusters", cluster -> readCluster(file, cluster))));
+  }
+
+  /** Returns the cluster that {@code database.cluster} names, and throws if it is not defined. */
+  public Optional<AttachedCluster> findCluster(TrialSettings settings) {
+    String name = settings.database().cluster();
+    if (name != null && !clusters.containsKey(name)) {
+      throw new UsageException(
+          "database.cluster is \""
+              + name
+              + "\", but the clusters in --local-config are "
+              + clusters.keySet());
+    }
+    return Optional.ofNullable(name).map(clusters::get);
+  }
+
+  private static List<String> readHook(Value hook) {
+    List<String> arguments = hook.asList(MAX_HOOK_ARGUMENTS, Value::asText);
+    // No shell splits a command line, so a single value with a space is ambiguous.
+    if (arguments.isEmpty() || (!hook.isSequence() && hook.asText().contains(" "))) {
+      throw hook.createError(
+          "must be a list of a program and its arguments, such as [/usr/local/bin/fence, --force]");
+    }
+    return arguments;
+  }
+
+  private static AttachedCluster readCluster(Path file, Value value) {
+    AttachedCluster cluster =
+        value.asRecord(
+            fields ->
+                new AttachedCluster(
+                    fields
+                        .requireValue("nodes", value)
+                        .asList(TrialSettings.DATABASE_NODES, Value::asEndpoint),
+                    fields.findValue("user").map(Value::asText).orElse(null),
+                    fields
+                        .findValue("password_file")
+                        .map(path -> resolvePath(file, path))
+                        .orElse(null)));
+    if (Set.copyOf(cluster.nodes()).size() != TrialSettings.DATABASE_NODES) {
+      throw value.createError("needs " + TrialSettings.DATABASE_NODES + " distinct nodes");
+    }
+    return cluster;
+  }
+
+  private static String resolvePath(Path file, Value path) {
+    try {
+      return file.toAbsolutePath().resolveSibling(path.asText()).toString();
+    } catch (InvalidPathException e) {
+      throw path.createError("is not a valid path: " + e.getReason());
+    }
+  }
+
+  private static <T> Map<String, T> readMap(
+      Section section, String name, Function<Value, T> converter) {
+    Map<String, T> entries = new TreeMap<>();
+    section
+        .findValue(name)
+        .ifPresent(
+            mapping ->
+                mapping.asMap().forEach((key, value) -> entries.put(key, converter.apply(value))));
+    return entries;
+  }
+}

@@ -1,0 +1,250 @@
+package org.lossmeter.settings.reader;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.apache.commons.lang3.ObjectUtils;
+import org.lossmeter.common.Durations;
+import org.lossmeter.settings.AckPoint;
+import org.lossmeter.settings.Conditions;
+import org.lossmeter.settings.DatabaseSettings;
+import org.lossmeter.settings.FailoverSettings;
+import org.lossmeter.settings.LedgerSettings;
+import org.lossmeter.settings.LoadSettings;
+import org.lossmeter.settings.LoadStage;
+import org.lossmeter.settings.ManagerKind;
+import org.lossmeter.settings.PayloadSize;
+import org.lossmeter.settings.PlacementMode;
+import org.lossmeter.settings.PromotionPolicy;
+import org.lossmeter.settings.ReplicationMode;
+import org.lossmeter.settings.ReplicationSettings;
+import org.lossmeter.settings.TimeoutAction;
+import org.lossmeter.settings.TrialSettings;
+import org.lossmeter.settings.yaml.Section;
+import org.lossmeter.settings.yaml.Value;
+
+/** The names, defaults and limits of all trial settings. */
+public final class TrialReader {
+  private static final int MAX_LIST_SIZE = 1_000;
+  private static final int FULL_LOAD_CORES = 8;
+  private static final int MAX_RATE = 10_000_000;
+  private static final int MAX_PAYLOAD_BYTES = 16_384;
+
+  /** An unknown failover tool is assumed to be as slow as the common 30 s leader lease. */
+  private static final Duration EXTERNAL_DETECTION = Duration.ofSeconds(30);
+
+  private TrialReader() {}
+
+  /** The default load is sized for {@code cores}. */
+  public static TrialSettings readSettings(SettingsLayer layer, int cores, long defaultSeed) {
+    Section section = layer.toSection();
+    StepReader stepReader = new StepReader();
+    DatabaseSettings database = readDatabase(section);
+    LoadSettings load = readLoad(section, cores, database);
+    ReplicationSettings replication = readReplication(section);
+    FailoverSettings failover = readFailover(section, database);
+    FaultReader faultReader =
+        new FaultReader(
+            stepReader, PresetTemplate.deriveDurations(database, replication, failover));
+    TrialSettings settings =
+        new TrialSettings(
+            section
+                .findValue("seed")
+                .map(seed -> seed.asLong(Long.MIN_VALUE, Long.MAX_VALUE))
+                .orElse(defaultSeed),
+            database,
+            replication,
+            failover,
+            readLedger(section),
+            load,
+            faultReader.readFault(section),
+            section.getList("harness_faults", MAX_LIST_SIZE, faultReader::readHarnessFault),
+            new Conditions(
+                section.getDuration("conditions.link_latency", "250us", "0s", "250ms"),
+                section.getDuration("conditions.clock_skew", "0s", "0s", "168h"),
+                section.getDecimal("conditions.timeout_share", 0, 0.5)),
+            section.getChoice("placement", PlacementMode.AUTO));
+    section.refuseUnknownNames();
+    checkAttachment(section, settings);
+    faultReader.checkOffsets(settings);
+    new StepValidator(settings, stepReader.getSourcedSteps()).checkSteps();
+    return settings;
+  }
+
+  private static DatabaseSettings readDatabase(Section section) {
+    return new DatabaseSettings(
+        section
+            .findValue("database.type")
+            .map(Value::asLabel)
+            .orElse(DatabaseSettings.BUILTIN_TYPE),
+        section.getTexts("database.settings"),
+        section.getDecimal("database.calibration_loss", 0, 0.1),
+        section.getDuration("database.group_commit_interval", "20ms", "0s", "1s"),
+        section.findValue("database.cluster").map(Value::asText).orElse(null));
+  }
+
+  private static ReplicationSettings readReplication(Section section) {
+    return new ReplicationSettings(
+        section.getChoice("replication.mode", ReplicationMode.SEMI_SYNC),
+        section
+            .findValue("replication.fallback_timeout")
+            .filter(value -> !value.isWord("never"))
+            .map(value -> value.asDuration(Duration.ofMillis(1), Duration.ofDays(46)))
+            .orElse(null),
+        section.getChoice("replication.ack_point", AckPoint.FSYNC),
+        section.getDuration("replication.fsync_interval", "1s", "1ms", "1m"));
+  }
+
+  private static void checkAttachment(Section section, TrialSettings settings) {
+    if (settings.database().cluster() == null) {
+      return;
+    }
+    Value cluster = section.findValue("database.cluster").orElseThrow();
+    if (settings.failover().manager() != ManagerKind.EXTERNAL) {
+      throw cluster.createError(
+          "needs failover.manager: external, because lossmeter changes no role in an attached cluster");
+    }
+    if (!settings.database().settings().isEmpty()) {
+      throw cluster.createError(
+          "excludes database.settings, because lossmeter does not configure an attached cluster");
+    }
+  }
+
+  private static FailoverSettings readFailover(Section section, DatabaseSettings database) {
+    ManagerKind manager =
+        section.getChoice(
+            "failover.manager",
+            database.cluster() == null ? ManagerKind.BUILTIN : ManagerKind.EXTERNAL);
+    Optional<Duration> givenDeadline = section.findDuration("failover.deadline", "1s", "1h");
+    Duration defaultDetection =
+        manager == ManagerKind.EXTERNAL
+            ? givenDeadline
+                .filter(limit -> limit.compareTo(EXTERNAL_DETECTION) <= 0)
+                .map(limit -> limit.dividedBy(2))
+                .orElse(EXTERNAL_DETECTION)
+            : Duration.ofSeconds(3);
+    Duration detection =
+        section.findDuration("failover.detection_timeout", "200ms", "10m").orElse(defaultDetection);
+    Duration deadline =
+        givenDeadline.orElse(ObjectUtils.max(Duration.ofSeconds(30), detection.multipliedBy(3)));
+    if (deadline.compareTo(detection) <= 0) {
+      throw section
+          .findValue("failover.deadline")
+          .orElseThrow()
+          .createMismatch(
+              "more than failover.detection_timeout, which is " + Durations.format(detection));
+    }
+    return new FailoverSettings(
+        manager,
+        section.getChoice("failover.promotion", PromotionPolicy.MOST_RECEIVED),
+        section.getBoolean("failover.apply_backlog", true),
+        section.getBoolean("failover.require_quorum", true),
+        section.getBoolean("failover.restart_as_primary", false),
+        detection,
+        deadline,
+        section
+            .findDuration("failover.settle_time", "100ms", "1h")
+            .orElse(
+                detection.plus(ObjectUtils.max(Duration.ofSeconds(1), detection.dividedBy(2)))));
+  }
+
+  private static LedgerSettings readLedger(Section section) {
+    int nodeCount = section.getInt("ledger.nodes", 3, 3, 5);
+    if (nodeCount == 4) {
+      throw section.findValue("ledger.nodes").orElseThrow().createMismatch("3 or 5");
+    }
+    return new LedgerSettings(
+        nodeCount,
+        section.getDuration("ledger.quorum_timeout", "2s", "500ms", "10m"),
+        section.getDuration("ledger.batch_interval", "15ms", "1ms", "100ms"),
+        section.getDuration("ledger.reservation", "1s", "200ms", "1m"));
+  }
+
+  private static LoadSettings readLoad(Section section, int cores, DatabaseSettings database) {
+    List<Value> lengths =
+        SettingsLayer.LOAD_LENGTHS.stream()
+            .sorted()
+            .flatMap(name -> section.findValue(name).stream())
+            // Recorded settings have an empty list of stages beside their duration.
+            .filter(length -> !length.isEmptySequence())
+            .toList();
+    if (lengths.size() > 1) {
+      throw lengths.get(1).createError("cannot be combined with " + lengths.get(0).name());
+    }
+    boolean fullLoad = cores >= FULL_LOAD_CORES;
+    int clients = section.getInt("load.clients", fullLoad ? 400 : 20 * cores, 1, 100_000);
+    Optional<Value> rateValue = section.findValue("load.rate");
+    Optional<Value> fixedRate = rateValue.filter(value -> !value.isWord("auto"));
+    int rate =
+        fixedRate.map(value -> value.asInt(1, MAX_RATE)).orElse(fullLoad ? 60_000 : 1_500 * cores);
+    List<LoadStage> stages =
+        section.getList("load.stages", MAX_LIST_SIZE, stage -> readStage(stage, rate));
+
+    if (rateValue.isPresent() && fixedRate.isEmpty() && !stages.isEmpty()) {
+      throw rateValue.get().createMismatch("a number, because load.stages sets the rates");
+    }
+    boolean autoRate =
+        fixedRate.isEmpty()
+            && stages.isEmpty()
+            && (rateValue.isPresent() || !database.type().equals(DatabaseSettings.BUILTIN_TYPE));
+    // One worker thread sustains well over 30,000 writes/s.
+    long peakRate = stages.stream().mapToLong(LoadStage::rate).max().orElse(rate);
+    int defaultWorkers = (int) Math.min(clients, Math.max(2, Math.min(8, peakRate / 30_000)));
+    return new LoadSettings(
+        clients,
+        section.getInt("load.workers", defaultWorkers, 1, Math.min(clients, 1_000)),
+        rate,
+        autoRate,
+        lengths.isEmpty()
+            ? Duration.ofSeconds(20)
+            : section.findDuration("load.duration", "100ms", "168h").orElse(null),
+        section
+            .findValue("load.writes")
+            .map(writes -> writes.asLong(1, rate * Duration.ofDays(7).toSeconds()))
+            .orElse(null),
+        stages,
+        section.getDuration("load.timeout", "5s", "50ms", "10m"),
+        section
+            .findValue("load.on_timeout")
+            .map(action -> action.asChoice(TimeoutAction.values()))
+            .orElse(null),
+        section.getInt("load.keys", 100_000, 1, 100_000_000),
+        section.getDecimal("load.key_skew", 0.99, 10),
+        section.getDecimal("load.client_skew", 0.8, 10),
+        readPayloadSizes(section),
+        section.getInt("load.clients_per_connection", 1, 1, 100_000),
+        section.findValue("load.tap").map(Value::asEndpoint).orElse(null));
+  }
+
+  private static LoadStage readStage(Value stage, int defaultRate) {
+    return stage.asRecord(
+        fields ->
+            new LoadStage(
+                fields
+                    .requireValue("duration", stage)
+                    .asDuration(Duration.ofMillis(1), Duration.ofDays(7)),
+                fields.getInt("rate", defaultRate, 1, MAX_RATE)));
+  }
+
+  private static List<PayloadSize> readPayloadSizes(Section section) {
+    Optional<Value> mix = section.findValue("load.payload_bytes");
+    List<PayloadSize> sizes =
+        mix.map(value -> value.asList(MAX_LIST_SIZE, TrialReader::readPayloadSize))
+            .orElse(List.of(new PayloadSize(8, 1)));
+    if (sizes.stream().noneMatch(size -> size.weight() > 0)) {
+      throw mix.orElseThrow().createError("needs a size with a weight above 0");
+    }
+    return sizes;
+  }
+
+  private static PayloadSize readPayloadSize(Value size) {
+    if (!size.isMapping()) {
+      return new PayloadSize(size.asInt(0, MAX_PAYLOAD_BYTES), 1);
+    }
+    return size.asRecord(
+        fields ->
+            new PayloadSize(
+                fields.requireValue("bytes", size).asInt(0, MAX_PAYLOAD_BYTES),
+                fields.getDecimal("weight", 1, 1e9)));
+  }
+}

@@ -1,0 +1,59 @@
+package org.lossmeter.settings;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.lossmeter.settings.SettingsFixtures.assertRefused;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.common.Endpoint;
+
+class LocalConfigurationTest {
+  @TempDir Path directory;
+
+  @Test
+  void resolvesPathsAgainstTheFileAndKeepsHookArguments() throws IOException {
+    LocalConfiguration configuration =
+        loadText(
+            """
+        binary_directories: {mysql: mysql/bin}
+        hooks: {power-off: [ipmi, rack 7, off]}
+        clusters:
+          staging: {nodes: ["a:1", "b:1", "c:1"], user: probe, password_file: password.txt}
+        """);
+
+    assertThat(configuration.binaryDirectories())
+        .containsEntry("mysql", directory.resolve("mysql/bin").toString());
+    assertThat(configuration.hooks()).containsEntry("power-off", List.of("ipmi", "rack 7", "off"));
+    assertThat(configuration.clusters())
+        .containsEntry(
+            "staging",
+            new AttachedCluster(
+                List.of(new Endpoint("a", 1), new Endpoint("b", 1), new Endpoint("c", 1)),
+                "probe",
+                directory.resolve("password.txt").toString()));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      hooks: {fence: []}                            | a program and its arguments
+      hooks: {fence: ipmi off}                      | a program and its arguments
+      clusters: {a: {nodes: ["a:1", "a:1", "b:1"]}} | needs 3 distinct nodes
+      clusters: {a: {nodes: [], password: x}}       | nearest valid name is password_file
+      """)
+  void refusesInvalidConfiguration(String text, String expectedCause) {
+    assertRefused(() -> loadText(text), "local.yaml, line 1", expectedCause);
+  }
+
+  private LocalConfiguration loadText(String text) throws IOException {
+    return LocalConfiguration.load(Files.writeString(directory.resolve("local.yaml"), text));
+  }
+}

@@ -1,0 +1,153 @@
+package org.lossmeter.database.server;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.database.format.ByteReader;
+import org.lossmeter.database.format.ByteWriter;
+import org.lossmeter.database.format.Frames;
+import org.lossmeter.database.format.MalformedDataException;
+import org.lossmeter.database.protocol.Command;
+import org.lossmeter.database.replication.PrimaryRole;
+import org.lossmeter.database.runtime.Link;
+import org.lossmeter.network.Resp;
+import org.lossmeter.process.ProcessContext;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A {@link Link} over TCP. Each message has a 4-byte length prefix. */
+public final class ChannelLink extends SimpleChannelInboundHandler<ByteBuf> implements Link {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ChannelLink.class);
+  private static final WriteBufferWaterMark SEND_BUFFER =
+      new WriteBufferWaterMark(256 << 10, 1 << 20);
+
+  private final ServerLoop loop;
+  private final ByteWriter message = new ByteWriter();
+  private final Listener listener;
+  private @Nullable Channel channel;
+
+  /** The request that turns a new client connection into a link; null once it is sent. */
+  private byte @Nullable [] upgradeRequest;
+
+  private boolean closed;
+
+  private ChannelLink(ServerLoop loop, Function<Link, Listener> listenerFactory) {
+    super(ByteBuf.class);
+    this.loop = loop;
+    this.listener = listenerFactory.apply(this);
+  }
+
+  /** Opens a replica's link to {@code peer}. */
+  public static Link connect(
+      ProcessContext context, ServerLoop loop, String peer, Listener listener) {
+    ChannelLink link = new ChannelLink(loop, self -> listener);
+    link.upgradeRequest =
+        Resp.encodeRequest(List.of(Command.REPLICATE.name(), context.getPlan().token()));
+    ChannelFuture connected = context.getDialer().connect(peer, loop.getEventLoop(), link);
+    link.channel = connected.channel();
+    connected.addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+    return link;
+  }
+
+  /** Creates the handler of a connection that a replica opened. */
+  static ChannelLink accept(ServerLoop loop, PrimaryRole primary) {
+    return new ChannelLink(loop, primary::acceptReplica);
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    channel = context.channel();
+    channel.config().setWriteBufferWaterMark(SEND_BUFFER);
+    context
+        .pipeline()
+        .addBefore(
+            context.name(),
+            null,
+            new LengthFieldBasedFrameDecoder(
+                Integer.BYTES + Frames.MAX_FRAME_BYTES, 0, Integer.BYTES, 0, Integer.BYTES));
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    if (upgradeRequest != null) {
+      context.writeAndFlush(Unpooled.wrappedBuffer(upgradeRequest), context.voidPromise());
+      upgradeRequest = null;
+    }
+    channelWritabilityChanged(context);
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    // Netty fires this event from inside a write, where the listener must not be re-entered.
+    loop.scheduleTask(
+        0,
+        () -> {
+          if (isWritable()) {
+            listener.onWritable();
+          }
+        });
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
+    if (!closed) {
+      message.clear();
+      message.reserveBytes(bytes.readableBytes());
+      bytes.readBytes(message.getArray(), 0, message.getLength());
+      loop.runTask(this::deliverMessage);
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    LOGGER.debug("Closing a replication link: {}", cause.toString());
+    close();
+  }
+
+  @Override
+  public boolean isOpen() {
+    return !closed && (channel == null || channel.isOpen());
+  }
+
+  @Override
+  public boolean isWritable() {
+    return !closed && upgradeRequest == null && channel != null && channel.isWritable();
+  }
+
+  @Override
+  public void sendMessage(ByteReader bytes) {
+    if (!closed && channel != null) {
+      int length = bytes.getRemaining();
+      ByteBuf buffer = channel.alloc().ioBuffer(Integer.BYTES + length);
+      buffer.writeInt(length).writeBytes(bytes.getArray(), bytes.getOffset(), length);
+      channel.writeAndFlush(buffer, channel.voidPromise());
+    }
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    if (channel != null) {
+      channel.close();
+    }
+  }
+
+  private void deliverMessage() throws IOException {
+    try {
+      listener.onMessage(message.asReader());
+    } catch (MalformedDataException e) {
+      LOGGER.warn("Closing a replication link: {}", e.getMessage());
+      close();
+    }
+  }
+}

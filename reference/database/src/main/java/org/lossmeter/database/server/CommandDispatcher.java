@@ -1,0 +1,153 @@
+package org.lossmeter.database.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.security.MessageDigest;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.lossmeter.database.format.ByteSlices;
+import org.lossmeter.database.protocol.Command;
+import org.lossmeter.database.replication.DatabaseNode;
+import org.lossmeter.database.replication.PrimaryRole;
+import org.lossmeter.database.runtime.RefusedCommandException;
+import org.lossmeter.network.Resp;
+import org.lossmeter.settings.AttemptPlan;
+
+/** Authenticates connections and routes their requests. Confined to the event loop. */
+public final class CommandDispatcher {
+  private final DatabaseNode node;
+  private final ServerLoop loop;
+  private final byte[] token;
+  private final ListCommands listCommands;
+  private final RoleCommands roleCommands;
+  private final ExportCommands exportCommands;
+  private final Set<ClientConnection> connections = new HashSet<>();
+
+  public CommandDispatcher(
+      DatabaseNode node, ServerLoop loop, AttemptPlan plan, Calibration calibration) {
+    this.node = node;
+    this.loop = loop;
+    this.token = plan.token().getBytes(UTF_8);
+    this.listCommands = new ListCommands(node.getState(), calibration);
+    this.roleCommands = new RoleCommands(node, plan);
+    this.exportCommands = new ExportCommands(node, loop);
+  }
+
+  void addConnection(ClientConnection connection) {
+    connections.add(connection);
+  }
+
+  void removeConnection(ClientConnection connection) {
+    connections.remove(connection);
+  }
+
+  /**
+   * Returns false, having done nothing, if the reply would overtake the ack of an earlier write.
+   */
+  boolean tryExecute(ClientConnection connection, ByteSlices request) throws IOException {
+    try {
+      Command command = Command.resolve(request);
+      if (command != Command.RPUSH && connection.hasPendingWrites()) {
+        return false;
+      }
+      if (!connection.isAuthenticated()
+          && command != Command.AUTH
+          && command != Command.HELLO
+          && command != Command.REPLICATE) {
+        throw new RefusedCommandException("NOAUTH Authentication required.");
+      }
+      executeCommand(command, connection, request);
+    } catch (RefusedCommandException refusal) {
+      if (connection.hasPendingWrites()) {
+        return false;
+      }
+      Resp.writeError(connection.getOutput(), String.valueOf(refusal.getMessage()));
+    }
+    return true;
+  }
+
+  private void executeCommand(Command command, ClientConnection connection, ByteSlices request)
+      throws IOException {
+    switch (command) {
+      case RPUSH -> listCommands.appendValues(requirePrimary(), connection, request);
+      case LRANGE -> connection.sendRange(listCommands.readRange(request));
+      case LLEN ->
+          Resp.writeInteger(
+              connection.getOutput(), node.getState().getListLength(request.copyBytes(1)));
+      case SCAN -> listCommands.scanKeys(request, connection.getOutput());
+      case DBSIZE -> Resp.writeInteger(connection.getOutput(), node.getState().getKeyCount());
+      case PING -> answerPing(request, connection.getOutput());
+      case AUTH -> {
+        checkToken(request);
+        connection.markAuthenticated();
+        Resp.writeStatus(connection.getOutput(), "OK");
+      }
+      // Clients take this exact reply as the sign of a RESP2 server and fall back to AUTH.
+      case HELLO -> throw new RefusedCommandException("ERR unknown command 'HELLO'");
+      case CLIENT -> configureClient(connection, request);
+      case QUIT -> {
+        Resp.writeStatus(connection.getOutput(), "OK");
+        connection.close();
+      }
+      case ROLE -> roleCommands.writeRole(connection.getOutput());
+      case INFO -> roleCommands.writeInfo(connection.getOutput());
+      case STATUS -> {
+        loop.addProbeConnection(connection);
+        roleCommands.executeAdminCommand(command, request, connection.getOutput());
+      }
+      case FENCE, PROMOTE, REPOINT, STALLAPPLY ->
+          roleCommands.executeAdminCommand(command, request, connection.getOutput());
+      case DISCONNECT -> disconnectClients(connection, request.getText(1));
+      case REPLICATE -> {
+        checkToken(request);
+        connection.replaceHandler(ChannelLink.accept(loop, requirePrimary()));
+      }
+      case SNAPSHOT -> exportCommands.sendSnapshot(request, connection);
+      case EXPORT -> exportCommands.startExport(request, connection);
+    }
+  }
+
+  private PrimaryRole requirePrimary() {
+    PrimaryRole primary = node.getPrimaryRole();
+    if (primary == null) {
+      throw new RefusedCommandException("READONLY this node is not the primary");
+    }
+    return primary;
+  }
+
+  private void checkToken(ByteSlices request) {
+    if (!MessageDigest.isEqual(token, request.copyBytes(request.getCount() - 1))) {
+      throw new RefusedCommandException("WRONGPASS invalid token");
+    }
+  }
+
+  private void disconnectClients(ClientConnection requester, String name) {
+    List<ClientConnection> selected =
+        connections.stream()
+            .filter(other -> other != requester && other.getName().equals(name))
+            .toList();
+    selected.forEach(ClientConnection::close);
+    Resp.writeInteger(requester.getOutput(), selected.size());
+  }
+
+  private static void answerPing(ByteSlices request, ByteBuf output) {
+    if (request.getCount() == 1) {
+      Resp.writeStatus(output, "PONG");
+    } else {
+      Resp.writeBulk(output, request.copyBytes(1));
+    }
+  }
+
+  private static void configureClient(ClientConnection connection, ByteSlices request) {
+    if (Arguments.parseChoice(request, 1, List.of("SETNAME", "SETINFO")).equals("SETNAME")) {
+      if (request.getCount() != 3) {
+        throw new RefusedCommandException("ERR CLIENT SETNAME takes 1 argument");
+      }
+      connection.setName(request.getText(2));
+    }
+    Resp.writeStatus(connection.getOutput(), "OK");
+  }
+}

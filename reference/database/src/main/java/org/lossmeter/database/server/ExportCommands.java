@@ -1,0 +1,81 @@
+package org.lossmeter.database.server;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.lossmeter.database.format.ByteReader;
+import org.lossmeter.database.format.ByteSlices;
+import org.lossmeter.database.format.ByteWriter;
+import org.lossmeter.database.log.LogPosition;
+import org.lossmeter.database.log.WriteAheadLog;
+import org.lossmeter.database.protocol.Snapshot;
+import org.lossmeter.database.replication.DatabaseNode;
+import org.lossmeter.database.state.StateStore;
+import org.lossmeter.network.Resp;
+import org.lossmeter.storage.StorageFile;
+
+/**
+ * Bulk reads. {@code SNAPSHOT} divides a file into parts of similar size, whatever the key skew,
+ * and {@code EXPORT} streams any run of parts from a thread of its own.
+ */
+final class ExportCommands {
+  private static final List<String> FILE_NAMES =
+      List.of(StateStore.FILE_NAME, WriteAheadLog.FILE_NAME);
+
+  private final DatabaseNode node;
+  private final ServerLoop loop;
+
+  ExportCommands(DatabaseNode node, ServerLoop loop) {
+    this.node = node;
+    this.loop = loop;
+  }
+
+  /** Encodes on an export loop: on a busy core, a full memtable would block probes for seconds. */
+  void sendSnapshot(ByteSlices request, ClientConnection connection) {
+    Supplier<Snapshot> snapshot = isLogSelected(request) ? captureLog() : captureState();
+    connection.sendDeferredBulk(
+        CompletableFuture.supplyAsync(
+            () -> {
+              ByteWriter encoded = new ByteWriter();
+              snapshot.get().writeTo(encoded);
+              return encoded;
+            },
+            loop.selectExportLoop()));
+  }
+
+  void startExport(ByteSlices request, ClientConnection connection) throws IOException {
+    StorageFile file = isLogSelected(request) ? node.getLog().getFile() : node.getState().getFile();
+    long endOffset = Arguments.parseLong(request, 3, 0, file.getLength());
+    long startOffset = Arguments.parseLong(request, 2, 0, endOffset);
+    Resp.writeStatus(connection.getOutput(), "OK");
+    connection.replaceHandler(
+        new ExportStream(loop.selectExportLoop(), file, startOffset, endOffset));
+  }
+
+  private Supplier<Snapshot> captureLog() {
+    LogPosition end = node.getLog().getEnd();
+    List<Long> boundaries = new ArrayList<>(node.getState().getLogBoundaries());
+    boundaries.add(end.offset());
+    return () ->
+        new Snapshot(
+            end.recordCount(),
+            boundaries,
+            new ByteReader(new byte[0]),
+            new ByteReader(new byte[0]));
+  }
+
+  private Supplier<Snapshot> captureState() {
+    StateStore state = node.getState();
+    long rowCount = state.getApplied().recordCount();
+    List<Long> boundaries = state.getStateBoundaries();
+    ByteReader keys = new ByteReader(state.encodeKeys());
+    Supplier<ByteReader> unflushedRows = state.copyUnflushedRows();
+    return () -> new Snapshot(rowCount, boundaries, keys, unflushedRows.get());
+  }
+
+  private static boolean isLogSelected(ByteSlices request) {
+    return Arguments.parseChoice(request, 1, FILE_NAMES).equals(WriteAheadLog.FILE_NAME);
+  }
+}

@@ -1,4 +1,0 @@
-package org.lossmeter.transport;
-
-/** The bytes held plus the connections blocked or reset from {@code sender} to {@code receiver}. */
-public record LinkCount(String sender, String receiver, long count) {}
