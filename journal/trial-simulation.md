@@ -1,0 +1,44 @@
+# Simulating whole trials
+
+## Problem
+
+The released controller gave `zero_loss` with an idle primary, before a second promotion, after it had lifted a stall
+early, and after a failback. Each was found by a step list that no test had tried. A real trial takes about 30 s. A
+simulated one takes 10 ms of CPU (100,000 in 1,004 CPU seconds, build included).
+
+## What the truth is
+
+- **The final primary alone** misses two cases, so it is only the first invariant.
+- **A failback** restores what the first successor lacked. The simulation therefore copies each node's log at its promotion.
+  The first version also checked a deposed node that restarted as writable in its old term. That flagged 23 of 17,000
+  seeds in which the promoted successor had every write, so such a node now counts only if it remains.
+- **An effect that ends early** leaves a cluster that really lost nothing. The first check required a promotion after the
+  last step, or the deadline. It flagged 68 of 17,000 seeds. In those examined, a request was delivered late or a promotion
+  just preceded the step. Such a seed is now replayed with the controller cut off just before the lift, and fails only if a
+  promotion follows.
+
+The ledger is a model. Its own simulation costs 12 ms per seed, which would double the time. Mutations change settings,
+requests, observations or reasons, so they need no switch in production code and no matching source text.
+
+## What it found
+
+| Defect | Effect | First seed |
+|---|---|---|
+| Two presets required another node, although the returned primary can be ahead | Safe trial inconclusive | 85 |
+| A short load window that started late kept its length | False `zero_loss` | 7,536 |
+| A takeover inside a power cut left a running node isolated | Second primary | 16,697 |
+| A primary that lasted 41 ms fell between two polls | False `zero_loss` | 22,895 |
+| A failback went unnoticed while the deposed successor stayed writable | False `zero_loss` | 29,782 |
+| A stopped worker took the window's marker late | False `zero_loss` | 48,245 |
+| The end of one apply stall lifted another on the same node | Weaker fault | 62,103 |
+| One late ack from before the fault counted as a recovery | False `zero_loss` | 73,329 |
+
+Seven of the eight lie beyond the 1,000 seeds of `mvn test`, so a change to the controller or the rules needs the long run.
+
+## Wrong guesses
+
+Removing one rule was expected to restore one old defect. Dropping `insufficient_acks` alone first failed at seed 3,062, and
+a settle time of 100 ms alone broke the bounds at seed 3,100, because other rules cover most of the same trials. With those
+rules bypassed too, the mutations fail at seeds 2 and 16.
+
+The shared kernel keeps the ledger simulation's order of random draws, so its mutation tests needed no new seeds.
