@@ -2,7 +2,6 @@ package org.lossmeter.rpc;
 
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.LengthFieldPrepender;
-import org.lossmeter.network.channel.Channels;
 import org.lossmeter.rpc.frame.ClientFrameDecoder;
 import org.lossmeter.rpc.frame.HandshakeSender;
 
@@ -17,7 +16,6 @@ public final class FrameClient {
    * close.
    */
   public static void configure(ChannelPipeline pipeline, Handshake handshake, int maxFrameBytes) {
-    Channels.useLinearRetransmission(pipeline.channel());
     pipeline.addLast(
         new LengthFieldPrepender(Integer.BYTES),
         new HandshakeSender(handshake),

@@ -9,7 +9,6 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
-import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.net.InetSocketAddress;
 import java.util.function.Consumer;
@@ -20,19 +19,7 @@ import org.lossmeter.network.EventLoops;
 public final class Channels {
   private static final int CONNECT_TIMEOUT_MILLIS = 3_000;
 
-  /** Level and number in linux/tcp.h. Channels without epoll ignore it. */
-  private static final ChannelOption<Integer> TCP_THIN_LINEAR_TIMEOUTS =
-      new IntegerUnixChannelOption("TCP_THIN_LINEAR_TIMEOUTS", 6, 16);
-
   private Channels() {}
-
-  /**
-   * Keeps the retransmission timeout of a connection with little traffic from doubling. On a
-   * network that the load saturates, four lost packets would otherwise silence it for 3 s.
-   */
-  public static void useLinearRetransmission(Channel channel) {
-    channel.config().setOption(TCP_THIN_LINEAR_TIMEOUTS, 1);
-  }
 
   /** Connects to {@code target}; {@code initializer} runs on {@code loop} before the connect. */
   public static ChannelFuture connect(
