@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.lossmeter.settings.PlacementMode;
+import org.lossmeter.settings.Role;
 
 /**
  * What one trial needs from its machines.
@@ -28,13 +29,8 @@ public record TrialDemand(List<ProcessDemand> processes, TrialTraffic traffic, P
     }
     Map<Integer, List<ProcessDemand>> groups = new TreeMap<>();
     for (ProcessDemand process : processes) {
-      // The controller joins the last ledger node, so that it outlives the database's machine.
-      int groupIndex =
-          switch (process.role()) {
-            case LEDGER -> process.number();
-            case CONTROLLER -> traffic.ledgerCount();
-            case WORKER, DATABASE, FAILOVER_MANAGER -> 0;
-          };
+      // The controller joins the database, so that the network delays no marker or probe.
+      int groupIndex = process.role() == Role.LEDGER ? process.number() : 0;
       groups.computeIfAbsent(groupIndex, index -> new ArrayList<>()).add(process);
     }
     return List.copyOf(groups.values());

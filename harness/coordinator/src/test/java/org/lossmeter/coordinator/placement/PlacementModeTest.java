@@ -28,8 +28,7 @@ class PlacementModeTest {
 
     assertThat(placements).hasSize(38);
     for (Placement placement : placements) {
-      List<Endpoint> databaseAgents =
-          placement.listAgents(role -> role != Role.LEDGER && role != Role.CONTROLLER);
+      List<Endpoint> databaseAgents = placement.listAgents(role -> role != Role.LEDGER);
       assertThat(databaseAgents).hasSize(1);
       assertThat(placement.listAgents(Role.LEDGER::equals))
           .hasSize(3)
