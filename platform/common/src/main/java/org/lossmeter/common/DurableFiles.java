@@ -23,13 +23,13 @@ public final class DurableFiles {
 
   /** Like {@link #replace(Path, byte[])}, without holding the content in memory. */
   public static void replace(Path file, StreamedContent content) throws IOException {
-    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
-    try (OutputStream output = Files.newOutputStream(temporaryFile)) {
-      content.writeTo(output);
-    }
-    sync(temporaryFile);
-    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    writeAndRename(file, content, /* durable= */ true);
     syncParent(file);
+  }
+
+  /** Like {@link #replace}, but without an fsync, so a power cut may leave any content. */
+  public static void replaceWithoutSync(Path file, byte[] content) throws IOException {
+    writeAndRename(file, output -> output.write(content), /* durable= */ false);
   }
 
   /** Fsyncs a file or a directory. */
@@ -42,5 +42,17 @@ public final class DurableFiles {
   /** Makes the directory entry of {@code path} durable. */
   public static void syncParent(Path path) throws IOException {
     sync(Objects.requireNonNull(path.toAbsolutePath().getParent()));
+  }
+
+  private static void writeAndRename(Path file, StreamedContent content, boolean durable)
+      throws IOException {
+    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+    try (OutputStream output = Files.newOutputStream(temporaryFile)) {
+      content.writeTo(output);
+    }
+    if (durable) {
+      sync(temporaryFile);
+    }
+    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
   }
 }

@@ -2,13 +2,13 @@ package org.lossmeter.adapters.server;
 
 import java.io.File;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.lossmeter.common.UsageException;
+import org.lossmeter.process.Commands;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.ProcessConfiguration;
 
@@ -61,21 +61,20 @@ public final class ServerPrograms {
    * its output, or throws with its output unless it exits with code 0.
    */
   public static String runProgram(List<String> command) throws IOException {
-    Process process =
-        startProgram(Stream.concat(SUPERVISION_PREFIX.stream(), command.stream()).toList());
-    process.getOutputStream().close();
-    String output =
-        new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8).strip();
-    if (process.onExit().join().exitValue() != 0) {
-      throw new IOException(command + " exited with code " + process.exitValue() + ": " + output);
-    }
-    return output;
+    return Commands.runProcess(
+        createBuilder(Stream.concat(SUPERVISION_PREFIX.stream(), command.stream()).toList()),
+        command.toString());
   }
 
-  /** Starts {@code command} with merged output. PATH gains the directories of the mount tools. */
+  /** Starts {@code command} with merged output. */
   static Process startProgram(List<String> command) throws IOException {
-    ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
+    return createBuilder(command).redirectErrorStream(true).start();
+  }
+
+  /** PATH gains the directories of the mount tools. */
+  private static ProcessBuilder createBuilder(List<String> command) {
+    ProcessBuilder builder = new ProcessBuilder(command);
     builder.environment().merge("PATH", "/usr/sbin:/sbin", (path, added) -> path + ":" + added);
-    return builder.start();
+    return builder;
   }
 }

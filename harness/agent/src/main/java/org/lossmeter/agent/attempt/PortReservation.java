@@ -9,11 +9,11 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.lossmeter.agent.AgentOptions;
 import org.lossmeter.common.Endpoint;
+import org.lossmeter.settings.ReservedPorts;
 
 /**
  * Holds ports for an attempt, so that every address is known before any process starts and stays
- * the same over restarts. Each is a bound socket that never listens. Linux lets a listener with
- * SO_REUSEADDR share its port, and gives the port to no other socket.
+ * the same over restarts.
  */
 final class PortReservation {
   private final List<Socket> sockets = new ArrayList<>();
@@ -22,18 +22,17 @@ final class PortReservation {
     int rangeSize = options.lastPort() - options.firstPort() + 1;
     int startIndex = ThreadLocalRandom.current().nextInt(rangeSize);
     for (int index = 0; index < rangeSize; index++) {
-      Socket socket = new Socket();
+      Socket socket;
       try {
-        socket.bind(
-            new InetSocketAddress(
-                options.listenAddress().host(),
-                options.firstPort() + (startIndex + index) % rangeSize));
+        socket =
+            ReservedPorts.reservePort(
+                new InetSocketAddress(
+                    options.listenAddress().host(),
+                    options.firstPort() + (startIndex + index) % rangeSize));
       } catch (BindException e) {
-        socket.close();
         continue;
       }
       sockets.add(socket);
-      socket.setReuseAddress(true);
       return new Endpoint(options.advertisedHost(), socket.getLocalPort());
     }
     throw new IOException(

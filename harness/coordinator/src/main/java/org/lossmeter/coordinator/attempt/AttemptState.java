@@ -1,15 +1,14 @@
 package org.lossmeter.coordinator.attempt;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.DurableFiles;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Json;
 import org.lossmeter.control.AttemptProgress;
@@ -58,10 +57,8 @@ final class AttemptState {
         ProcessList.of(ProgressText.formatPhase(getPhase()), getAwaitedExternalStep(), statuses);
     if (!processes.equals(writtenProcesses)) {
       // No fsync: it would delay the phase on a busy disk, and PIDs mean nothing after a reboot.
-      Path temporaryFile = directory.resolve(ProcessList.FILE_NAME + ".tmp");
-      Files.write(temporaryFile, Json.toIndentedBytes(processes));
-      Files.move(
-          temporaryFile, directory.resolve(ProcessList.FILE_NAME), StandardCopyOption.ATOMIC_MOVE);
+      DurableFiles.replaceWithoutSync(
+          directory.resolve(ProcessList.FILE_NAME), Json.toIndentedBytes(processes));
       writtenProcesses = processes;
     }
   }
