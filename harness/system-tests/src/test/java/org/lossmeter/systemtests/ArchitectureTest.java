@@ -32,7 +32,8 @@ class ArchitectureTest {
           .importPackages("org.lossmeter");
 
   private static final String[] COUNTING_PACKAGES = {
-    "org.lossmeter.core..",
+    "org.lossmeter.recording..",
+    "org.lossmeter.rules..",
     "org.lossmeter.ledger..",
     "org.lossmeter.load..",
     "org.lossmeter.controller.."
@@ -53,10 +54,10 @@ class ArchitectureTest {
   }
 
   @Test
-  void coreUsesNoSocketAndNoClock() {
+  void checkerUsesNoSocketAndNoClock() {
     noClasses()
         .that()
-        .resideInAPackage("org.lossmeter.core..")
+        .resideInAnyPackage("org.lossmeter.recording..", "org.lossmeter.rules..")
         .should()
         .dependOnClassesThat()
         .haveNameMatching(

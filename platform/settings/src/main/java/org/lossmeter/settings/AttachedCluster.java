@@ -11,7 +11,7 @@ import org.lossmeter.common.UsageException;
 /**
  * A database cluster that lossmeter did not start.
  *
- * @param nodes the addresses of {@code database-1} to {@code database-3}
+ * @param nodes the addresses of {@code database-1}, {@code database-2} and so on
  * @param passwordFile the absolute path of a file that holds the password of {@code user}
  */
 public record AttachedCluster(

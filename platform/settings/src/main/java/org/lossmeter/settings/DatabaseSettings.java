@@ -7,9 +7,12 @@ import org.jspecify.annotations.Nullable;
 /** The {@code database.*} settings. */
 public record DatabaseSettings(
     String type,
+    int nodes,
     Map<String, String> settings,
     double calibrationLoss,
     Duration groupCommitInterval,
     @Nullable String cluster) {
+  public static final int MIN_NODES = 2;
+  public static final int MAX_NODES = 7;
   public static final String BUILTIN_TYPE = "builtin";
 }

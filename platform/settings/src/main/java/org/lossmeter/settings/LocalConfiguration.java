@@ -45,17 +45,29 @@ public record LocalConfiguration(
                     readMap(section, "clusters", cluster -> readCluster(file, cluster))));
   }
 
-  /** Returns the cluster that {@code database.cluster} names, and throws if it is not defined. */
+  /**
+   * Returns the cluster that {@code database.cluster} names, and throws if it is not defined or its
+   * size differs from {@code database.nodes}.
+   */
   public Optional<AttachedCluster> findCluster(TrialSettings settings) {
     String name = settings.database().cluster();
-    if (name != null && !clusters.containsKey(name)) {
+    if (name == null) {
+      return Optional.empty();
+    }
+    AttachedCluster cluster = clusters.get(name);
+    if (cluster == null) {
       throw new UsageException(
           "database.cluster is \""
               + name
               + "\", but the clusters in --local-config are "
               + clusters.keySet());
     }
-    return Optional.ofNullable(name).map(clusters::get);
+    if (cluster.nodes().size() != settings.database().nodes()) {
+      throw new UsageException(
+          "database.nodes is %d; expected %d, the number of nodes of database.cluster \"%s\""
+              .formatted(settings.database().nodes(), cluster.nodes().size(), name));
+    }
+    return Optional.of(cluster);
   }
 
   private static List<String> readHook(Value hook) {
@@ -75,14 +87,17 @@ public record LocalConfiguration(
                 new AttachedCluster(
                     fields
                         .requireValue("nodes", value)
-                        .asList(TrialSettings.DATABASE_NODES, Value::asEndpoint),
+                        .asList(DatabaseSettings.MAX_NODES, Value::asEndpoint),
                     fields.findValue("user").map(Value::asText).orElse(null),
                     fields
                         .findValue("password_file")
                         .map(path -> resolvePath(file, path))
                         .orElse(null)));
-    if (Set.copyOf(cluster.nodes()).size() != TrialSettings.DATABASE_NODES) {
-      throw value.createError("needs " + TrialSettings.DATABASE_NODES + " distinct nodes");
+    if (Set.copyOf(cluster.nodes()).size()
+        < Math.max(DatabaseSettings.MIN_NODES, cluster.nodes().size())) {
+      throw value.createError(
+          "needs %d to %d distinct nodes"
+              .formatted(DatabaseSettings.MIN_NODES, DatabaseSettings.MAX_NODES));
     }
     return cluster;
   }

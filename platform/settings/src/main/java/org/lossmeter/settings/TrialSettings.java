@@ -17,7 +17,6 @@ public record TrialSettings(
     List<HarnessFault> harnessFaults,
     Conditions conditions,
     PlacementMode placement) {
-  static final int DATABASE_NODES = 3;
 
   /** The load that precedes a drawn fault, where the trial is long enough. */
   private static final long WARM_UP_MILLIS = 5_000;
@@ -56,7 +55,7 @@ public record TrialSettings(
       case CONTROLLER -> 1;
       case WORKER -> load.workers();
       case LEDGER -> ledger.nodes();
-      case DATABASE -> DATABASE_NODES;
+      case DATABASE -> database.nodes();
       case FAILOVER_MANAGER -> failover.manager() == ManagerKind.EXTERNAL ? 0 : 1;
     };
   }

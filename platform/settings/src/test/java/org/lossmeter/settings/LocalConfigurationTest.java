@@ -46,7 +46,7 @@ class LocalConfigurationTest {
           """
       hooks: {fence: []}                            | a program and its arguments
       hooks: {fence: ipmi off}                      | a program and its arguments
-      clusters: {a: {nodes: ["a:1", "a:1", "b:1"]}} | needs 3 distinct nodes
+      clusters: {a: {nodes: ["a:1", "a:1", "b:1"]}} | needs 2 to 7 distinct nodes
       clusters: {a: {nodes: [], password: x}}       | nearest valid name is password_file
       """)
   void refusesInvalidConfiguration(String text, String expectedCause) {

@@ -77,6 +77,7 @@ public final class TrialReader {
             .findValue("database.type")
             .map(Value::asLabel)
             .orElse(DatabaseSettings.BUILTIN_TYPE),
+        section.getInt("database.nodes", 3, DatabaseSettings.MIN_NODES, DatabaseSettings.MAX_NODES),
         section.getTexts("database.settings"),
         section.getDecimal("database.calibration_loss", 0, 0.1),
         section.getDuration("database.group_commit_interval", "20ms", "0s", "1s"),
