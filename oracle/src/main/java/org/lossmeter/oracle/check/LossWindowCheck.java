@@ -53,7 +53,7 @@ final class LossWindowCheck {
   /** The property must be omitted if an operand is unknown. */
   private static boolean hasDifference(
       JsonNode parent, String property, @Nullable Long minuend, @Nullable Long subtrahend) {
-    return minuend == null || subtrahend == null
+    return (minuend == null || subtrahend == null)
         ? !parent.has(property)
         : (parent.has(property) && parent.get(property).asLong() == minuend - subtrahend);
   }
