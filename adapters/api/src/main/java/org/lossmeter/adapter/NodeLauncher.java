@@ -23,6 +23,14 @@ public interface NodeLauncher {
     throw new IOException("the adapter of " + node.name() + " cannot apply a disk stall");
   }
 
+  /**
+   * Makes a node able to follow the primary: starts it without the primary's role, and rewinds or
+   * rebuilds it if it has diverged or is damaged. Leaves a healthy replica running. Idempotent.
+   */
+  default void restoreNode(RestoreRequest request) throws IOException {
+    request.process().startOrThrow();
+  }
+
   /** Releases what {@link #prepareLaunch} acquired outside the node's directories. Idempotent. */
   default void cleanUp(ProcessConfiguration node) throws IOException {}
 }

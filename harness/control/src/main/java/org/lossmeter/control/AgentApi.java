@@ -100,6 +100,22 @@ public interface AgentApi {
    */
   CompletableFuture<String> exportRows(String attemptId, String node);
 
+  /** See {@link org.lossmeter.adapter.RowReader#takeCursor}. A cursor has at most 4 MiB. */
+  CompletableFuture<String> takeCursor(String attemptId, String primary, String previousCursor);
+
+  /**
+   * Like {@link #exportRows}, while the load runs: waits for the primary's backlog, and skips the
+   * rows from before {@code cursor} if that is valid on {@code primary}.
+   */
+  CompletableFuture<String> exportNewRows(String attemptId, String primary, String cursor);
+
+  /**
+   * Runs {@link org.lossmeter.adapter.NodeLauncher#restoreNode} for a local node. It may delete the
+   * node's data, so it is refused unless {@code primary} accepts writes and {@code node} does not.
+   * Does nothing to a node of an attached cluster.
+   */
+  CompletableFuture<Void> restoreNode(String attemptId, String node, String primary, String cursor);
+
   CompletableFuture<List<String>> listFiles(String attemptId, FileArea area);
 
   /** Returns the next chunk of a file; an empty one at its end. */

@@ -40,19 +40,28 @@ public final class AgentClient implements AutoCloseable {
 
   /** Runs the final read on the agent's machine and downloads its ranges. */
   public CompletableFuture<FinalRows> readRows(String attemptId, String node) {
-    return api.exportRows(attemptId, node)
-        .thenCompose(
-            name ->
-                BlockingTasks.callAsync(
-                    () -> {
-                      Path file = Files.createTempFile("lossmeter", ".rows");
-                      try {
-                        downloadFile(attemptId, FileArea.ROWS, name, file);
-                        return FinalRows.readFile(file);
-                      } finally {
-                        Files.delete(file);
-                      }
-                    }));
+    return downloadRows(attemptId, api.exportRows(attemptId, node));
+  }
+
+  /** Runs a round's read on the agent's machine and downloads its ranges. */
+  public CompletableFuture<FinalRows> readNewRows(String attemptId, String primary, String cursor) {
+    return downloadRows(attemptId, api.exportNewRows(attemptId, primary, cursor));
+  }
+
+  private CompletableFuture<FinalRows> downloadRows(
+      String attemptId, CompletableFuture<String> export) {
+    return export.thenCompose(
+        name ->
+            BlockingTasks.callAsync(
+                () -> {
+                  Path file = Files.createTempFile("lossmeter", ".rows");
+                  try {
+                    downloadFile(attemptId, FileArea.ROWS, name, file);
+                    return FinalRows.readFile(file);
+                  } finally {
+                    Files.delete(file);
+                  }
+                }));
   }
 
   /**

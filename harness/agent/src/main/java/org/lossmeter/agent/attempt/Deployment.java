@@ -19,7 +19,6 @@ import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.Adapters;
 import org.lossmeter.adapter.DatabaseAdapter;
 import org.lossmeter.adapter.NodeLauncher;
-import org.lossmeter.adapter.RowReader;
 import org.lossmeter.agent.AgentOptions;
 import org.lossmeter.agent.fault.FaultApplier;
 import org.lossmeter.agent.fault.LinkFaults;
@@ -31,7 +30,6 @@ import org.lossmeter.agent.process.OrphanWatchdog;
 import org.lossmeter.agent.process.ProcessLauncher;
 import org.lossmeter.agent.service.AgentContext;
 import org.lossmeter.common.Endpoint;
-import org.lossmeter.control.FinalRows;
 import org.lossmeter.control.ProcessFailure;
 import org.lossmeter.control.ProcessStatus;
 import org.lossmeter.load.ReservationRelease;
@@ -162,13 +160,11 @@ public final class Deployment {
         .join();
   }
 
-  public FinalRows scanNode(String node) throws IOException {
-    try (RowReader reader =
-        adapter.createRowReader(
-            new AdapterContext(
-                plan, dialer, LocalConfiguration.load(options.localConfigurationFile())))) {
-      return FinalRows.scanNode(reader, plan.attemptId(), node);
-    }
+  public DatabaseAccess getDatabase() {
+    return new DatabaseAccess(
+        adapter,
+        new AdapterContext(plan, dialer, LocalConfiguration.load(options.localConfigurationFile())),
+        processes);
   }
 
   public Map<String, Long> measureDiskUsage() {

@@ -175,7 +175,7 @@ public final class Incarnation {
     stopPlanned = true;
   }
 
-  private void planExit() {
+  void planExit() {
     sampleUsage();
     exitPlanned = true;
   }

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.lossmeter.adapter.NodeLauncher;
 import org.lossmeter.common.EventKinds;
 import org.lossmeter.control.ProcessFailure;
 import org.lossmeter.control.ProcessStatus;
@@ -40,6 +41,7 @@ public final class ManagedProcess {
   private final int inheritedCount;
   private final List<Incarnation> incarnations = new CopyOnWriteArrayList<>();
   private final AtomicInteger unplannedExits = new AtomicInteger();
+  private final Object restoreLock = new Object();
   private volatile boolean autoRestart;
   private boolean retired;
 
@@ -180,6 +182,15 @@ public final class ManagedProcess {
 
   public ProcessConfiguration getConfiguration() {
     return launcher.createConfiguration(getIncarnationNumber());
+  }
+
+  public NodeLauncher getNodeLauncher() {
+    return launcher.nodeLauncher();
+  }
+
+  /** Returns the monitor that serializes restores. It does not delay {@link #retireProcess}. */
+  public Object getRestoreLock() {
+    return restoreLock;
   }
 
   public ProcessFiles getFiles() {

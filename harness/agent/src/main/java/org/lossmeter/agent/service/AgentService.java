@@ -199,7 +199,30 @@ public final class AgentService implements AgentApi {
 
   @Override
   public CompletableFuture<String> exportRows(String attemptId, String node) {
-    return callAsync(() -> getFiles(attemptId).storeRows(getDeployment(attemptId).scanNode(node)));
+    return callAsync(
+        () -> getFiles(attemptId).storeRows(getDeployment(attemptId).getDatabase().scanNode(node)));
+  }
+
+  @Override
+  public CompletableFuture<String> takeCursor(
+      String attemptId, String primary, String previousCursor) {
+    return callAsync(
+        () -> getDeployment(attemptId).getDatabase().takeCursor(primary, previousCursor));
+  }
+
+  @Override
+  public CompletableFuture<String> exportNewRows(String attemptId, String primary, String cursor) {
+    return callAsync(
+        () ->
+            getFiles(attemptId)
+                .storeRows(getDeployment(attemptId).getDatabase().scanNewRows(primary, cursor)));
+  }
+
+  @Override
+  public CompletableFuture<Void> restoreNode(
+      String attemptId, String node, String primary, String cursor) {
+    return runAsync(
+        () -> getDeployment(attemptId).getDatabase().restoreNode(node, primary, cursor));
   }
 
   @Override

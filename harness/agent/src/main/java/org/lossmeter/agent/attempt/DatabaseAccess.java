@@ -1,0 +1,83 @@
+package org.lossmeter.agent.attempt;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import org.lossmeter.adapter.AdapterContext;
+import org.lossmeter.adapter.ClusterAdmin;
+import org.lossmeter.adapter.DatabaseAdapter;
+import org.lossmeter.adapter.RestoreRequest;
+import org.lossmeter.adapter.RowReader;
+import org.lossmeter.agent.process.ManagedProcess;
+import org.lossmeter.agent.process.RestoredProcess;
+import org.lossmeter.control.FinalRows;
+import org.lossmeter.settings.Role;
+
+/** Reads and restores the database nodes of one attempt through its adapter. Thread-safe. */
+public record DatabaseAccess(
+    DatabaseAdapter adapter, AdapterContext context, Map<String, ManagedProcess> processes) {
+  private static final Duration BACKLOG_TIMEOUT = Duration.ofMinutes(2);
+
+  /** A cursor must fit into an RPC message. */
+  private static final int MAX_CURSOR_LENGTH = 4 << 20;
+
+  public FinalRows scanNode(String node) throws IOException {
+    try (RowReader reader = adapter.createRowReader(context)) {
+      return FinalRows.scanNode(reader, context.plan().attemptId(), node);
+    }
+  }
+
+  public FinalRows scanNewRows(String primary, String cursor) throws IOException {
+    try (RowReader reader = adapter.createRowReader(context)) {
+      reader.awaitBacklog(primary, BACKLOG_TIMEOUT);
+      return FinalRows.scanNewRows(reader, context.plan().attemptId(), primary, cursor);
+    }
+  }
+
+  public String takeCursor(String primary, String previousCursor) throws IOException {
+    try (RowReader reader = adapter.createRowReader(context)) {
+      String cursor = reader.takeCursor(primary, previousCursor);
+      return cursor.length() <= MAX_CURSOR_LENGTH ? cursor : RowReader.NO_CURSOR;
+    }
+  }
+
+  public void restoreNode(String node, String primary, String cursor) throws IOException {
+    if (context.plan().settings().database().cluster() != null) {
+      return;
+    }
+    ManagedProcess process = processes.get(node);
+    if (process == null || process.getRole() != Role.DATABASE) {
+      throw new IOException(node + " is not a database node of this agent");
+    }
+    // A replaced controller's request may still be running.
+    synchronized (process.getRestoreLock()) {
+      checkRoles(node, primary);
+      process
+          .getNodeLauncher()
+          .restoreNode(
+              new RestoreRequest(
+                  context,
+                  process.getConfiguration(),
+                  new RestoredProcess(process),
+                  primary,
+                  cursor));
+    }
+  }
+
+  private void checkRoles(String node, String primary) throws IOException {
+    try (ClusterAdmin admin = adapter.createClusterAdmin(context)) {
+      if (!admin.getStatus(primary).primary() || isWritable(admin, node)) {
+        throw new IOException(
+            "cannot restore " + node + ": " + primary + " is not the only primary");
+      }
+    }
+  }
+
+  private static boolean isWritable(ClusterAdmin admin, String node) {
+    try {
+      return admin.getStatus(node).primary();
+    } catch (IOException unreachable) {
+      return false;
+    }
+  }
+}
