@@ -43,8 +43,7 @@ enum Mutation {
 
   /** Compiles the mutated class into {@code outputDirectory}. */
   void compileMutant(Path outputDirectory) throws IOException {
-    Path sourceFile =
-        Path.of("../harness/ledger/src/main/java", className.replace('.', '/') + ".java");
+    Path sourceFile = Path.of("../ledger/src/main/java", className.replace('.', '/') + ".java");
     String source = Files.readString(sourceFile);
     assertThat(source).containsOnlyOnce(original);
     Path mutantFile = outputDirectory.resolve(sourceFile.getFileName());
