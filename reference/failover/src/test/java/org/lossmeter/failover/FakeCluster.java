@@ -47,10 +47,18 @@ final class FakeCluster implements FailoverStateMachine.Output {
   }
 
   void restartManager() {
+    restartManager(nodes.size());
+  }
+
+  /** Starts a manager of only the first {@code nodeCount} nodes. */
+  void restartManager(int nodeCount) {
     inFlight.clear();
     manager =
         new FailoverStateMachine(
-            nodes.stream().map(node -> node.name).toList(), settings, "records", this);
+            nodes.stream().limit(nodeCount).map(node -> node.name).toList(),
+            settings,
+            "records",
+            this);
   }
 
   void advanceSeconds(int seconds) {

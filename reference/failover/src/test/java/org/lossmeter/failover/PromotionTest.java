@@ -133,6 +133,18 @@ class PromotionTest {
     assertThat(cluster.firstReplica.primary).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void promotesSurvivorOfTwoNodesOnlyWhenQuorumIsNotRequired(boolean requireQuorum) {
+    FakeCluster cluster = createClusterWithDeadPrimary("failover.require_quorum=" + requireQuorum);
+    cluster.restartManager(2);
+    cluster.advanceSeconds(10);
+
+    assertThat(cluster.firstReplica.primary).isEqualTo(!requireQuorum);
+    assertThat(cluster.firstReplica.replicaSet)
+        .isEqualTo(requireQuorum ? List.of() : List.of("database-1"));
+  }
+
   @Test
   void doesNotWaitForNodeOutsideReplicaSet() {
     FakeCluster cluster = new FakeCluster("replication.ack_point=receive");

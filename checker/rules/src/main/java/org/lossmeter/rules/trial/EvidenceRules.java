@@ -26,6 +26,7 @@ final class EvidenceRules {
       if (first.isEmpty()) {
         reasons.put(Reason.FAULT_MISSED, "no fault step was injected");
         reasons.put(Reason.NO_FAILOVER, "no fault caused a promotion");
+        LoadRules.checkAcksWithoutFault(round, reasons);
         continue;
       }
       long faultMillis = first.get().startMillis();

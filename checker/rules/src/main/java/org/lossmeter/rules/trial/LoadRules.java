@@ -41,8 +41,16 @@ final class LoadRules {
     if (end.countAcknowledgedBy(primary) <= 0) {
       reasons.put(Reason.NO_ACKS_BEFORE_FAULT, "no write was acknowledged before the fault");
     }
+    checkAckShare(primary, countAcks(recording, firstStep, primary), start, end, reasons);
+  }
+
+  private static void checkAckShare(
+      String primary,
+      long acknowledged,
+      LoadObservation start,
+      LoadObservation end,
+      Map<Reason, String> reasons) {
     long scheduled = end.scheduled() - start.scheduled() - (end.stalled() - start.stalled());
-    long acknowledged = countAcks(recording, firstStep, primary);
     if (acknowledged == 0 || acknowledged * 100 < scheduled * MIN_ACKNOWLEDGED_PERCENT) {
       reasons.put(
           Reason.INSUFFICIENT_ACKS,
@@ -54,6 +62,19 @@ final class LoadRules {
               scheduled,
               end.millis() - start.millis(),
               MIN_ACKNOWLEDGED_PERCENT));
+    }
+  }
+
+  /** A round whose fault was withheld has no markers, so its counters show a shortfall of acks. */
+  static void checkAcksWithoutFault(RoundObservation round, Map<Reason, String> reasons) {
+    LoadObservation start = round.windowStart();
+    LoadObservation end = round.faultStart();
+    if (start != null && end != null) {
+      long acknowledged =
+          end.acknowledgedByNode().keySet().stream()
+              .mapToLong(node -> end.countAcknowledgedBy(node) - start.countAcknowledgedBy(node))
+              .sum();
+      checkAckShare("the database", acknowledged, start, end, reasons);
     }
   }
 

@@ -77,6 +77,15 @@ class EvidenceRulesTest {
   }
 
   @Test
+  void withheldFaultNamesAShortfallOfAcks() {
+    roles.removeIf(role -> role.millis() > 0);
+    steps.set(0, createStep("hold", "wait", 6_000, List.of()));
+    assertThat(findReasons()).containsOnlyKeys(Reason.FAULT_MISSED, Reason.NO_FAILOVER);
+    lastAckBeforeFault = 5_499;
+    assertThat(findReasons()).containsKey(Reason.INSUFFICIENT_ACKS);
+  }
+
+  @Test
   void droppedSlotsBeforeThePromotionAreUnderLoad() {
     sentAtPromotion = 8_700;
     assertThat(findReasons()).containsOnlyKeys(Reason.UNDER_LOAD);
@@ -225,7 +234,8 @@ class EvidenceRulesTest {
             true,
             effectsEndMillis,
             observeLoad(1_000, 1_000, 0, OLD),
-            observeLoad(6_000, 6_000, stalledCount, OLD),
+            new LoadObservation(
+                6_000, 6_000, 6_000, 0, stalledCount, 0, Map.of(OLD, lastAckBeforeFault)),
             observeLoad(9_000, sentAtPromotion, stalledCount, readNode),
             end,
             new ReadObservation(readNode, 20_000, 21_000));
