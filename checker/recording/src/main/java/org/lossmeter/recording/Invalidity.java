@@ -7,18 +7,19 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Why an attempt has no counts. Rules read {@code reason}, {@code cause} and {@code beforeFault},
- * never {@code detail}.
+ * Why an attempt has no counts. No rule reads {@code detail}.
  *
  * @param cause null without positive evidence that the harness stopped the attempt; a timeout is no
  *     such evidence
  * @param beforeFault true only if it is known that no fault step began
+ * @param roundLoss the loss that the controller had published for finished rounds, or null
  */
 public record Invalidity(
     Reason reason,
     String detail,
     @Nullable Cause cause,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean beforeFault) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean beforeFault,
+    @Nullable LossBounds roundLoss) {
   /** An observed event in the harness that ended an attempt, whatever the database did. */
   public enum Cause {
     /** The coordinator was cancelled or exited. */
@@ -39,14 +40,18 @@ public record Invalidity(
   }
 
   public Invalidity(Reason reason, String detail) {
-    this(reason, detail, null, false);
+    this(reason, detail, null, false, null);
   }
 
   public Invalidity withCause(Cause newCause) {
-    return new Invalidity(reason, detail, newCause, beforeFault);
+    return new Invalidity(reason, detail, newCause, beforeFault, roundLoss);
   }
 
   public Invalidity markBeforeFault() {
-    return new Invalidity(reason, detail, cause, true);
+    return new Invalidity(reason, detail, cause, true, roundLoss);
+  }
+
+  public Invalidity withRoundLoss(LossBounds newRoundLoss) {
+    return new Invalidity(reason, detail, cause, beforeFault, newRoundLoss);
   }
 }

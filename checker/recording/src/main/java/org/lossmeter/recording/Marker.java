@@ -3,6 +3,7 @@ package org.lossmeter.recording;
 /**
  * Brackets a fault step in one client's sequence numbers.
  *
+ * @param step the name from {@link #qualifyStep}
  * @param before the last sequence number sent before the injection began, or 0
  * @param after the last sequence number sent when the client learned that the injection was
  *     confirmed
@@ -13,6 +14,16 @@ public record Marker(int clientId, String step, long before, long after) {
 
   /** Marks the start of the interval before a fault in which the load must be acknowledged. */
   public static final String WINDOW_STEP = "lossmeter:window";
+
+  /** Returns the marker name of {@code step} in the round {@code roundNumber}, counted from 1. */
+  public static String qualifyStep(int roundNumber, String step) {
+    return roundNumber == 1 ? step : "round-" + roundNumber + "/" + step;
+  }
+
+  /** Returns the name of a read and of its cut marker. {@code index} is unique in the round. */
+  public static String formatReadName(int roundNumber, int index) {
+    return qualifyStep(roundNumber, "lossmeter:read-" + index);
+  }
 
   public Marker {
     if (before < 0 || after < before) {

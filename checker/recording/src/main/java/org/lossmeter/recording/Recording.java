@@ -1,8 +1,10 @@
 package org.lossmeter.recording;
 
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.lossmeter.common.Event;
 
@@ -10,6 +12,8 @@ import org.lossmeter.common.Event;
  * Everything that a trial's result is computed from.
  *
  * @param log {@link RowScan#empty()} unless {@link TrialRecord#logReadable()}
+ * @param reads the rows of each read under load, by its name. {@code state} and {@code log} are
+ *     those of the final read
  */
 public record Recording(
     TrialRecord trial,
@@ -17,8 +21,10 @@ public record Recording(
     Outcomes outcomes,
     List<Marker> markers,
     RowScan state,
-    RowScan log) {
+    RowScan log,
+    Map<String, ReadRows> reads) {
   public Recording {
+    reads = Collections.unmodifiableMap(new TreeMap<>(reads));
     events = List.copyOf(events);
     markers =
         markers.stream()
@@ -27,6 +33,21 @@ public record Recording(
                     .thenComparingLong(Marker::before)
                     .thenComparing(Marker::step))
             .toList();
+  }
+
+  /** Creates a recording whose only read is the final one. */
+  public Recording(
+      TrialRecord trial,
+      List<Event> events,
+      Outcomes outcomes,
+      List<Marker> markers,
+      RowScan state,
+      RowScan log) {
+    this(trial, events, outcomes, markers, state, log, Map.of());
+  }
+
+  public Recording withReads(Map<String, ReadRows> newReads) {
+    return new Recording(trial, events, outcomes, markers, state, log, newReads);
   }
 
   /** Returns a recording without writes, for a {@code trial} that states its invalidity. */

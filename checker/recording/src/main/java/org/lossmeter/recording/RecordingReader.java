@@ -5,11 +5,15 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import org.lossmeter.common.Json;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.recording.file.AnomalyTable;
 import org.lossmeter.recording.file.Manifest;
+import org.lossmeter.recording.file.ReadTable;
 import org.lossmeter.recording.file.RecordingTables;
 
 /** Reads a committed recording. It decodes only bytes whose checksum it has verified. */
@@ -35,7 +39,7 @@ public final class RecordingReader {
 
   private Recording readRecording() throws IOException {
     // Decoding damaged bytes could exhaust the heap, or blame the damage on the file's writer.
-    for (String fileName : Manifest.LISTED_FILES) {
+    for (String fileName : manifest.listFiles()) {
       manifest.verifyFile(directory, fileName);
     }
     int formatVersion =
@@ -51,18 +55,33 @@ public final class RecordingReader {
               + "; this build reads versions up to "
               + TrialRecord.FORMAT_VERSION);
     }
+    Map<String, IdentitySet> validBySource = new HashMap<>();
+    validBySource.put(
+        AnomalyTable.STATE, decodeFile(Manifest.STATE, RecordingTables::decodeIdentities));
+    validBySource.put(
+        AnomalyTable.LOG, decodeFile(Manifest.LOG, RecordingTables::decodeIdentities));
+    Set<String> readNames =
+        manifest.listFiles().contains(Manifest.READS)
+            ? decodeFile(Manifest.READS, content -> ReadTable.decode(content, validBySource))
+            : Set.of();
+    Function<String, RowScan> scans =
+        decodeFile(Manifest.ANOMALIES, content -> AnomalyTable.decode(content, validBySource));
+    Map<String, ReadRows> reads = new HashMap<>();
+    for (String name : readNames) {
+      reads.put(
+          name,
+          new ReadRows(
+              scans.apply(AnomalyTable.formatSource(name, AnomalyTable.STATE)),
+              scans.apply(AnomalyTable.formatSource(name, AnomalyTable.LOG))));
+    }
     return new Recording(
         decodeFile(Manifest.TRIAL, content -> decodeJson(content, TrialRecord.class)),
         decodeFile(Manifest.EVENTS, RecordingTables::decodeEvents),
         decodeFile(Manifest.OUTCOMES, RecordingTables::decodeOutcomes),
         decodeFile(Manifest.MARKERS, RecordingTables::decodeMarkers),
-        readScan(Manifest.STATE, AnomalyTable.STATE),
-        readScan(Manifest.LOG, AnomalyTable.LOG));
-  }
-
-  private RowScan readScan(String fileName, String source) throws IOException {
-    IdentitySet valid = decodeFile(fileName, RecordingTables::decodeIdentities);
-    return decodeFile(Manifest.ANOMALIES, content -> AnomalyTable.decode(content, source, valid));
+        scans.apply(AnomalyTable.STATE),
+        scans.apply(AnomalyTable.LOG),
+        reads);
   }
 
   private static <T> T decodeJson(InputStream content, Class<T> type) {

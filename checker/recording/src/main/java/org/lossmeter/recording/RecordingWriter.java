@@ -11,6 +11,7 @@ import org.lossmeter.common.Sha256;
 import org.lossmeter.common.StreamedContent;
 import org.lossmeter.recording.file.AnomalyTable;
 import org.lossmeter.recording.file.Manifest;
+import org.lossmeter.recording.file.ReadTable;
 import org.lossmeter.recording.file.RecordingTables;
 
 /**
@@ -28,14 +29,16 @@ public final class RecordingWriter {
   public static String writeFiles(Recording recording, Path directory) throws IOException {
     Files.createDirectories(directory);
     DurableFiles.syncParent(directory);
-    return writeFile(
-            directory, Manifest.ANOMALIES, AnomalyTable.encode(recording.state(), recording.log()))
+    return writeFile(directory, Manifest.ANOMALIES, AnomalyTable.encode(recording))
         + writeFile(directory, Manifest.EVENTS, RecordingTables.encodeEvents(recording.events()))
         + writeFile(
             directory, Manifest.LOG, RecordingTables.encodeIdentities(recording.log().valid()))
         + writeFile(directory, Manifest.MARKERS, RecordingTables.encodeMarkers(recording.markers()))
         + writeFile(
             directory, Manifest.OUTCOMES, RecordingTables.encodeOutcomes(recording.outcomes()))
+        + (recording.reads().isEmpty()
+            ? ""
+            : writeFile(directory, Manifest.READS, ReadTable.encode(recording.reads())))
         + writeFile(
             directory, Manifest.STATE, RecordingTables.encodeIdentities(recording.state().valid()))
         + writeFile(
@@ -50,7 +53,7 @@ public final class RecordingWriter {
    */
   public static void commit(Path directory, String checksums) throws IOException {
     Manifest manifest = Manifest.parse(checksums);
-    for (String fileName : Manifest.LISTED_FILES) {
+    for (String fileName : manifest.listFiles()) {
       manifest.verifyFile(directory, fileName);
       // The file may be a copy that its writer did not fsync.
       DurableFiles.sync(directory.resolve(fileName));

@@ -11,7 +11,7 @@ import java.util.Iterator;
 import java.util.List;
 
 /**
- * One complete read of the new primary's state or log.
+ * One read of a primary's state or log.
  *
  * @param valid identities with at least one row whose checksum matches
  * @param duplicates identities with more than one such row

@@ -7,9 +7,9 @@ import java.util.Locale;
 import java.util.Optional;
 import org.lossmeter.common.Numbers;
 import org.lossmeter.common.Sha256;
+import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.RecordingReader;
 import org.lossmeter.rules.trial.Counts;
-import org.lossmeter.rules.trial.LossBounds;
 import org.lossmeter.rules.trial.TrialResult;
 
 /** Compares one {@code result.json} with the result that its recording gives. */

@@ -16,12 +16,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.recording.LossBounds;
 import org.lossmeter.report.view.Phrases;
 import org.lossmeter.rules.campaign.CalibrationOutcome;
 import org.lossmeter.rules.campaign.CampaignRow;
 import org.lossmeter.rules.campaign.ConfidenceBound;
 import org.lossmeter.rules.campaign.Expectation;
-import org.lossmeter.rules.trial.LossBounds;
 import org.lossmeter.rules.trial.Verdict;
 
 class CampaignVerdictTest {

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.recording.LossBounds;
 import org.lossmeter.report.CampaignFiles;
 import org.lossmeter.report.CampaignPool;
 import org.lossmeter.report.CampaignResult;
@@ -17,7 +18,6 @@ import org.lossmeter.report.ProfileAnswer;
 import org.lossmeter.report.Verification;
 import org.lossmeter.rules.campaign.Answer;
 import org.lossmeter.rules.campaign.CampaignRow;
-import org.lossmeter.rules.trial.LossBounds;
 
 /** Checks the conclusions and totals of the recorded format 1 campaign. */
 class CampaignMigrationTest {

@@ -2,12 +2,18 @@ package org.lossmeter.recording.file;
 
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.commons.csv.CSVRecord;
 import org.lossmeter.common.StreamedContent;
 import org.lossmeter.recording.CorruptRow;
 import org.lossmeter.recording.IdentitySet;
+import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RowScan;
 
 /**
@@ -29,33 +35,45 @@ public final class AnomalyTable {
 
   private AnomalyTable() {}
 
-  public static StreamedContent encode(RowScan state, RowScan log) {
-    return output ->
-        TABLE.encode(Stream.concat(streamRows(STATE, state), streamRows(LOG, log)), output);
+  /** Returns the source of the {@link #STATE} or {@link #LOG} of a read under load. */
+  public static String formatSource(String readName, String part) {
+    return readName + "/" + part;
   }
 
-  /**
-   * Combines {@code valid} with the lines of {@code source}, which is {@link #STATE} or {@link
-   * #LOG}.
-   */
-  public static RowScan decode(InputStream content, String source, IdentitySet valid) {
-    ScanDecoder decoder = new ScanDecoder();
+  public static StreamedContent encode(Recording recording) {
+    Map<String, RowScan> scans = new LinkedHashMap<>();
+    scans.put(STATE, recording.state());
+    scans.put(LOG, recording.log());
+    recording
+        .reads()
+        .forEach(
+            (name, rows) -> {
+              scans.put(formatSource(name, STATE), rows.state());
+              scans.put(formatSource(name, LOG), rows.log());
+            });
+    return output ->
+        TABLE.encode(
+            scans.entrySet().stream().flatMap(scan -> streamRows(scan.getKey(), scan.getValue())),
+            output);
+  }
+
+  /** Combines each source's valid rows with its lines, and returns the scan of each source. */
+  public static Function<String, RowScan> decode(
+      InputStream content, Map<String, IdentitySet> validBySource) {
+    Map<String, ScanDecoder> decoders = new HashMap<>();
     TABLE.decode(
         content,
         row -> {
-          String rowSource = row.get(4);
-          if (rowSource.equals(source)) {
-            decoder.addRow(row);
-          } else if (!rowSource.equals(STATE) && !rowSource.equals(LOG)) {
-            throw new IllegalArgumentException("unknown source '" + rowSource + "'");
+          if (!validBySource.containsKey(row.get(4))) {
+            throw new IllegalArgumentException("unknown source '" + row.get(4) + "'");
           }
+          decoders.computeIfAbsent(row.get(4), source -> new ScanDecoder()).addRow(row);
         });
-    return new RowScan(
-        valid,
-        decoder.duplicates,
-        decoder.corruptRows,
-        decoder.corruptRowCount,
-        valid.getCardinality() + decoder.duplicateRowCount + decoder.corruptRowCount);
+    Map<String, RowScan> scans = new HashMap<>();
+    validBySource.forEach(
+        (source, valid) ->
+            scans.put(source, decoders.getOrDefault(source, new ScanDecoder()).buildScan(valid)));
+    return source -> Objects.requireNonNull(scans.get(source));
   }
 
   private static Stream<List<?>> streamRows(String source, RowScan scan) {
@@ -98,6 +116,15 @@ public final class AnomalyTable {
     private final List<CorruptRow> corruptRows = new ArrayList<>();
     private long duplicateRowCount;
     private long corruptRowCount;
+
+    RowScan buildScan(IdentitySet valid) {
+      return new RowScan(
+          valid,
+          duplicates,
+          corruptRows,
+          corruptRowCount,
+          valid.getCardinality() + duplicateRowCount + corruptRowCount);
+    }
 
     void addRow(CSVRecord row) {
       boolean hasIdentity = !row.get(0).isEmpty();

@@ -10,6 +10,8 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +34,9 @@ public final class Manifest {
   public static final String LOG = "log.csv";
   public static final String ANOMALIES = "anomalies.csv";
 
+  /** Listed only by a recording with reads under load. */
+  public static final String READS = "reads.csv";
+
   /** The files that every manifest lists, sorted by name. */
   public static final List<String> LISTED_FILES =
       List.of(ANOMALIES, EVENTS, LOG, MARKERS, OUTCOMES, STATE, TRIAL);
@@ -49,7 +54,10 @@ public final class Manifest {
     return Sha256.computeHex(file) + "  " + file.getFileName() + "\n";
   }
 
-  /** Parses {@code text}, which must list each of {@link #LISTED_FILES} once and nothing else. */
+  /**
+   * Parses {@code text}, which must list each of {@link #LISTED_FILES} once, and besides them at
+   * most {@link #READS}.
+   */
   public static Manifest parse(String text) throws DamagedRecordingException {
     Map<String, String> digestsByFile = new TreeMap<>();
     int lineNumber = 0;
@@ -61,7 +69,9 @@ public final class Manifest {
             FILE_NAME + " line " + lineNumber + " is malformed or repeats a file");
       }
     }
-    if (!digestsByFile.keySet().equals(Set.copyOf(LISTED_FILES))) {
+    Set<String> requiredFiles = new HashSet<>(digestsByFile.keySet());
+    requiredFiles.remove(READS);
+    if (!requiredFiles.equals(Set.copyOf(LISTED_FILES))) {
       throw new DamagedRecordingException(
           FILE_NAME + " lists " + digestsByFile.keySet() + ", expected " + LISTED_FILES);
     }
@@ -73,6 +83,10 @@ public final class Manifest {
     try (InputStream input = openFile(directory, FILE_NAME)) {
       return new String(input.readAllBytes(), UTF_8);
     }
+  }
+
+  public Set<String> listFiles() {
+    return Collections.unmodifiableSet(digestsByFile.keySet());
   }
 
   /** Checks the digest of {@code fileName}. */

@@ -2,6 +2,7 @@ package org.lossmeter.recording.observation;
 
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the controller saw during one attempt, without conclusions. Every time is in milliseconds
@@ -14,6 +15,7 @@ import java.util.Objects;
  * @param finalServers what the reachable nodes reported at the final read
  * @param rateMeasured whether the recorded {@code load.rate} was chosen by {@code auto}
  * @param totalLoad the workers' counters at the end of the load
+ * @param earlyEnd why fewer than {@code fault.count} rounds ran, or null
  */
 public record Observations(
     List<RoleObservation> roles,
@@ -23,7 +25,8 @@ public record Observations(
     List<ServerObservation> servers,
     List<ServerObservation> finalServers,
     boolean rateMeasured,
-    LoadObservation totalLoad) {
+    LoadObservation totalLoad,
+    @Nullable String earlyEnd) {
   public Observations {
     roles = List.copyOf(roles);
     rounds = List.copyOf(rounds);
@@ -32,6 +35,28 @@ public record Observations(
     servers = List.copyOf(servers);
     finalServers = List.copyOf(finalServers);
     Objects.requireNonNull(totalLoad, "totalLoad");
+  }
+
+  /** Creates the observations of an attempt whose rounds did not end early. */
+  public Observations(
+      List<RoleObservation> roles,
+      List<RoundObservation> rounds,
+      List<StepObservation> harnessSteps,
+      List<UnplannedFault> unplannedFaults,
+      List<ServerObservation> servers,
+      List<ServerObservation> finalServers,
+      boolean rateMeasured,
+      LoadObservation totalLoad) {
+    this(
+        roles,
+        rounds,
+        harnessSteps,
+        unplannedFaults,
+        servers,
+        finalServers,
+        rateMeasured,
+        totalLoad,
+        null);
   }
 
   /** Returns whether a step of the fault may have reached the system under test. */

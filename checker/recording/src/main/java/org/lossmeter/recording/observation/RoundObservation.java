@@ -1,5 +1,6 @@
 package org.lossmeter.recording.observation;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * @param promotion the first counters after the last promotion or restart of a primary, or after
  *     {@code effectsEndMillis} if there was none
  * @param end the last counters before the read
+ * @param read the read of the settled primary, which may be the final read in the last round
+ * @param intermediateReads the reads of primaries before the cluster settled, in order
+ * @param draw the variants, steps and targets that the round drew from the seed; no rule reads it
  */
 public record RoundObservation(
     List<StepObservation> steps,
@@ -26,9 +30,35 @@ public record RoundObservation(
     @Nullable LoadObservation faultStart,
     @Nullable LoadObservation promotion,
     @Nullable LoadObservation end,
-    @Nullable ReadObservation read) {
+    @Nullable ReadObservation read,
+    List<ReadObservation> intermediateReads,
+    @Nullable JsonNode draw) {
   public RoundObservation {
     steps = List.copyOf(steps);
+    intermediateReads = List.copyOf(intermediateReads);
+  }
+
+  /** Creates a round without a draw or intermediate reads. */
+  public RoundObservation(
+      List<StepObservation> steps,
+      boolean completed,
+      @Nullable Long effectsEndMillis,
+      @Nullable LoadObservation windowStart,
+      @Nullable LoadObservation faultStart,
+      @Nullable LoadObservation promotion,
+      @Nullable LoadObservation end,
+      @Nullable ReadObservation read) {
+    this(
+        steps,
+        completed,
+        effectsEndMillis,
+        windowStart,
+        faultStart,
+        promotion,
+        end,
+        read,
+        List.of(),
+        null);
   }
 
   public Optional<StepObservation> findFirstInjection() {

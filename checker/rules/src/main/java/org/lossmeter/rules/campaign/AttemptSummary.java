@@ -4,9 +4,9 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.rules.trial.Counts;
-import org.lossmeter.rules.trial.LossBounds;
 import org.lossmeter.rules.trial.Verdict;
 
 /**

@@ -2,7 +2,7 @@ package org.lossmeter.rules.campaign;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import org.jspecify.annotations.Nullable;
-import org.lossmeter.rules.trial.LossBounds;
+import org.lossmeter.recording.LossBounds;
 
 /**
  * The evidence for one profile and fault, under identical settings, servers and build.

@@ -1,5 +1,7 @@
 package org.lossmeter.rules.trial;
 
+import org.lossmeter.recording.LossBounds;
+
 /**
  * Every issued write, counted once by its outcome in the ledger and its presence on the new
  * primary. Present means in the state, and absent means not in the state. The constructor checks

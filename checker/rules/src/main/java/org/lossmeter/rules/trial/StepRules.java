@@ -69,7 +69,9 @@ final class StepRules {
       case "external" ->
           assessTargets(
               step, "targets with an observed change", target -> hasChanged(step, target) ? 1 : 0);
-      case "link-stall", "link-delay" -> assessLinks(step, "bytes held");
+      case "load-burst" ->
+          createEvidence(step, "extra writes offered", countEffect(step, "clients"), List.of());
+      case "link-stall", "link-delay", "link-limit" -> assessLinks(step, "bytes held");
       case "link-reset" -> assessLinks(step, "connections reset");
       case "disk-stall", "disk-delay", "disk-full" ->
           assessTargets(step, "disk operations affected", target -> countEffect(step, target));
@@ -146,7 +148,7 @@ final class StepRules {
 
   /** Workers and replicas talk to the primary, and the failover manager to every node. */
   private boolean carriesTraffic(StepObservation step, String process, String node) {
-    return process.equals(MANAGER)
+    return process.startsWith(MANAGER)
         ? history.hasNode(node)
         : isPrimary(step, node) && (isWorker(process) || history.hasNode(process));
   }

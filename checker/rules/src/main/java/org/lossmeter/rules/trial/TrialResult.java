@@ -7,6 +7,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Json;
 import org.lossmeter.recording.Invalidity;
+import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.TrialRecord;
 

@@ -17,6 +17,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.recording.CorruptRow;
 import org.lossmeter.recording.IdentityRange;
 import org.lossmeter.recording.IdentitySet;
+import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Recording;

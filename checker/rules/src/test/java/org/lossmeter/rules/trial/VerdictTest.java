@@ -15,6 +15,7 @@ import org.lossmeter.recording.FailoverEvidence;
 import org.lossmeter.recording.FaultEvidence;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.LoadEvidence;
+import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.SealEvidence;

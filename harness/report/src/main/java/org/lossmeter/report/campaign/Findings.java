@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.report.Finding;
 import org.lossmeter.report.view.Phrases;
@@ -16,7 +17,6 @@ import org.lossmeter.report.view.ProfileView;
 import org.lossmeter.rules.campaign.AttemptSummary;
 import org.lossmeter.rules.campaign.Objection;
 import org.lossmeter.rules.campaign.ProfileSummary;
-import org.lossmeter.rules.trial.LossBounds;
 import org.lossmeter.rules.trial.Verdict;
 
 /** Words the objections to zero loss. */

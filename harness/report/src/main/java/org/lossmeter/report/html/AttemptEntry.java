@@ -6,12 +6,12 @@ import java.net.URLEncoder;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import org.lossmeter.recording.LossBounds;
 import org.lossmeter.report.CampaignResult;
 import org.lossmeter.report.TrialFiles;
 import org.lossmeter.rules.campaign.AttemptSummary;
 import org.lossmeter.rules.campaign.CampaignRules;
 import org.lossmeter.rules.campaign.TrialSummary;
-import org.lossmeter.rules.trial.LossBounds;
 import org.lossmeter.rules.trial.Verdict;
 
 /** An attempt with the planned trial that it belongs to. */

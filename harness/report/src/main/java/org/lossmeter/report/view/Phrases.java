@@ -8,12 +8,12 @@ import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.lossmeter.common.Numbers;
+import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.rules.campaign.CalibrationOutcome;
 import org.lossmeter.rules.campaign.CampaignRow;
 import org.lossmeter.rules.campaign.CampaignTotals;
 import org.lossmeter.rules.campaign.Expectation;
-import org.lossmeter.rules.trial.LossBounds;
 
 /** Wording and number formats shared by all report formats. */
 public final class Phrases {

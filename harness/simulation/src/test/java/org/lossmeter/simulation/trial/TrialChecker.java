@@ -7,7 +7,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
-import org.lossmeter.rules.trial.LossBounds;
+import org.lossmeter.recording.LossBounds;
 import org.lossmeter.rules.trial.Verdict;
 import org.lossmeter.settings.Action;
 import org.lossmeter.settings.FaultStep;
