@@ -1,6 +1,7 @@
 package org.lossmeter.adapter;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import org.lossmeter.settings.ProcessConfiguration;
 
 /**
@@ -17,6 +18,11 @@ public interface NodeLauncher {
    */
   default long cutPower(ProcessConfiguration node) throws IOException {
     throw new IOException("the adapter of " + node.name() + " cannot apply a power cut");
+  }
+
+  /** Returns the file that ends with the dead node's newest log records. */
+  default Path findLogFile(ProcessConfiguration node) throws IOException {
+    throw new IOException("the adapter of " + node.name() + " cannot damage the tail of a log");
   }
 
   default void setDiskStalled(ProcessConfiguration node, boolean stalled) throws IOException {

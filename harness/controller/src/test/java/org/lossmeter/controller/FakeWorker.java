@@ -35,6 +35,7 @@ final class FakeWorker implements WorkerApi {
   private final FakeCluster cluster;
   private final LoadSettings load;
   private final Map<String, Long> acknowledgedByNode = new TreeMap<>();
+  private final Map<String, CompletableFuture<Void>> nextAckByNode = new TreeMap<>();
   private WorkerStatus.State state = WorkerStatus.State.READY;
   private RateSchedule schedule = RateSchedule.UNCHANGED;
   private SlotCounters slots = SlotCounters.ZERO;
@@ -111,6 +112,11 @@ final class FakeWorker implements WorkerApi {
     return getStatus();
   }
 
+  @Override
+  public CompletableFuture<Void> awaitAck(String node) {
+    return nextAckByNode.computeIfAbsent(node, key -> new CompletableFuture<>());
+  }
+
   private void handleTick() {
     if (state != WorkerStatus.State.RUNNING) {
       return;
@@ -123,6 +129,11 @@ final class FakeWorker implements WorkerApi {
     long sentCount =
         cluster.findPrimary().isEmpty() ? 0 : Math.min(offeredCount, capacity * TICK_MILLIS / 1000);
     cluster.findPrimary().ifPresent(node -> acknowledgedByNode.merge(node, sentCount, Long::sum));
+    cluster
+        .findPrimary()
+        .filter(node -> sentCount > 0)
+        .map(nextAckByNode::remove)
+        .ifPresent(ack -> ack.complete(null));
     slots =
         slots.add(
             new SlotCounters(

@@ -18,6 +18,9 @@ public interface WorkerApi {
    */
   CompletableFuture<Void> setRateSchedule(RateSchedule schedule);
 
+  /** Completes when a client next receives an ack from {@code node}. */
+  CompletableFuture<Void> awaitAck(String node);
+
   /**
    * Notes each client's last sequence number that reached its socket. The load does not pause.
    * Returns the counters at that instant.

@@ -9,17 +9,19 @@ public enum Action implements Labeled {
   WIPE,
   LINK_STALL,
   LINK_DELAY,
+  LINK_LIMIT,
   LINK_RESET,
   DISK_STALL,
   DISK_DELAY,
   DISK_FULL,
   APPLY_STALL,
+  LOAD_BURST,
   SWITCHOVER,
   WAIT,
   HEAL,
   EXTERNAL;
 
   public boolean isLinkFault() {
-    return this == LINK_STALL || this == LINK_DELAY || this == LINK_RESET;
+    return this == LINK_STALL || this == LINK_DELAY || this == LINK_LIMIT || this == LINK_RESET;
   }
 }

@@ -8,6 +8,10 @@ import org.jspecify.annotations.Nullable;
  * One primitive of a fault, with its targets still unbound.
  *
  * @param unless the step is skipped if the latest wait for this condition saw it
+ * @param offset the time between the {@code trigger} and the injection
+ * @param bandwidth the bytes per second that each connection of a limited link carries
+ * @param factor the multiple of the load's rate during a burst
+ * @param bytes the distance of a log's damage from its end
  */
 public record FaultStep(
     Action action,
@@ -22,7 +26,12 @@ public record FaultStep(
     boolean autoRestart,
     WipeMode wipe,
     @Nullable String hook,
-    @Nullable WaitCondition unless) {
+    @Nullable WaitCondition unless,
+    @Nullable Trigger trigger,
+    @Nullable Duration offset,
+    @Nullable Integer bandwidth,
+    @Nullable Integer factor,
+    @Nullable Integer bytes) {
   /** Returns a step with default values and no targets. */
   public static FaultStep of(Action action) {
     return new FaultStep(
@@ -37,6 +46,11 @@ public record FaultStep(
         null,
         true,
         WipeMode.EMPTY,
+        null,
+        null,
+        null,
+        null,
+        null,
         null,
         null);
   }
@@ -55,6 +69,16 @@ public record FaultStep(
         autoRestart,
         wipe,
         hook,
-        unless);
+        unless,
+        trigger,
+        offset,
+        bandwidth,
+        factor,
+        bytes);
+  }
+
+  /** Returns false for a step that only ends a failure. */
+  public boolean canCauseFailure() {
+    return action != Action.RESTART && signal != Signal.CONT;
   }
 }

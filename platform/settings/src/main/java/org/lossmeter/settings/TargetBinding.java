@@ -1,5 +1,6 @@
 package org.lossmeter.settings;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -7,14 +8,29 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.UsageException;
 
-/** Resolves the selectors in fault steps to process names, for the roles under one primary. */
+/** Resolves the selectors in the steps of one fault to process names. Not thread-safe. */
 public final class TargetBinding {
+  /** Followed by the name of an earlier step, this selects that step's targets. */
+  public static final String STEP_PREFIX = "targets-of:";
+
+  private final List<FaultStep> possibleSteps;
+
   private final Map<String, List<String>> namesBySelector = new LinkedHashMap<>();
   private final Map<String, Role> roles = new LinkedHashMap<>();
 
   public TargetBinding(TrialSettings settings, String primary) {
+    this(settings, primary, settings.seed());
+  }
+
+  /**
+   * {@code primary} is the primary before the first step, and {@code targetSeed} orders the
+   * replicas.
+   */
+  public TargetBinding(TrialSettings settings, String primary, long targetSeed) {
+    possibleSteps = settings.fault().steps();
     for (Role role : Role.values()) {
       IntStream.rangeClosed(1, settings.countProcesses(role))
           .forEach(number -> roles.put(role.formatName(number), role));
@@ -23,10 +39,14 @@ public final class TargetBinding {
         listNames(Role.DATABASE).stream().filter(node -> !node.equals(primary)).toList();
     List<String> workers = listNames(Role.WORKER);
     // Drawn from the seed, so that a policy that prefers one node meets both cases.
-    int firstReplica = new SplittableRandom(settings.seed()).split().nextInt(2);
+    SplittableRandom random = new SplittableRandom(targetSeed).split();
+    List<String> unnumbered = new ArrayList<>(replicas);
+    for (int number = 1; number <= replicas.size(); number++) {
+      namesBySelector.put(
+          "replica-" + number, List.of(unnumbered.remove(random.nextInt(unnumbered.size()))));
+    }
     namesBySelector.put("primary", List.of(primary));
-    namesBySelector.put("replica-1", List.of(replicas.get(firstReplica)));
-    namesBySelector.put("replica-2", List.of(replicas.get(1 - firstReplica)));
+    setCurrentRoles(primary, replicas);
     namesBySelector.put("replicas", replicas);
     namesBySelector.put("databases", listNames(Role.DATABASE));
     namesBySelector.put(
@@ -50,6 +70,17 @@ public final class TargetBinding {
     namesBySelector.put("all", List.copyOf(roles.keySet()));
   }
 
+  /** Updates the selectors that follow a promotion. */
+  public void setCurrentRoles(String primary, List<String> replicas) {
+    namesBySelector.put("current-primary", List.of(primary));
+    namesBySelector.put("current-replicas", replicas);
+  }
+
+  /** Fixes what {@link #STEP_PREFIX} and the name of {@code step} select. */
+  public void recordTargets(FaultStep step, List<String> targets) {
+    namesBySelector.put(STEP_PREFIX + step.name(), targets);
+  }
+
   public List<String> resolveTargets(FaultStep step) {
     return resolveSelectors(step.targets()).toList();
   }
@@ -71,8 +102,7 @@ public final class TargetBinding {
     return selectors.stream()
         .flatMap(
             selector -> {
-              List<String> names =
-                  roles.containsKey(selector) ? List.of(selector) : namesBySelector.get(selector);
+              List<String> names = findNames(selector);
               if (names == null) {
                 throw new UsageException(
                     "selector \""
@@ -84,6 +114,17 @@ public final class TargetBinding {
               return names.stream();
             })
         .distinct();
+  }
+
+  private @Nullable List<String> findNames(String selector) {
+    if (selector.startsWith(STEP_PREFIX) && !namesBySelector.containsKey(selector)) {
+      return possibleSteps.stream()
+          .filter(step -> selector.equals(STEP_PREFIX + step.name()))
+          .findFirst()
+          .map(this::resolveTargets)
+          .orElse(null);
+    }
+    return roles.containsKey(selector) ? List.of(selector) : namesBySelector.get(selector);
   }
 
   private List<String> listNames(Role role) {

@@ -1,5 +1,6 @@
 package org.lossmeter.adapters.builtin;
 
+import java.nio.file.Path;
 import java.util.List;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.ClusterAdmin;
@@ -13,12 +14,14 @@ import org.lossmeter.adapters.resp.RespDialect;
 import org.lossmeter.adapters.resp.RespWriteClient;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.database.DatabaseNodeMain;
+import org.lossmeter.database.log.WriteAheadLog;
 import org.lossmeter.database.state.StateStore;
 import org.lossmeter.recording.ProbeCodec;
 import org.lossmeter.settings.DatabaseSettings;
 import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.PayloadSize;
+import org.lossmeter.settings.ProcessConfiguration;
 import org.lossmeter.settings.TimeoutAction;
 import org.lossmeter.settings.TrialSettings;
 
@@ -87,8 +90,17 @@ public final class BuiltinAdapter implements DatabaseAdapter {
 
   @Override
   public NodeLauncher createNodeLauncher() {
-    return configuration ->
-        new LaunchCommand.JavaMain(DatabaseNodeMain.class.getName(), HEAP_MIB, DIRECT_MIB);
+    return new NodeLauncher() {
+      @Override
+      public LaunchCommand prepareLaunch(ProcessConfiguration node) {
+        return new LaunchCommand.JavaMain(DatabaseNodeMain.class.getName(), HEAP_MIB, DIRECT_MIB);
+      }
+
+      @Override
+      public Path findLogFile(ProcessConfiguration node) {
+        return Path.of(node.dataDirectory(), WriteAheadLog.FILE_NAME);
+      }
+    };
   }
 
   @Override

@@ -4,10 +4,13 @@ import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.util.List;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.apache.commons.io.FileUtils;
+import org.lossmeter.adapter.NodeLauncher;
 import org.lossmeter.agent.process.ManagedProcess;
 import org.lossmeter.agent.process.ProcessFiles;
+import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.WipeMode;
 import org.lossmeter.storage.StorageControl;
 
@@ -24,7 +27,8 @@ final class DiskContents {
     return true;
   }
 
-  static boolean wipeDisk(ManagedProcess process, WipeMode mode, RandomGenerator random)
+  static boolean wipeDisk(
+      ManagedProcess process, FaultStep step, NodeLauncher launcher, RandomGenerator random)
       throws IOException {
     if (process.findRunning().isPresent()) {
       throw new IOException(
@@ -32,7 +36,29 @@ final class DiskContents {
               + process.getName()
               + " cannot be wiped while it runs; kill it with auto_restart: false first");
     }
-    return process.modifyFiles(directories -> replaceContent(directories, mode, random));
+    return process.modifyFiles(
+        directories ->
+            step.wipe().damagesLogTail()
+                ? damageTail(
+                    directories, launcher.findLogFile(process.getConfiguration()).toFile(), step)
+                : replaceContent(directories, step.wipe(), random));
+  }
+
+  private static boolean damageTail(ProcessFiles directories, File log, FaultStep step)
+      throws IOException {
+    if (log.length() == 0) {
+      return false;
+    }
+    new StorageControl(directories.runtimeDirectory()).clearSyncedLengths();
+    long position = Math.max(0, log.length() - Objects.requireNonNull(step.bytes()));
+    if (step.wipe() == WipeMode.CORRUPT_TAIL) {
+      invertByte(log, position);
+    } else {
+      try (RandomAccessFile content = new RandomAccessFile(log, "rw")) {
+        content.setLength(position);
+      }
+    }
+    return true;
   }
 
   private static boolean replaceContent(
@@ -54,6 +80,8 @@ final class DiskContents {
         FileUtils.cleanDirectory(data);
         FileUtils.copyDirectory(snapshot, data);
       }
+      case TORN_TAIL, CORRUPT_TAIL ->
+          throw new IllegalArgumentException("mode " + mode + " applies to one file");
       case CORRUPT -> {
         for (File file : files) {
           invertByte(file, random.nextLong(file.length()));

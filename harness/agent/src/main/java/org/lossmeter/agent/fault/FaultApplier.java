@@ -111,16 +111,18 @@ public final class FaultApplier {
       case SNAPSHOT -> applied.addEffect(applyToEach(targets, DiskContents::takeSnapshot));
       case WIPE ->
           applied.addEffect(
-              applyToEach(targets, process -> DiskContents.wipeDisk(process, step.wipe(), random)));
+              applyToEach(
+                  targets, process -> DiskContents.wipeDisk(process, step, nodeLauncher, random)));
       case LINK_STALL -> applyLinkRule(bound, LinkRule.Kind.STALL, applied);
       case LINK_DELAY -> applyLinkRule(bound, LinkRule.Kind.DELAY, applied);
+      case LINK_LIMIT -> applyLinkRule(bound, LinkRule.Kind.LIMIT, applied);
       case LINK_RESET -> applyLinkRule(bound, LinkRule.Kind.RESET, applied);
       case DISK_STALL, DISK_DELAY, DISK_FULL -> {
         for (ManagedProcess target : targets) {
           applied.addEffect(getDiskFaults(target).applyFault(step));
         }
       }
-      case APPLY_STALL, SWITCHOVER, WAIT, HEAL, EXTERNAL ->
+      case APPLY_STALL, LOAD_BURST, SWITCHOVER, WAIT, HEAL, EXTERNAL ->
           throw new IOException("an agent does not apply the action " + step.action().getLabel());
     }
   }

@@ -85,8 +85,9 @@ public final class LinkFaults {
     Set<String> targets = Set.of(target);
     Set<String> peers = Set.copyOf(bound.peers());
     Duration delay = Objects.requireNonNullElse(bound.step().delay(), Duration.ZERO);
-    LinkRule outbound = new LinkRule(id, targets, peers, kind, delay);
-    LinkRule inbound = new LinkRule(id, peers, targets, kind, delay);
+    int bandwidth = Objects.requireNonNullElse(bound.step().bandwidth(), 0);
+    LinkRule outbound = new LinkRule(id, targets, peers, kind, delay, bandwidth);
+    LinkRule inbound = new LinkRule(id, peers, targets, kind, delay, bandwidth);
     return switch (bound.step().direction()) {
       case OUTBOUND -> List.of(outbound);
       case INBOUND -> List.of(inbound);

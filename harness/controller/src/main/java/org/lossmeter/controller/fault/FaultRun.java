@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.common.Durations;
 import org.lossmeter.common.Failures;
 import org.lossmeter.control.BoundStep;
@@ -16,8 +17,10 @@ import org.lossmeter.controller.async.Futures;
 import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.settings.Action;
 import org.lossmeter.settings.FaultStep;
+import org.lossmeter.settings.RoundDraw;
 import org.lossmeter.settings.Signal;
 import org.lossmeter.settings.TargetBinding;
+import org.lossmeter.settings.Trigger;
 
 /** Runs the steps of one fault in order, ends their effects, and collects their observations. */
 public final class FaultRun {
@@ -30,6 +33,8 @@ public final class FaultRun {
   private final int leadingStepCount;
   private final StepWrapper wrapper;
   private final ReactionWatch reaction;
+  private final TriggerWatch triggers;
+  private final TargetBinding binding;
   private @Nullable StepRun lastInjection;
   private boolean lastWaitSawPromotion;
 
@@ -45,27 +50,16 @@ public final class FaultRun {
    * in the attempt.
    */
   public FaultRun(
-      TrialContext context,
-      String idPrefix,
-      List<FaultStep> faultSteps,
-      String primary,
-      StepWrapper wrapper) {
+      TrialContext context, String idPrefix, RoundDraw draw, String primary, StepWrapper wrapper) {
     this.context = context;
     this.idPrefix = idPrefix;
     this.wrapper = wrapper;
     this.reaction = new ReactionWatch(context);
-    TargetBinding binding = new TargetBinding(context.plan().settings(), primary);
+    this.triggers = new TriggerWatch(context, primary);
+    this.binding = new TargetBinding(context.plan().settings(), primary, draw.targetSeed());
     List<ApplyStall> activeStalls = new ArrayList<>();
-    for (FaultStep step : faultSteps) {
-      steps.add(
-          new StepRun(
-              context,
-              new BoundStep(
-                  idPrefix + steps.size() + "/",
-                  step,
-                  binding.resolveTargets(step),
-                  binding.resolvePeers(step)),
-              activeStalls));
+    for (FaultStep step : draw.steps()) {
+      steps.add(new StepRun(context, idPrefix + steps.size() + "/", step, binding, activeStalls));
     }
     this.leadingStepCount = (int) steps.stream().takeWhile(step -> !step.injectsFault()).count();
   }
@@ -92,7 +86,19 @@ public final class FaultRun {
 
   /** Completes once the ledger holds the intent to inject the first step. */
   public CompletableFuture<?> saveFirstIntent() {
-    return steps.get(leadingStepCount).saveIntent();
+    return saveIntent(steps.get(leadingStepCount));
+  }
+
+  private CompletableFuture<?> saveIntent(StepRun step) {
+    String primary = triggers.getCurrentPrimary();
+    binding.setCurrentRoles(
+        primary,
+        context.monitor().listStatuses().stream()
+            .filter(status -> !status.primary() && !status.node().equals(primary))
+            .map(NodeStatus::node)
+            .toList());
+    steps.subList(steps.indexOf(step), steps.size()).forEach(StepRun::bindTargets);
+    return step.saveIntent();
   }
 
   public long getFirstInjectionMillis() {
@@ -219,9 +225,25 @@ public final class FaultRun {
       step.skipStep();
       return Futures.createCompleted();
     }
-    return (step.injectsFault() ? prepareInjection(step) : Futures.createCompleted())
-        .thenCompose(unused -> wrapper.wrapInjection(step.getStep(), () -> injectStep(step)))
+    // Acks recur within milliseconds, so only the injection itself follows that trigger.
+    return awaitTrigger(step, TriggerWatch.hasRoleTrigger(step.getStep()))
+        .thenCompose(
+            unused -> step.injectsFault() ? prepareInjection(step) : Futures.createCompleted())
+        .thenCompose(
+            unused ->
+                wrapper.wrapInjection(
+                    step.getStep(),
+                    () ->
+                        awaitTrigger(step, step.getStep().trigger() == Trigger.ACK)
+                            .thenCompose(fired -> injectStep(step))))
         .thenRun(() -> {});
+  }
+
+  /** A step whose trigger does not fire still runs, because later steps may depend on it. */
+  private CompletableFuture<Void> awaitTrigger(StepRun step, boolean due) {
+    return due
+        ? triggers.awaitTrigger(step.getStep()).thenAccept(step::setTriggerFired)
+        : Futures.createCompleted();
   }
 
   /**
@@ -235,7 +257,7 @@ public final class FaultRun {
                     .timers()
                     .awaitReply(
                         CompletableFuture.allOf(
-                            step.hasBegun() ? Futures.createCompleted() : step.saveIntent(),
+                            step.hasBegun() ? Futures.createCompleted() : saveIntent(step),
                             context.monitor().probeReachableNodes()),
                         PREPARATION_TIMEOUT)
                     .exceptionally(failure -> null));

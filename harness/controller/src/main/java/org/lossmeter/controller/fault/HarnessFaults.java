@@ -12,6 +12,7 @@ import org.lossmeter.controller.log.LogKey;
 import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.settings.HarnessFault;
 import org.lossmeter.settings.Role;
+import org.lossmeter.settings.RoundDraw;
 import org.lossmeter.settings.TargetBinding;
 
 /** Runs the faults that are aimed at the harness, concurrently and at most once per attempt. */
@@ -47,7 +48,11 @@ public final class HarnessFaults {
       String idPrefix = "harness/" + faults.size() + "/";
       FaultRun run =
           new FaultRun(
-              context, idPrefix, fault.steps(), primary, (step, injection) -> injection.get());
+              context,
+              idPrefix,
+              RoundDraw.ofSteps(context.plan().settings(), fault.steps()),
+              primary,
+              (step, injection) -> injection.get());
       LogKey<Boolean> startKey = new LogKey<>(idPrefix + "start", Boolean.class);
       Duration offset = fault.at();
       boolean interrupted =

@@ -7,9 +7,7 @@ import org.lossmeter.controller.TrialContext;
 import org.lossmeter.controller.cluster.RoleMonitor;
 import org.lossmeter.controller.cluster.SettleCondition;
 import org.lossmeter.recording.observation.RoleObservation;
-import org.lossmeter.settings.Action;
 import org.lossmeter.settings.FaultStep;
-import org.lossmeter.settings.Signal;
 
 /**
  * Waits for the failover tool's reaction to the steps so far. An earlier promotion never satisfies
@@ -38,7 +36,7 @@ final class ReactionWatch {
 
   /** Records a step that was injected between {@code startMillis} and now. */
   void recordInjection(FaultStep step, long startMillis) {
-    if (step.action() != Action.RESTART && step.signal() != Signal.CONT) {
+    if (step.canCauseFailure()) {
       disruptionMillis = startMillis;
     }
     lastStepStartMillis = startMillis;

@@ -24,7 +24,7 @@ import org.lossmeter.settings.Role;
 import org.lossmeter.settings.Signal;
 
 /** Applies and reverts single fault steps through the agents. */
-final class StepInjector {
+public final class StepInjector {
   /** An agent that a real fault has cut off must not delay the next step for long. */
   private static final Duration APPLY_TIMEOUT = Duration.ofSeconds(5);
 
@@ -35,7 +35,7 @@ final class StepInjector {
   private final AgentGroup agents;
   private final Timers timers;
 
-  StepInjector(TrialContext context) {
+  public StepInjector(TrialContext context) {
     this.plan = context.plan();
     this.agents = context.agents();
     this.timers = context.timers();
@@ -61,7 +61,7 @@ final class StepInjector {
    * Ends the link, disk and SIGSTOP effects of every step whose ID starts with {@code idPrefix}.
    * Fails unless the agent of each of {@code processes} confirms it.
    */
-  CompletableFuture<Void> healProcesses(String idPrefix, Collection<String> processes) {
+  public CompletableFuture<Void> healProcesses(String idPrefix, Collection<String> processes) {
     return revertEffects(idPrefix)
         .thenCompose(
             confirmed -> {
@@ -96,7 +96,7 @@ final class StepInjector {
   }
 
   /** Restarts those of {@code processes} that are not running. */
-  CompletableFuture<Void> restoreProcesses(String id, List<String> processes) {
+  public CompletableFuture<Void> restoreProcesses(String id, List<String> processes) {
     return filterProcesses(processes, process -> !process.running())
         .thenCompose(
             dead -> applyStep(new BoundStep(id, FaultStep.of(Action.RESTART), dead, List.of())));

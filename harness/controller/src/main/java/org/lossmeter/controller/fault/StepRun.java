@@ -18,20 +18,26 @@ import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.settings.Action;
 import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.Signal;
+import org.lossmeter.settings.TargetBinding;
 
 /** One step of a fault: its injection, the life of its effect, and what was observed of it. */
 final class StepRun {
   private final TrialContext context;
   private final StepInjector injector;
-  private final BoundStep bound;
+  private final TargetBinding binding;
   private final FaultStep step;
-  private final List<ApplyStall> applyStalls;
+  private final List<ApplyStall> activeStalls;
+  private List<ApplyStall> applyStalls = List.of();
 
   /** The targets on which the step's effect may still last. */
   private final Set<String> affectedTargets = new TreeSet<>();
 
   private Map<String, ExternalStep.ProcessState> processesBefore = Map.of();
-  private List<StepEffect> externalEffects = List.of();
+  private BoundStep bound;
+  private boolean triggerFired = true;
+
+  /** The effects that no agent reports. */
+  private List<StepEffect> observedEffects = List.of();
 
   /** Null until the step begins. */
   private StepObservation.@Nullable Status status;
@@ -41,12 +47,30 @@ final class StepRun {
   private @Nullable Long endMillis;
   private CompletableFuture<Void> expiry = Futures.createCompleted();
 
-  StepRun(TrialContext context, BoundStep bound, List<ApplyStall> activeStalls) {
+  StepRun(
+      TrialContext context,
+      String id,
+      FaultStep step,
+      TargetBinding binding,
+      List<ApplyStall> activeStalls) {
     this.context = context;
     this.injector = new StepInjector(context);
-    this.bound = bound;
-    this.step = bound.step();
-    this.applyStalls =
+    this.binding = binding;
+    this.step = step;
+    this.activeStalls = activeStalls;
+    this.bound = new BoundStep(id, step, List.of(), List.of());
+    bindTargets();
+  }
+
+  /** Resolves the selectors under the current roles. The step must not have begun. */
+  void bindTargets() {
+    setTargets(binding.resolveTargets(step), binding.resolvePeers(step));
+  }
+
+  private void setTargets(List<String> targets, List<String> peers) {
+    bound = new BoundStep(bound.id(), step, targets, peers);
+    binding.recordTargets(step, targets);
+    applyStalls =
         step.action() == Action.APPLY_STALL
             ? bound.targets().stream()
                 .map(node -> new ApplyStall(context, node, activeStalls))
@@ -107,12 +131,14 @@ final class StepRun {
 
   /** Adopts what an earlier controller saved of the step. */
   void recoverState() {
+    bindTargets();
     context
         .log()
         .findRecovered(createKey("end"))
         .or(() -> context.log().findRecovered(createKey("start")))
         .ifPresent(
             saved -> {
+              setTargets(saved.targets(), saved.peers());
               status = saved.status();
               detail = saved.detail();
               startMillis = saved.startMillis();
@@ -121,6 +147,10 @@ final class StepRun {
                 affectedTargets.addAll(bound.targets());
               }
             });
+  }
+
+  void setTriggerFired(boolean fired) {
+    triggerFired = fired;
   }
 
   void markStart() {
@@ -134,8 +164,8 @@ final class StepRun {
   }
 
   void recordResult(StepObservation.Status result, String resultDetail) {
-    status = result;
-    detail = resultDetail;
+    status = triggerFired ? result : StepObservation.Status.UNCONFIRMED;
+    detail = triggerFired ? resultDetail : "its trigger did not fire within failover.deadline";
     Duration duration = step.duration();
     if (!isEffectActive()) {
       endMillis = context.clock().getMillis();
@@ -162,8 +192,25 @@ final class StepRun {
           ExternalStep.observeProcesses(context, bound)
               .thenAccept(states -> processesBefore = states)
               .thenCompose(unused -> ExternalStep.runStep(context, bound));
+      case LOAD_BURST -> startBurst();
       default -> injector.applyStep(bound);
     };
+  }
+
+  /** The workers end a burst by themselves, also without a controller. */
+  private CompletableFuture<Void> startBurst() {
+    expiry =
+        context
+            .workers()
+            .runBurst(
+                Objects.requireNonNull(step.factor()), Objects.requireNonNull(step.duration()))
+            .thenAccept(
+                writeCount -> {
+                  observedEffects =
+                      List.of(StepEffect.ofProcess("clients", Math.max(0, writeCount)));
+                  endMillis = context.clock().getMillis();
+                });
+    return Futures.createCompleted();
   }
 
   /**
@@ -178,7 +225,7 @@ final class StepRun {
         : ExternalStep.observeProcesses(context, bound)
             .thenAccept(
                 after ->
-                    externalEffects =
+                    observedEffects =
                         after.entrySet().stream()
                             .filter(state -> before.containsKey(state.getKey()))
                             .map(
@@ -211,10 +258,18 @@ final class StepRun {
 
   boolean hasLastingEffect() {
     return switch (step.action()) {
-      case LINK_STALL, LINK_DELAY, LINK_RESET, DISK_STALL, DISK_DELAY, DISK_FULL, APPLY_STALL ->
+      case LINK_STALL,
+          LINK_DELAY,
+          LINK_LIMIT,
+          LINK_RESET,
+          DISK_STALL,
+          DISK_DELAY,
+          DISK_FULL,
+          APPLY_STALL ->
           true;
       case SIGNAL -> step.signal() == Signal.STOP;
-      case POWER_CUT, RESTART, SNAPSHOT, WIPE, SWITCHOVER, WAIT, HEAL, EXTERNAL -> false;
+      case POWER_CUT, RESTART, SNAPSHOT, WIPE, LOAD_BURST, SWITCHOVER, WAIT, HEAL, EXTERNAL ->
+          false;
     };
   }
 
@@ -222,8 +277,8 @@ final class StepRun {
   CompletableFuture<StepObservation> collectObservation() {
     CompletableFuture<List<StepEffect>> effects =
         switch (step.action()) {
-          case WAIT, HEAL, SWITCHOVER, EXTERNAL ->
-              CompletableFuture.completedFuture(externalEffects);
+          case WAIT, HEAL, LOAD_BURST, SWITCHOVER, EXTERNAL ->
+              CompletableFuture.completedFuture(observedEffects);
           case APPLY_STALL ->
               CompletableFuture.completedFuture(
                   applyStalls.stream().map(ApplyStall::getEffect).toList());

@@ -99,7 +99,7 @@ public final class WorkerGroup {
               schedule =
                   replies.values().stream()
                       .map(WorkerStatus::rateSchedule)
-                      .max(Comparator.comparingInt(known -> known.changes().size()))
+                      .max(Comparator.comparingInt(RateSchedule::countRevisions))
                       .orElse(schedule);
               // A clock ahead of any worker's would count slots as due that the worker never
               // missed.
@@ -135,12 +135,44 @@ public final class WorkerGroup {
     return schedule;
   }
 
+  /** Ignores a schedule that is older than the current one. */
   void setSchedule(RateSchedule newSchedule) {
+    if (newSchedule.countRevisions() < schedule.countRevisions()) {
+      return;
+    }
     boolean changed = !schedule.equals(newSchedule);
     schedule = newSchedule;
     if (changed && running) {
       startWorkers(workers.keySet(), clock::getMillis);
     }
+  }
+
+  /**
+   * Multiplies the rate by {@code factor} for {@code duration}. Then returns a lower bound of the
+   * additional writes that the workers offered.
+   */
+  public CompletableFuture<Long> runBurst(int factor, Duration duration) {
+    CompletableFuture<LoadObservation> start = observeLoad();
+    long startMillis = clock.getMillis();
+    RateSchedule steady = new RateSchedule(schedule.changes(), null);
+    setSchedule(schedule.withBurst(load, startMillis, startMillis + duration.toMillis(), factor));
+    return timers
+        .awaitDelay(duration)
+        .thenCompose(unused -> observeLoad())
+        .thenCombine(
+            start,
+            (after, before) ->
+                after.countOffered()
+                    - before.countOffered()
+                    - (countSlots(steady, clock.getMillis())
+                        - countSlots(steady, before.millis())));
+  }
+
+  /** Completes when any client next receives an ack from {@code node}. */
+  public CompletableFuture<Void> awaitAck(String node) {
+    CompletableFuture<Void> firstAck = new CompletableFuture<>();
+    workers.values().forEach(worker -> worker.awaitAck(node).thenAccept(firstAck::complete));
+    return firstAck;
   }
 
   /** Makes every later observation count from {@code newBaseline}. */
@@ -251,7 +283,11 @@ public final class WorkerGroup {
   }
 
   private long countDueSlots(long millis) {
-    return (long) schedule.computeSlotsThrough(load, TimeUnit.MILLISECONDS.toNanos(millis));
+    return countSlots(schedule, millis);
+  }
+
+  private long countSlots(RateSchedule rates, long millis) {
+    return (long) rates.computeSlotsThrough(load, TimeUnit.MILLISECONDS.toNanos(millis));
   }
 
   private CompletableFuture<Map<String, WorkerStatus>> requestStatuses(

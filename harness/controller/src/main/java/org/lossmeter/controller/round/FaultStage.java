@@ -17,6 +17,7 @@ import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.recording.observation.UnplannedFault;
 import org.lossmeter.settings.FaultStep;
+import org.lossmeter.settings.RoundDraw;
 
 /**
  * The first part of a round: steady load, the markers, the fault's steps and the end of their
@@ -54,7 +55,7 @@ final class FaultStage {
         new FaultRun(
             context,
             idPrefix,
-            context.plan().settings().fault().steps(),
+            RoundDraw.drawRound(context.plan().settings(), 1),
             primary,
             this::injectBetweenMarkers);
     run.recoverSteps();

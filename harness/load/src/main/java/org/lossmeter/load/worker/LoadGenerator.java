@@ -84,11 +84,15 @@ final class LoadGenerator {
     return schedule;
   }
 
-  /** Applies {@code newSchedule} to the slots that are not due yet. */
+  /**
+   * Applies new rates to the slots that are not due yet. A late burst keeps all its slots, so that
+   * the count does not drift from the controller's.
+   */
   void setSchedule(RateSchedule newSchedule) {
     long previousCount = countSlots(elapsedMicros);
-    schedule = newSchedule;
+    schedule = new RateSchedule(newSchedule.changes(), schedule.burst());
     slotOffset += previousCount - countSlots(elapsedMicros);
+    schedule = newSchedule;
   }
 
   /**

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.HdrHistogram.Histogram;
 import org.agrona.collections.Object2LongCounterMap;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ final class OutcomeRecorder {
   private final Histogram writeMicros = new Histogram(SIGNIFICANT_DIGITS);
   private final Histogram commitMicros = new Histogram(SIGNIFICANT_DIGITS);
   private final Deque<OldestOutcome> uncommitted = new ArrayDeque<>();
+  private final Map<String, CompletableFuture<Void>> nextAckByNode = new HashMap<>();
   private long resolvedCount;
   private long stalledCount;
   private long lastTimedEntryIndex = -1;
@@ -41,11 +43,19 @@ final class OutcomeRecorder {
     if (outcome == Outcome.ACKNOWLEDGED) {
       acknowledgedByNode.incrementAndGet(node);
       writeMicros.recordValue(Math.max(0, nowMicros - sentMicros));
+      CompletableFuture<Void> nextAck = nextAckByNode.isEmpty() ? null : nextAckByNode.remove(node);
+      if (nextAck != null) {
+        nextAck.complete(null);
+      }
     }
     if (lastTimedEntryIndex != journal.getEntryCount()) {
       lastTimedEntryIndex = journal.getEntryCount();
       uncommitted.add(new OldestOutcome(lastTimedEntryIndex, nowMicros));
     }
+  }
+
+  CompletableFuture<Void> awaitAck(String node) {
+    return nextAckByNode.computeIfAbsent(node, key -> new CompletableFuture<>());
   }
 
   /** Counts a write that {@code conditions} left unanswered. */

@@ -159,13 +159,20 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
 
   @Override
   public CompletableFuture<Void> setRateSchedule(RateSchedule schedule) {
-    if (schedule.changes().size() >= generator.getSchedule().changes().size()
+    if (schedule.countRevisions() >= generator.getSchedule().countRevisions()
         && !schedule.equals(generator.getSchedule())) {
       sendDueWrites(readClockMicros());
+      if (!schedule.changes().equals(generator.getSchedule().changes())) {
+        recorder.resetWriteLatency();
+      }
       generator.setSchedule(schedule);
-      recorder.resetWriteLatency();
     }
     return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitAck(String node) {
+    return recorder.awaitAck(node);
   }
 
   @Override

@@ -37,6 +37,7 @@ final class SimulatedWorker implements WorkerApi {
   private final Map<String, Long> acknowledgedByNode = new TreeMap<>();
   private final Map<Outcome, Long> outcomeCounts = new EnumMap<>(Outcome.class);
   private final CompletableFuture<WorkerStatus> drained = new CompletableFuture<>();
+  private final Map<String, CompletableFuture<Void>> nextAckByNode = new TreeMap<>();
   private WorkerStatus.State state = WorkerStatus.State.CONNECTING;
   private RateSchedule schedule = RateSchedule.UNCHANGED;
   private long originNanos;
@@ -112,6 +113,11 @@ final class SimulatedWorker implements WorkerApi {
     return drained;
   }
 
+  @Override
+  public CompletableFuture<Void> awaitAck(String node) {
+    return nextAckByNode.computeIfAbsent(node, key -> new CompletableFuture<>());
+  }
+
   private void handleTick() {
     if (drained.isDone()) {
       return;
@@ -159,6 +165,9 @@ final class SimulatedWorker implements WorkerApi {
     outcomeCounts.merge(outcome, 1L, Long::sum);
     if (outcome == Outcome.ACKNOWLEDGED) {
       acknowledgedByNode.merge(node, 1L, Long::sum);
+      if (nextAckByNode.containsKey(node)) {
+        nextAckByNode.remove(node).complete(null);
+      }
     }
     unsentEntries.add(() -> ledger.recordOutcome(writeId, outcome, node));
   }

@@ -8,11 +8,16 @@ import org.lossmeter.network.LinkRule;
 /**
  * The combined effect of the rules on one direction of a link.
  *
+ * @param bytesPerSecond 0 without a limit
  * @param counters the affected count of each distinct rule ID
  */
 public record Impairment(
-    boolean stalled, boolean reset, long delayNanos, List<AtomicLong> counters) {
-  static final Impairment NONE = new Impairment(false, false, 0, List.of());
+    boolean stalled,
+    boolean reset,
+    long delayNanos,
+    int bytesPerSecond,
+    List<AtomicLong> counters) {
+  static final Impairment NONE = new Impairment(false, false, 0, 0, List.of());
 
   public static Impairment combineRules(
       List<LinkRule> rules, Function<String, AtomicLong> counterById) {
@@ -26,6 +31,11 @@ public record Impairment(
             .filter(rule -> rule.kind() == LinkRule.Kind.DELAY)
             .mapToLong(rule -> rule.delay().toNanos())
             .sum(),
+        rules.stream()
+            .filter(rule -> rule.kind() == LinkRule.Kind.LIMIT)
+            .mapToInt(LinkRule::bytesPerSecond)
+            .min()
+            .orElse(0),
         rules.stream().map(LinkRule::id).distinct().map(counterById).toList());
   }
 

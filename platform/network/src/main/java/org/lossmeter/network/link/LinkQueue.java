@@ -16,13 +16,18 @@ import org.jspecify.annotations.Nullable;
  * what was sent. Confined to the channel's event loop.
  */
 abstract class LinkQueue {
-  /** A stalled link accepts about as much as a TCP send buffer. */
+  /** A stalled or limited link accepts about as much as a TCP send buffer. */
   static final int STALL_LIMIT_BYTES = 1 << 20;
 
   /** A delayed link carries at most this much per delay, like a TCP window. */
   static final int DELAY_LIMIT_BYTES = 16 << 20;
 
   private static final int SEGMENT_OVERHEAD_BYTES = 96;
+
+  /** A limited link delivers at most the bytes of this interval at once. */
+  private static final long PACING_NANOS = 5_000_000;
+
+  private static final long NANOS_PER_SECOND = 1_000_000_000;
 
   /** Null {@code bytes} mark the end of the stream. */
   private record Segment(long arrivalNanos, @Nullable ByteBuf bytes) {}
@@ -33,12 +38,14 @@ abstract class LinkQueue {
   private Impairment impairment = Impairment.NONE;
   private @Nullable Future<?> timer;
   private long heldBytes;
+  private long nextDeliveryNanos;
   private boolean full;
   private boolean ended;
 
   LinkQueue(ChannelHandlerContext context, Duration latency) {
     this.context = context;
     this.latencyNanos = latency.toNanos();
+    this.nextDeliveryNanos = context.executor().ticker().nanoTime();
   }
 
   /** Passes {@code bytes} and their ownership to the receiver. */
@@ -121,13 +128,22 @@ abstract class LinkQueue {
     boolean delivered = false;
     boolean endReached = false;
     while (!impairment.stalled() && !segments.isEmpty()) {
-      long ageNanos = context.executor().ticker().nanoTime() - segments.element().arrivalNanos();
-      long remainingNanos = latencyNanos + impairment.delayNanos() - ageNanos;
+      long nowNanos = context.executor().ticker().nanoTime();
+      long ageNanos = nowNanos - segments.element().arrivalNanos();
+      long remainingNanos =
+          Math.max(latencyNanos + impairment.delayNanos() - ageNanos, nextDeliveryNanos - nowNanos);
       if (remainingNanos > 0) {
         startTimer(remainingNanos);
         break;
       }
-      ByteBuf bytes = segments.remove().bytes();
+      ByteBuf bytes = segments.element().bytes();
+      int length = bytes == null ? 0 : reserveBandwidth(bytes.readableBytes(), nowNanos);
+      if (bytes != null && length < bytes.readableBytes()) {
+        delivered = true;
+        deliverBytes(bytes.readBytes(length));
+        continue;
+      }
+      segments.remove();
       if (bytes == null) {
         endReached = true;
       } else {
@@ -145,8 +161,26 @@ abstract class LinkQueue {
     updateBackpressure();
   }
 
+  /**
+   * Returns how many of {@code length} bytes may be delivered now, and delays the next delivery by
+   * their time.
+   */
+  private int reserveBandwidth(int length, long nowNanos) {
+    int bytesPerSecond = impairment.bytesPerSecond();
+    if (bytesPerSecond == 0) {
+      return length;
+    }
+    long allowed = Math.min(length, Math.max(1, bytesPerSecond * PACING_NANOS / NANOS_PER_SECOND));
+    nextDeliveryNanos =
+        nowNanos
+            - Math.min(nowNanos - nextDeliveryNanos, PACING_NANOS)
+            + allowed * NANOS_PER_SECOND / bytesPerSecond;
+    return (int) allowed;
+  }
+
   private void updateBackpressure() {
-    boolean aboveLimit = heldBytes > (impairment.stalled() ? STALL_LIMIT_BYTES : DELAY_LIMIT_BYTES);
+    boolean congested = impairment.stalled() || impairment.bytesPerSecond() > 0;
+    boolean aboveLimit = heldBytes > (congested ? STALL_LIMIT_BYTES : DELAY_LIMIT_BYTES);
     if (aboveLimit != full) {
       full = aboveLimit;
       setBackpressure(aboveLimit);

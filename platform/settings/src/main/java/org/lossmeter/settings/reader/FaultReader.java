@@ -2,6 +2,7 @@ package org.lossmeter.settings.reader;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -9,12 +10,18 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.lossmeter.common.Durations;
+import org.lossmeter.common.Json;
 import org.lossmeter.recording.Marker;
+import org.lossmeter.settings.DatabaseSettings;
 import org.lossmeter.settings.Direction;
+import org.lossmeter.settings.FailoverSettings;
+import org.lossmeter.settings.FaultSchedule;
 import org.lossmeter.settings.FaultSettings;
-import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.HarnessFault;
+import org.lossmeter.settings.LoadSettings;
+import org.lossmeter.settings.ReplicationSettings;
 import org.lossmeter.settings.TrialSettings;
 import org.lossmeter.settings.yaml.Section;
 import org.lossmeter.settings.yaml.Value;
@@ -42,14 +49,29 @@ public final class FaultReader {
   private static final List<String> PRESET_PARAMETERS =
       List.of("fault.direction", "fault.duration");
 
-  private final StepReader stepReader;
+  private static final int MAX_ROUND_COUNT = 10_000;
+
+  private final List<SourcedStep> sourcedSteps = new ArrayList<>();
+  private final Set<Requirement> metRequirements;
   private final Map<String, String> derivedDurations;
   private final Map<Value, Duration> offsets = new LinkedHashMap<>();
   private final List<Value> concurrentHarnessFaults = new ArrayList<>();
 
-  FaultReader(StepReader stepReader, Map<String, String> derivedDurations) {
-    this.derivedDurations = derivedDurations;
-    this.stepReader = stepReader;
+  FaultReader(
+      DatabaseSettings database,
+      ReplicationSettings replication,
+      FailoverSettings failover,
+      LoadSettings load) {
+    this.derivedDurations = PresetTemplate.deriveDurations(database, replication, failover);
+    this.metRequirements =
+        Arrays.stream(Requirement.values())
+            .filter(requirement -> requirement.isMet(database, replication, failover))
+            .collect(Collectors.toSet());
+  }
+
+  /** Returns every possible step so far, for the checks that need the complete settings. */
+  List<SourcedStep> getSourcedSteps() {
+    return List.copyOf(sourcedSteps);
   }
 
   FaultSettings readFault(Section section) {
@@ -66,31 +88,62 @@ public final class FaultReader {
     String label = type.map(Value::asLabel).orElse(steps.isPresent() ? "custom" : PRESETS.get(0));
     boolean requiresFailover =
         section.getBoolean("fault.requires_failover", requiresFailover(label));
+    int count = section.getInt("fault.count", 1, 1, MAX_ROUND_COUNT);
+    Boolean varied = section.findValue("fault.varied").map(Value::asBoolean).orElse(null);
+    Integer replayRound =
+        section
+            .findValue("fault.replay_round")
+            .map(value -> value.asInt(1, MAX_ROUND_COUNT))
+            .orElse(null);
+    return new FaultSettings(
+        label,
+        readSchedule(label, section),
+        direction,
+        duration,
+        offset,
+        requiresFailover,
+        replayRound == null ? count : 1,
+        varied,
+        replayRound);
+  }
+
+  private FaultSchedule readSchedule(String label, Section section) {
+    Optional<Value> steps = section.findValue("fault.steps");
     if (!label.equals(NO_FAULT) && !PRESETS.contains(label)) {
       Value customSteps =
           steps.orElseThrow(
               () ->
-                  type.orElseThrow()
+                  section
+                      .findValue("fault.type")
+                      .orElseThrow()
                       .createMismatch(
                           "one of "
                               + String.join(", ", PRESETS)
                               + ", none, or any name together with fault.steps"));
       readParameters(label, name -> false, section);
-      List<FaultStep> resolvedSteps = stepReader.readSteps(customSteps, true);
-      if (resolvedSteps.isEmpty()) {
+      FaultSchedule schedule = readSteps(customSteps);
+      if (schedule.possibleSteps().isEmpty()) {
         throw customSteps.createError(
             "is empty; for a trial without a fault, set fault.type to none");
       }
-      return new FaultSettings(label, resolvedSteps, direction, duration, offset, requiresFailover);
+      return schedule;
     }
-    List<FaultStep> presetSteps = readPreset(label, section);
+    FaultSchedule presetSteps = readPreset(label, section);
     // The resolved settings in a recording state both the preset and its steps.
-    if (steps.isPresent() && !new StepReader().readSteps(steps.get(), true).equals(presetSteps)) {
+    if (steps.isPresent()
+        && !new ScheduleReader(metRequirements).readSchedule(steps.get()).equals(presetSteps)) {
       throw steps
           .get()
           .createError("differs from the preset " + label + "; give fault.type another name");
     }
-    return new FaultSettings(label, presetSteps, direction, duration, offset, requiresFailover);
+    return presetSteps;
+  }
+
+  private FaultSchedule readSteps(Value list) {
+    ScheduleReader reader = new ScheduleReader(metRequirements);
+    FaultSchedule schedule = reader.readSchedule(list);
+    sourcedSteps.addAll(reader.getSourcedSteps());
+    return schedule;
   }
 
   /**
@@ -101,6 +154,7 @@ public final class FaultReader {
   }
 
   HarnessFault readHarnessFault(Value value) {
+    ScheduleReader reader = new ScheduleReader(metRequirements);
     HarnessFault fault =
         value.asRecord(
             fields ->
@@ -110,7 +164,8 @@ public final class FaultReader {
                         .filter(offset -> !offset.isWord(Marker.REFERENCE_STEP))
                         .map(this::readOffset)
                         .orElse(null),
-                    stepReader.readSteps(fields.requireValue("steps", value), false)));
+                    reader.readHarnessSteps(fields.requireValue("steps", value))));
+    sourcedSteps.addAll(reader.getSourcedSteps());
     if (fault.steps().isEmpty()) {
       throw value.createError("has an entry without steps");
     }
@@ -144,18 +199,17 @@ public final class FaultReader {
     return offset;
   }
 
-  private List<FaultStep> readPreset(String preset, Section section) {
+  private FaultSchedule readPreset(String preset, Section section) {
     if (preset.equals(NO_FAULT)) {
       readParameters(preset, name -> false, section);
-      return List.of();
+      return FaultSchedule.of(Json.getMapper().createArrayNode());
     }
     PresetTemplate template = new PresetTemplate(preset);
     Map<String, String> variables = readParameters(preset, template::usesVariable, section);
     variables.putAll(derivedDurations);
-    return stepReader.readSteps(
+    return readSteps(
         YamlFile.parseText(
-            "fault.steps", "preset " + preset, template.substituteVariables(variables)),
-        true);
+            "fault.steps", "preset " + preset, template.substituteVariables(variables)));
   }
 
   /** Returns the parameters that are set, and refuses any that the fault does not use. */

@@ -81,7 +81,7 @@ public final class OverrideFormatter {
     ObjectNode defaults = Json.getMapper().valueToTree(FaultStep.of(Action.HEAL));
     defaults.remove("action");
     for (int index = 0; index < steps.size(); index++) {
-      defaults.put("name", StepReader.formatDefaultName(index));
+      defaults.put("name", ScheduleReader.formatDefaultName(index));
       steps.get(index).properties().removeAll(defaults.properties());
     }
   }

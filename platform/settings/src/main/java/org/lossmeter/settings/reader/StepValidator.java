@@ -37,6 +37,7 @@ final class StepValidator {
       if (index < settings.fault().steps().size()) {
         checkDatabaseStep(sourced, targets, peers);
         checkAttachedStep(sourced, targets, peers);
+        checkRepeatedStep(sourced);
       } else {
         checkHarnessStep(sourced, targets);
       }
@@ -65,10 +66,19 @@ final class StepValidator {
     boolean applicable =
         action.isLinkFault()
             ? !(containsRole(targets, Role.DATABASE) && containsRole(peers, Role.DATABASE))
-            : action == Action.EXTERNAL || action == Action.WAIT || action == Action.HEAL;
+            : Set.of(Action.EXTERNAL, Action.WAIT, Action.HEAL, Action.LOAD_BURST).contains(action);
     if (settings.database().cluster() != null && !applicable) {
       throw sourced.createError(
-          "with database.cluster, only external, wait and heal steps and faults of the clients' links are supported");
+          "with database.cluster, only external, wait and heal steps, load bursts and faults of the clients' links are supported");
+    }
+  }
+
+  private void checkRepeatedStep(SourcedStep sourced) {
+    if (settings.fault().count() > 1
+        && sourced.step().action() == Action.EXTERNAL
+        && sourced.step().hook() == null) {
+      throw sourced.createError(
+          "an operator confirms a step once, so with fault.count above 1 it needs a hook");
     }
   }
 
@@ -96,7 +106,7 @@ final class StepValidator {
     if (action.isLinkFault() && peers.isEmpty()) {
       throw sourced.createError("peers " + step.peers() + " match no process besides the targets");
     }
-    if (action == Action.APPLY_STALL
+    if ((action == Action.APPLY_STALL || step.wipe().damagesLogTail())
         && targets.stream().anyMatch(target -> binding.getRole(target) != Role.DATABASE)) {
       throw sourced.createError("every target must be a database node");
     }

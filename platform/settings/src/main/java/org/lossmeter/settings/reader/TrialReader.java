@@ -38,14 +38,12 @@ public final class TrialReader {
   /** The default load is sized for {@code cores}. */
   public static TrialSettings readSettings(SettingsLayer layer, int cores, long defaultSeed) {
     Section section = layer.toSection();
-    StepReader stepReader = new StepReader();
+
     DatabaseSettings database = readDatabase(section);
     LoadSettings load = readLoad(section, cores, database);
     ReplicationSettings replication = readReplication(section);
     FailoverSettings failover = readFailover(section, database);
-    FaultReader faultReader =
-        new FaultReader(
-            stepReader, PresetTemplate.deriveDurations(database, replication, failover));
+    FaultReader faultReader = new FaultReader(database, replication, failover, load);
     TrialSettings settings =
         new TrialSettings(
             section
@@ -67,7 +65,7 @@ public final class TrialReader {
     section.refuseUnknownNames();
     checkAttachment(section, settings);
     faultReader.checkOffsets(settings);
-    new StepValidator(settings, stepReader.getSourcedSteps()).checkSteps();
+    new StepValidator(settings, faultReader.getSourcedSteps()).checkSteps();
     return settings;
   }
 
@@ -104,6 +102,10 @@ public final class TrialReader {
     if (settings.failover().manager() != ManagerKind.EXTERNAL) {
       throw cluster.createError(
           "needs failover.manager: external, because lossmeter changes no role in an attached cluster");
+    }
+    if (settings.fault().count() > 1) {
+      throw cluster.createError(
+          "needs fault.count: 1, because lossmeter does not restore an attached cluster");
     }
     if (!settings.database().settings().isEmpty()) {
       throw cluster.createError(

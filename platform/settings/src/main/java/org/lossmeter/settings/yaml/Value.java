@@ -14,6 +14,7 @@ import org.lossmeter.common.Durations;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.settings.Labeled;
+import org.yaml.snakeyaml.DumperOptions.ScalarStyle;
 import org.yaml.snakeyaml.nodes.MappingNode;
 import org.yaml.snakeyaml.nodes.Node;
 import org.yaml.snakeyaml.nodes.NodeTuple;
@@ -39,6 +40,14 @@ public record Value(String name, String source, Node node) {
             : source + ", line " + (node.getStartMark().getLine() + 1);
     return new UsageException(
         location + ": " + (name.isEmpty() ? "the file" : name) + " " + problem);
+  }
+
+  /** Returns a scalar with this value's name and location. */
+  public Value withText(String text) {
+    return new Value(
+        name,
+        source,
+        new ScalarNode(Tag.STR, text, node.getStartMark(), node.getEndMark(), ScalarStyle.PLAIN));
   }
 
   public boolean isMapping() {

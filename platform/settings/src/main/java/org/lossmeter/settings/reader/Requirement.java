@@ -1,0 +1,31 @@
+package org.lossmeter.settings.reader;
+
+import org.lossmeter.settings.AckPoint;
+import org.lossmeter.settings.DatabaseSettings;
+import org.lossmeter.settings.FailoverSettings;
+import org.lossmeter.settings.Labeled;
+import org.lossmeter.settings.ManagerKind;
+import org.lossmeter.settings.ReplicationMode;
+import org.lossmeter.settings.ReplicationSettings;
+
+/** A property of the trial without which a variant of a schedule is never drawn. */
+enum Requirement implements Labeled {
+  BUILTIN_DATABASE,
+  BUILTIN_MANAGER,
+  SEVERAL_REPLICAS,
+  /** Every ack follows an fsync, so a slow disk takes effect at once. */
+  FSYNC_BEFORE_ACK,
+  /** The primary acknowledges writes while one replica is unreachable. */
+  SPARE_REPLICA;
+
+  boolean isMet(
+      DatabaseSettings database, ReplicationSettings replication, FailoverSettings failover) {
+    return switch (this) {
+      case BUILTIN_DATABASE -> database.type().equals(DatabaseSettings.BUILTIN_TYPE);
+      case BUILTIN_MANAGER -> failover.manager() == ManagerKind.BUILTIN;
+      case SEVERAL_REPLICAS -> database.nodes() > 2;
+      case FSYNC_BEFORE_ACK -> replication.ackPoint() == AckPoint.FSYNC;
+      case SPARE_REPLICA -> database.nodes() > 2 && replication.mode() != ReplicationMode.SYNC;
+    };
+  }
+}
