@@ -1,6 +1,8 @@
 package org.lossmeter.adapter;
 
+import java.io.IOException;
 import org.lossmeter.settings.ProcessConfiguration;
+import org.slf4j.LoggerFactory;
 
 /**
  * The arguments of {@link NodeLauncher#restoreNode}.
@@ -14,4 +16,11 @@ public record RestoreRequest(
     ProcessConfiguration node,
     NodeProcess process,
     String primary,
-    String cursor) {}
+    String cursor) {
+  /** Kills the node, which cannot be repaired because of {@code cause}, and logs that. */
+  public void stopForRebuild(IOException cause) throws IOException {
+    LoggerFactory.getLogger(RestoreRequest.class)
+        .info("Rebuilding {} from {}: {}", node.name(), primary, cause.getMessage());
+    process.killProcess();
+  }
+}

@@ -141,6 +141,7 @@ public final class FailoverStateMachine {
   private void recordStatus(NodeCommand command, NodeStatus status) {
     currentStatuses.put(command.node(), status);
     cluster.recordStatus(status);
+    votingRule.recordStatus(status);
     if (election != null && election.isSupersededBy(status)) {
       startElection(election.getCause());
     } else if (election != null) {
@@ -191,7 +192,8 @@ public final class FailoverStateMachine {
 
   private void startElection(FailoverCause cause) {
     election =
-        new Election(cluster.allocateTerm(), cause, nodes, settings, cluster.getLatestPrimary());
+        new Election(
+            cluster.allocateTerm(), cause, nodes, settings, cluster.getLatestPrimary(), votingRule);
   }
 
   private void advanceElection(Election current) {
@@ -239,6 +241,7 @@ public final class FailoverStateMachine {
     }
     for (String node : nodes) {
       if (!node.equals(primary.getNode()) && needsRepoint(node, primary)) {
+        cluster.recordFollower(node);
         repointAttempts.put(node, new RepointAttempt(primary.getTerm(), clock.getNanos()));
         sendCommand(new NodeCommand.Repoint(node, primary.getTerm(), primary.getNode()));
       }

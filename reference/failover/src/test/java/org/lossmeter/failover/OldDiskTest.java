@@ -77,6 +77,20 @@ class OldDiskTest {
   }
 
   @Test
+  void waitsForOldPrimaryUnderAsyncWhenAReplicaIsBehindItsLastProbe() {
+    cluster = new FakeCluster("replication.mode=async");
+    restartOnlyReplicas();
+    cluster.firstReplica.received = new Position(1, 50);
+    cluster.firstReplica.synced = cluster.firstReplica.received;
+    assertNoPromotion();
+
+    restartNode(cluster.oldPrimary);
+    cluster.advanceSeconds(1);
+
+    assertThat(cluster.secondReplica.primary).isTrue();
+  }
+
+  @Test
   void waitsWhenBothHoldersOfAWriteMayHaveEmptyDisks() {
     restartWithEmptyDisk(cluster.oldPrimary);
     restartWithEmptyDisk(cluster.firstReplica);

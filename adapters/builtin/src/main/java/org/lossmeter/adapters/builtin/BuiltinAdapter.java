@@ -1,11 +1,9 @@
 package org.lossmeter.adapters.builtin;
 
-import java.nio.file.Path;
 import java.util.List;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.ClusterAdmin;
 import org.lossmeter.adapter.DatabaseAdapter;
-import org.lossmeter.adapter.LaunchCommand;
 import org.lossmeter.adapter.NodeLauncher;
 import org.lossmeter.adapter.ResourceEstimate;
 import org.lossmeter.adapter.RowReader;
@@ -13,15 +11,12 @@ import org.lossmeter.adapter.WriteClient;
 import org.lossmeter.adapters.resp.RespDialect;
 import org.lossmeter.adapters.resp.RespWriteClient;
 import org.lossmeter.common.UsageException;
-import org.lossmeter.database.DatabaseNodeMain;
-import org.lossmeter.database.log.WriteAheadLog;
 import org.lossmeter.database.state.StateStore;
 import org.lossmeter.recording.ProbeCodec;
 import org.lossmeter.settings.DatabaseSettings;
 import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.PayloadSize;
-import org.lossmeter.settings.ProcessConfiguration;
 import org.lossmeter.settings.TimeoutAction;
 import org.lossmeter.settings.TrialSettings;
 
@@ -30,8 +25,6 @@ public final class BuiltinAdapter implements DatabaseAdapter {
   /** The client name of load connections, by which the final read ends them. */
   static final String LOAD_CLIENT_NAME = "lossmeter-load";
 
-  private static final int HEAP_MIB = 512;
-  private static final int DIRECT_MIB = 256;
   private static final long RESIDENT_BYTES = 256L << 20;
   private static final double IDLE_CORES = 0.05;
 
@@ -90,17 +83,7 @@ public final class BuiltinAdapter implements DatabaseAdapter {
 
   @Override
   public NodeLauncher createNodeLauncher() {
-    return new NodeLauncher() {
-      @Override
-      public LaunchCommand prepareLaunch(ProcessConfiguration node) {
-        return new LaunchCommand.JavaMain(DatabaseNodeMain.class.getName(), HEAP_MIB, DIRECT_MIB);
-      }
-
-      @Override
-      public Path findLogFile(ProcessConfiguration node) {
-        return Path.of(node.dataDirectory(), WriteAheadLog.FILE_NAME);
-      }
-    };
+    return new BuiltinLauncher();
   }
 
   @Override

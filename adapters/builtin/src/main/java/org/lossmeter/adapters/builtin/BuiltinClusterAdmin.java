@@ -10,12 +10,14 @@ import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.ClusterAdmin;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapters.ClusterBootstrap;
+import org.lossmeter.adapters.ReplicaCatchUp;
 import org.lossmeter.common.Json;
 import org.lossmeter.common.Polling;
 import org.lossmeter.database.protocol.Command;
 import org.lossmeter.database.replication.NodeReport;
 import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.settings.DatabaseSettings;
+import org.lossmeter.settings.FailoverSettings;
 import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.ReplicationMode;
 import org.lossmeter.settings.Role;
@@ -28,6 +30,7 @@ final class BuiltinClusterAdmin implements ClusterAdmin {
   private final ConnectionPool pool;
   private final List<String> nodes;
   private final ReplicationMode requestedMode;
+  private final FailoverSettings failover;
 
   /** Follows the detection timeout, so that a probe does not discard a reply that is in time. */
   private final Duration statusTimeout;
@@ -36,7 +39,8 @@ final class BuiltinClusterAdmin implements ClusterAdmin {
     pool = new ConnectionPool(context);
     nodes = context.plan().getProcesses(Role.DATABASE).stream().map(ProcessPlan::name).toList();
     requestedMode = context.plan().settings().replication().mode();
-    long detectionMillis = context.plan().settings().failover().detectionTimeout().toMillis();
+    failover = context.plan().settings().failover();
+    long detectionMillis = failover.detectionTimeout().toMillis();
     statusTimeout =
         Duration.ofMillis(
             Math.max(
@@ -117,6 +121,15 @@ final class BuiltinClusterAdmin implements ClusterAdmin {
         timeout,
         IOException::new,
         () -> requestReport(node, Command.STATUS, List.of()).logApplied());
+  }
+
+  @Override
+  public void restoreReplication(String primary) throws IOException {
+    List<String> replicas = listOtherNodes(primary);
+    long term = ReplicaCatchUp.awaitReplicas(this, failover, primary, replicas).term();
+    for (String replica : replicas) {
+      requestReport(primary, Command.ADDREPLICA, List.of(term, replica));
+    }
   }
 
   @Override

@@ -15,14 +15,18 @@ import java.util.function.Supplier;
 import org.lossmeter.adapter.LogCoverage;
 import org.lossmeter.adapter.RowReader;
 import org.lossmeter.common.IoFutures;
+import org.lossmeter.common.Json;
+import org.lossmeter.common.Polling;
 import org.lossmeter.database.format.ByteReader;
 import org.lossmeter.database.format.Frames;
 import org.lossmeter.database.format.MalformedDataException;
 import org.lossmeter.database.log.LogBatch;
+import org.lossmeter.database.log.LogPosition;
 import org.lossmeter.database.log.LogRecords;
 import org.lossmeter.database.log.WriteAheadLog;
 import org.lossmeter.database.protocol.Command;
 import org.lossmeter.database.protocol.Snapshot;
+import org.lossmeter.database.replication.NodeReport;
 import org.lossmeter.database.state.StateDecoder;
 import org.lossmeter.database.state.StateStore;
 import org.lossmeter.recording.RowSink;
@@ -62,21 +66,40 @@ final class BuiltinRowReader implements RowReader {
 
   @Override
   public void readState(String node, Supplier<RowSink> sinks) throws IOException {
-    Snapshot snapshot = requestSnapshot(node, StateStore.FILE_NAME);
-    StateDecoder decoder = new StateDecoder(snapshot.keys());
-    readFile(node, StateStore.FILE_NAME, snapshot, () -> decoder.duplicate()::decodeBlock, sinks);
+    readWholeFile(node, StateStore.FILE_NAME, sinks);
   }
 
   @Override
   public LogCoverage readLog(String node, Supplier<RowSink> sinks) throws IOException {
-
-    readFile(
-        node,
-        WriteAheadLog.FILE_NAME,
-        requestSnapshot(node, WriteAheadLog.FILE_NAME),
-        BuiltinRowReader::createLogDecoder,
-        sinks);
+    readWholeFile(node, WriteAheadLog.FILE_NAME, sinks);
     return LogCoverage.COMPLETE;
+  }
+
+  @Override
+  public void awaitBacklog(String node, Duration timeout) throws IOException {
+    try (NodeConnection client = openConnection(node)) {
+      Polling.awaitCondition(
+          node + " to apply its backlog",
+          timeout,
+          IOException::new,
+          () -> requestPrimaryReport(client).backlogApplied());
+    }
+  }
+
+  /** A cursor is a log position. A log that contains it has the same records before it. */
+  @Override
+  public String takeCursor(String primary, String previousCursor) throws IOException {
+    try (NodeConnection client = openConnection(primary)) {
+      return requestPrimaryReport(client).applied().formatText();
+    }
+  }
+
+  @Override
+  public boolean readNewRows(
+      String node, String cursor, Supplier<RowSink> stateSinks, Supplier<RowSink> logSinks)
+      throws IOException {
+    return readFileFrom(node, StateStore.FILE_NAME, cursor, stateSinks)
+        && readFileFrom(node, WriteAheadLog.FILE_NAME, cursor, logSinks);
   }
 
   @Override
@@ -93,17 +116,51 @@ final class BuiltinRowReader implements RowReader {
     };
   }
 
-  private Snapshot requestSnapshot(String node, String fileName) throws IOException {
-    try (NodeConnection client = openConnection(node)) {
-      return Snapshot.readFrom(
-          new ByteReader(
-              client.executeCommand(List.of(Command.SNAPSHOT.name(), fileName), TIMEOUT)));
-    } catch (MalformedDataException e) {
-      throw new IOException("invalid snapshot of the " + fileName + " of " + node, e);
+  private static NodeReport requestPrimaryReport(NodeConnection client) throws IOException {
+    NodeReport report =
+        Json.getMapper()
+            .readValue(
+                client.executeCommand(List.of(Command.STATUS.name()), TIMEOUT), NodeReport.class);
+    if (!report.primary()) {
+      throw new IOException(report.node() + " is not the primary");
+    }
+    return report;
+  }
+
+  private void readWholeFile(String node, String fileName, Supplier<RowSink> sinks)
+      throws IOException {
+    if (!readFileFrom(node, fileName, LogPosition.START.formatText(), sinks)) {
+      throw new IOException("empty snapshot of the " + fileName + " of " + node);
     }
   }
 
-  private void readFile(
+  /** Returns false if the node's log lacks the position {@code start}. */
+  private boolean readFileFrom(String node, String fileName, String start, Supplier<RowSink> sinks)
+      throws IOException {
+    Snapshot snapshot;
+    try (NodeConnection client = openConnection(node)) {
+      byte[] reply =
+          client.executeCommand(List.of(Command.SNAPSHOT.name(), fileName, start), TIMEOUT);
+      if (reply.length == 0) {
+        return false;
+      }
+      snapshot = Snapshot.readFrom(new ByteReader(reply));
+    } catch (MalformedDataException e) {
+      throw new IOException("invalid snapshot of the " + fileName + " of " + node, e);
+    }
+    StateDecoder decoder = new StateDecoder(snapshot.keys());
+    readSnapshot(
+        node,
+        fileName,
+        snapshot,
+        fileName.equals(StateStore.FILE_NAME)
+            ? () -> decoder.duplicate()::decodeBlock
+            : BuiltinRowReader::createLogDecoder,
+        sinks);
+    return true;
+  }
+
+  private void readSnapshot(
       String node,
       String fileName,
       Snapshot snapshot,

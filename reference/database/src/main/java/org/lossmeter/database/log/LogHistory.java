@@ -30,6 +30,13 @@ public record LogHistory(List<LogPosition> epochEnds) {
     return new LogHistory(ends);
   }
 
+  /**
+   * Returns whether the log has the batch that ends at {@code position}, and so all earlier ones.
+   */
+  public boolean contains(LogPosition position) {
+    return findCommonEnd(EMPTY.withEnd(position)).equals(position);
+  }
+
   /** Returns the end of the longest common prefix of the two logs. */
   public LogPosition findCommonEnd(LogHistory other) {
     LogPosition commonEnd = LogPosition.START;

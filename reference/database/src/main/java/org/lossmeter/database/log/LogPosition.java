@@ -1,6 +1,9 @@
 package org.lossmeter.database.log;
 
 import java.util.Objects;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.lossmeter.database.format.ByteReader;
 import org.lossmeter.database.format.ByteWriter;
 
@@ -14,6 +17,7 @@ import org.lossmeter.database.format.ByteWriter;
  */
 public record LogPosition(long epoch, long recordCount, long offset) {
   public static final LogPosition START = new LogPosition(0, 0, 0);
+  private static final Pattern TEXT_FORMAT = Pattern.compile("(\\d{1,18}):(\\d{1,18}):(\\d{1,18})");
   private static final int INCARNATION_BITS = 20;
   public static final long MAX_TERM = Long.MAX_VALUE >> INCARNATION_BITS;
 
@@ -28,6 +32,23 @@ public record LogPosition(long epoch, long recordCount, long offset) {
 
   public long term() {
     return epoch >> INCARNATION_BITS;
+  }
+
+  /** Returns {@code epoch:recordCount:offset}. */
+  public String formatText() {
+    return epoch + ":" + recordCount + ":" + offset;
+  }
+
+  /** Parses the result of {@link #formatText}; empty for any other text. */
+  public static Optional<LogPosition> parseText(String text) {
+    Matcher fields = TEXT_FORMAT.matcher(text);
+    return fields.matches()
+        ? Optional.of(
+            new LogPosition(
+                Long.parseLong(fields.group(1)),
+                Long.parseLong(fields.group(2)),
+                Long.parseLong(fields.group(3))))
+        : Optional.empty();
   }
 
   public void writeTo(ByteWriter output) {

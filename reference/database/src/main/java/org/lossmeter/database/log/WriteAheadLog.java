@@ -59,6 +59,29 @@ public final class WriteAheadLog implements Closeable {
     sync();
   }
 
+  /**
+   * Returns whether the file has valid batches from {@code start} to {@code end}. May precede
+   * {@link #recover}.
+   */
+  public boolean isIntact(LogPosition start, LogPosition end) throws IOException {
+    if (end.offset() > file.getLength()) {
+      return false;
+    }
+    LogPosition position = start;
+    try {
+      for (ByteReader frames = reader.readChunk(position.offset(), end.offset());
+          frames.hasRemaining();
+          frames = reader.readChunk(position.offset(), end.offset())) {
+        while (frames.hasRemaining()) {
+          position = LogBatch.readFrom(frames).computeEnd(position);
+        }
+      }
+      return position.equals(end);
+    } catch (MalformedDataException damage) {
+      return false;
+    }
+  }
+
   public LogHistory getHistory() {
     return history;
   }

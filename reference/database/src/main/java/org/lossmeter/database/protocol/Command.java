@@ -21,10 +21,11 @@ public enum Command {
   FENCE(1, 1),
   PROMOTE(3, Integer.MAX_VALUE),
   REPOINT(2, 2),
+  ADDREPLICA(2, 2),
   STALLAPPLY(1, 1),
   DISCONNECT(1, 1),
   REPLICATE(1, 1),
-  SNAPSHOT(1, 1),
+  SNAPSHOT(1, 2),
   EXPORT(3, 3);
 
   private static final Command[] COMMANDS = values();

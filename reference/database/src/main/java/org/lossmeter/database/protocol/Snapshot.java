@@ -6,10 +6,11 @@ import org.lossmeter.database.format.ByteReader;
 import org.lossmeter.database.format.ByteWriter;
 
 /**
- * The reply to {@code SNAPSHOT}: where the rows of the state or the log are at one instant.
+ * The reply to {@code SNAPSHOT}: where the rows of the state or the log are at one instant. The
+ * reply is empty instead if the log lacks the requested start position.
  *
  * @param rowCount lets a reader detect an incomplete read; it never replaces reading the rows
- * @param boundaries ascending frame boundaries from the start of the file to the snapshot's end
+ * @param boundaries ascending frame boundaries from the snapshot's start to its end
  * @param keys the state's keys as length-prefixed fields in ID order; empty for the log
  * @param unflushedFrames the rows that are not in the file yet; empty for the log
  */

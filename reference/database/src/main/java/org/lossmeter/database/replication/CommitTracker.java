@@ -16,10 +16,12 @@ final class CommitTracker {
   private record UnconfirmedBatch(long endOffset, long appendNanos) {}
 
   private final ReplicationSettings settings;
-  private final List<String> replicaSet;
+
   private final NodeEnvironment.EventSink events;
-  private final long[] replicaOffsets;
+
   private final ArrayDeque<UnconfirmedBatch> unconfirmedBatches = new ArrayDeque<>();
+  private List<String> replicaSet;
+  private long[] replicaOffsets;
   private ReplicationMode effectiveMode;
   private long commitOffset;
 
@@ -34,6 +36,16 @@ final class CommitTracker {
 
   ReplicationMode getEffectiveMode() {
     return effectiveMode;
+  }
+
+  /** A new member has confirmed nothing until its next ack. */
+  void setReplicaSet(List<String> members) {
+    replicaOffsets =
+        members.stream()
+            .mapToInt(replicaSet::indexOf)
+            .mapToLong(index -> index < 0 ? 0 : replicaOffsets[index])
+            .toArray();
+    replicaSet = members;
   }
 
   void recordAppend(long endOffset, long nowNanos) {

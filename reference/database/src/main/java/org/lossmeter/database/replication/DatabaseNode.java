@@ -4,12 +4,14 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.EventKinds;
 import org.lossmeter.database.log.LogPosition;
 import org.lossmeter.database.log.WriteAheadLog;
 import org.lossmeter.database.runtime.RefusedCommandException;
 import org.lossmeter.database.state.StateStore;
+import org.lossmeter.storage.Storage;
 
 /**
  * The state machine of one database node: primary, replica, or neither (fenced). Role changes are
@@ -49,6 +51,15 @@ public final class DatabaseNode implements Closeable {
     return node;
   }
 
+  /**
+   * Removes the saved role from {@code storage} of a stopped node, which then cannot resume as
+   * primary.
+   */
+  public static void clearRole(Storage storage) throws IOException {
+    TermState saved = TermState.load(storage);
+    new TermState(saved.term(), null, List.of(), saved.caughtUp()).save(storage);
+  }
+
   /** Returns the role that accepts writes, or null if this node is not primary. */
   public @Nullable PrimaryRole getPrimaryRole() {
     return primary;
@@ -80,6 +91,7 @@ public final class DatabaseNode implements Closeable {
         primary == null
             ? store.getState().getApplied().equals(store.getLog().getEnd())
             : primary.isLogApplied(),
+        primary != null && primary.isBacklogApplied(),
         replica == null ? null : termState.primary(),
         replica == null ? termState.replicaSet() : replica.getReplicaSet(),
         connectedPeers,
@@ -103,7 +115,7 @@ public final class DatabaseNode implements Closeable {
   /**
    * Makes this node the primary of {@code term}. Repeating the call has no effect.
    *
-   * @param replicaSet the other nodes whose acks count; fixed for the term
+   * @param replicaSet the other nodes whose acks count; see {@link #addReplica}
    * @param applyBacklog false discards the records that were received but not applied
    */
   public void promote(long term, List<String> replicaSet, boolean applyBacklog) throws IOException {
@@ -145,6 +157,27 @@ public final class DatabaseNode implements Closeable {
     if (replica == null) {
       startReplica(upstream);
     }
+  }
+
+  /**
+   * Adds {@code member} to the replica set of this primary of {@code term}. Repeating the call has
+   * no effect.
+   */
+  public void addReplica(long term, String member) throws IOException {
+    TermState current = store.getTermState();
+    if (primary == null
+        || term != current.term()
+        || !primary.getConnectedReplicas().contains(member)) {
+      throw new RefusedCommandException(
+          "STALE " + member + " does not replicate from " + options.name() + " in term " + term);
+    }
+    List<String> replicaSet =
+        Stream.concat(current.replicaSet().stream(), Stream.of(member))
+            .distinct()
+            .sorted()
+            .toList();
+    store.saveTermState(new TermState(term, options.name(), replicaSet, true));
+    primary.setReplicaSet(replicaSet);
   }
 
   /** Suspends or resumes applying the log. A role change keeps the stall. */

@@ -12,6 +12,8 @@ import org.lossmeter.settings.ReplicationMode;
  * @param diskUnverified true until this process has copied a primary's log or become primary
  * @param logApplied whether the state holds the whole log, except a primary's own writes that await
  *     a replica
+ * @param backlogApplied whether the node is primary and has applied the log from before its
+ *     promotion
  * @param upstream the primary that this node replicates from
  * @param replicaSet the term's replica set; on a replica, empty until it has reached its upstream
  * @param connectedPeers the nodes with which replication is established
@@ -25,6 +27,7 @@ public record NodeReport(
     boolean caughtUp,
     boolean diskUnverified,
     boolean logApplied,
+    boolean backlogApplied,
     @Nullable String upstream,
     List<String> replicaSet,
     List<String> connectedPeers,

@@ -23,6 +23,7 @@ public final class PrimaryRole {
   private final LocalStore store;
   private final Scheduler scheduler;
   private final long groupCommitNanos;
+  private final long backlogEndOffset;
   private final CommitTracker commitTracker;
   private final LogBatchBuilder openBatch;
   private final PendingWrites pendingWrites = new PendingWrites();
@@ -46,7 +47,8 @@ public final class PrimaryRole {
             LogPosition.computeEpoch(termState.term(), options.incarnation()),
             store.getLog().getEnd().recordCount());
     this.nextGroupCommitNanos = scheduler.getNanoTime();
-    this.applyEndOffset = store.getLog().getEnd().offset();
+    this.backlogEndOffset = store.getLog().getEnd().offset();
+    this.applyEndOffset = backlogEndOffset;
   }
 
   /** Returns whether too many writes await their ack for another to be submitted. */
@@ -104,6 +106,14 @@ public final class PrimaryRole {
     return openBatch.getByteCount() == 0
         && store.getConfirmedOffset() == store.getLog().getEnd().offset()
         && store.getState().getApplied().offset() >= applyEndOffset;
+  }
+
+  boolean isBacklogApplied() {
+    return store.getState().getApplied().offset() >= backlogEndOffset;
+  }
+
+  void setReplicaSet(List<String> replicaSet) {
+    commitTracker.setReplicaSet(replicaSet);
   }
 
   List<String> getConnectedReplicas() {

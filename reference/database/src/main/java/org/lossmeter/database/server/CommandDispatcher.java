@@ -98,7 +98,7 @@ public final class CommandDispatcher {
         loop.addProbeConnection(connection);
         roleCommands.executeAdminCommand(command, request, connection.getOutput());
       }
-      case FENCE, PROMOTE, REPOINT, STALLAPPLY ->
+      case FENCE, PROMOTE, REPOINT, ADDREPLICA, STALLAPPLY ->
           roleCommands.executeAdminCommand(command, request, connection.getOutput());
       case DISCONNECT -> disconnectClients(connection, request.getText(1));
       case REPLICATE -> {

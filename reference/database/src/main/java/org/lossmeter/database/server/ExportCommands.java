@@ -12,6 +12,8 @@ import org.lossmeter.database.log.LogPosition;
 import org.lossmeter.database.log.WriteAheadLog;
 import org.lossmeter.database.protocol.Snapshot;
 import org.lossmeter.database.replication.DatabaseNode;
+import org.lossmeter.database.runtime.RefusedCommandException;
+import org.lossmeter.database.state.Checkpoint;
 import org.lossmeter.database.state.StateStore;
 import org.lossmeter.network.Resp;
 import org.lossmeter.storage.StorageFile;
@@ -34,7 +36,12 @@ final class ExportCommands {
 
   /** Encodes on an export loop: on a busy core, a full memtable would block probes for seconds. */
   void sendSnapshot(ByteSlices request, ClientConnection connection) {
-    Supplier<Snapshot> snapshot = isLogSelected(request) ? captureLog() : captureState();
+    LogPosition start = parseStart(request);
+    if (!node.getLog().getHistory().contains(start)) {
+      Resp.writeBulk(connection.getOutput(), "");
+      return;
+    }
+    Supplier<Snapshot> snapshot = isLogSelected(request) ? captureLog(start) : captureState(start);
     connection.sendDeferredBulk(
         CompletableFuture.supplyAsync(
             () -> {
@@ -54,25 +61,38 @@ final class ExportCommands {
         new ExportStream(loop.selectExportLoop(), file, startOffset, endOffset));
   }
 
-  private Supplier<Snapshot> captureLog() {
+  private Supplier<Snapshot> captureLog(LogPosition start) {
     LogPosition end = node.getLog().getEnd();
-    List<Long> boundaries = new ArrayList<>(node.getState().getLogBoundaries());
+    List<Long> boundaries = new ArrayList<>(List.of(start.offset()));
+    node.getState().listBoundariesFrom(start).stream()
+        .skip(1)
+        .forEach(boundary -> boundaries.add(boundary.position().offset()));
     boundaries.add(end.offset());
     return () ->
         new Snapshot(
-            end.recordCount(),
+            end.recordCount() - start.recordCount(),
             boundaries,
             new ByteReader(new byte[0]),
             new ByteReader(new byte[0]));
   }
 
-  private Supplier<Snapshot> captureState() {
+  private Supplier<Snapshot> captureState(LogPosition start) {
     StateStore state = node.getState();
-    long rowCount = state.getApplied().recordCount();
-    List<Long> boundaries = state.getStateBoundaries();
+    List<Checkpoint.Boundary> boundaries = state.listBoundariesFrom(start);
+    long rowCount = state.getApplied().recordCount() - boundaries.get(0).position().recordCount();
+    List<Long> offsets = boundaries.stream().map(Checkpoint.Boundary::stateOffset).toList();
     ByteReader keys = new ByteReader(state.encodeKeys());
     Supplier<ByteReader> unflushedRows = state.copyUnflushedRows();
-    return () -> new Snapshot(rowCount, boundaries, keys, unflushedRows.get());
+    return () -> new Snapshot(rowCount, offsets, keys, unflushedRows.get());
+  }
+
+  private static LogPosition parseStart(ByteSlices request) {
+    return request.getCount() == 2
+        ? LogPosition.START
+        : LogPosition.parseText(request.getText(2))
+            .orElseThrow(
+                () ->
+                    new RefusedCommandException("ERR argument 2 must be epoch:recordCount:offset"));
   }
 
   private static boolean isLogSelected(ByteSlices request) {

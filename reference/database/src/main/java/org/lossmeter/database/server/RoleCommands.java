@@ -42,6 +42,9 @@ final class RoleCommands {
       case REPOINT ->
           node.repoint(
               Arguments.parseLong(request, 1), Arguments.parseChoice(request, 2, nodeNames));
+      case ADDREPLICA ->
+          node.addReplica(
+              Arguments.parseLong(request, 1), Arguments.parseChoice(request, 2, nodeNames));
       case STALLAPPLY -> node.setApplyStalled(Arguments.parseBoolean(request, 1));
       default -> {}
     }

@@ -14,7 +14,7 @@ import org.lossmeter.database.log.LogPosition;
  * @param boundaries the start of the state file, then the end of each segment
  * @param history the log up to the last boundary
  */
-record Checkpoint(List<Boundary> boundaries, LogHistory history, ListIndex index) {
+public record Checkpoint(List<Boundary> boundaries, LogHistory history, ListIndex index) {
   static final Checkpoint EMPTY =
       new Checkpoint(
           List.of(new Boundary(LogPosition.START, 0, 0)), LogHistory.EMPTY, new ListIndex(0));
@@ -22,7 +22,7 @@ record Checkpoint(List<Boundary> boundaries, LogHistory history, ListIndex index
   /**
    * The first {@code stateOffset} bytes of the state file hold the records before {@code position}.
    */
-  record Boundary(LogPosition position, long stateOffset, int keyCount) {}
+  public record Boundary(LogPosition position, long stateOffset, int keyCount) {}
 
   Boundary getEnd() {
     return boundaries.get(boundaries.size() - 1);

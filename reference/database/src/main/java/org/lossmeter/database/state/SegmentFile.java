@@ -9,6 +9,8 @@ import org.lossmeter.database.format.FrameReader;
 import org.lossmeter.database.format.Frames;
 import org.lossmeter.database.format.MalformedDataException;
 import org.lossmeter.database.log.LogHistory;
+import org.lossmeter.database.log.LogPosition;
+import org.lossmeter.database.log.WriteAheadLog;
 import org.lossmeter.storage.Storage;
 import org.lossmeter.storage.StorageFile;
 import org.slf4j.Logger;
@@ -41,12 +43,12 @@ final class SegmentFile implements Closeable {
   }
 
   /** Loads the checkpoint. Without a usable one the state is empty, and the log rebuilds it. */
-  Recovery recover(long logLength) throws IOException {
+  Recovery recover(WriteAheadLog log) throws IOException {
     byte[] content = storage.readFile(CHECKPOINT_FILE_NAME);
     Recovery recovery = new Recovery(Checkpoint.EMPTY, new KeyDictionary());
     if (content != null) {
       try {
-        recovery = decodeCheckpoint(content, logLength);
+        recovery = decodeCheckpoint(content, log);
       } catch (MalformedDataException e) {
         LOGGER.warn("Rebuilding the state from the log: {}", e.getMessage());
         saveCheckpoint(Checkpoint.EMPTY, new byte[0]);
@@ -128,14 +130,33 @@ final class SegmentFile implements Closeable {
     return frames.getOffset();
   }
 
-  private Recovery decodeCheckpoint(byte[] content, long logLength) throws IOException {
+  private Recovery decodeCheckpoint(byte[] content, WriteAheadLog log) throws IOException {
     ByteReader body = Frames.readBody(new ByteReader(content));
     Checkpoint checkpoint = Checkpoint.readFrom(body);
-    Checkpoint.Boundary end = checkpoint.getEnd();
-    if (end.stateOffset() > file.getLength() || end.position().offset() > logLength) {
-      throw new MalformedDataException("the state file or the log ends before " + end);
+    if (checkpoint.getEnd().stateOffset() > file.getLength()) {
+      throw new MalformedDataException("the state file ends before " + checkpoint.getEnd());
     }
-    return new Recovery(checkpoint, KeyDictionary.decodeKeys(body.readField(), end.keyCount()));
+    byte[] encodedKeys = body.readField();
+    LogPosition intactEnd = findIntactEnd(checkpoint.boundaries(), log);
+    if (!intactEnd.equals(checkpoint.getEnd().position())) {
+      checkpoint = removeSegments(checkpoint, intactEnd.offset(), encodedKeys);
+    }
+    return new Recovery(
+        checkpoint, KeyDictionary.decodeKeys(encodedKeys, checkpoint.getEnd().keyCount()));
+  }
+
+  /**
+   * Returns the end of the last segment whose part of the log is intact. A damaged tail can begin
+   * before the checkpoint.
+   */
+  private static LogPosition findIntactEnd(List<Checkpoint.Boundary> boundaries, WriteAheadLog log)
+      throws IOException {
+    int index = boundaries.size() - 1;
+    while (index > 0
+        && !log.isIntact(boundaries.get(index - 1).position(), boundaries.get(index).position())) {
+      index--;
+    }
+    return boundaries.get(index).position();
   }
 
   private void saveCheckpoint(Checkpoint checkpoint, byte[] encodedKeys) throws IOException {

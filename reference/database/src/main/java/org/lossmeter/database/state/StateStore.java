@@ -61,7 +61,7 @@ public final class StateStore implements Closeable {
     this.flushWorker = flushWorker;
     this.memtableBytes = memtableBytes;
     this.flushListener = flushListener;
-    SegmentFile.Recovery recovery = segments.recover(log.getFile().getLength());
+    SegmentFile.Recovery recovery = segments.recover(log);
     this.keys = recovery.keys();
     this.checkpoint = recovery.checkpoint();
     this.lengths = new ListLengths(checkpoint.index());
@@ -157,14 +157,14 @@ public final class StateStore implements Closeable {
     return segments.getFile();
   }
 
-  /** Returns the offset in the state file of each segment boundary, starting with 0. */
-  public List<Long> getStateBoundaries() {
-    return checkpoint.boundaries().stream().map(Checkpoint.Boundary::stateOffset).toList();
-  }
-
-  /** Returns the offset in the log of each segment boundary, starting with 0. */
-  public List<Long> getLogBoundaries() {
-    return checkpoint.boundaries().stream().map(boundary -> boundary.position().offset()).toList();
+  /** Returns the last segment boundary at or before {@code start}, and all later ones. */
+  public List<Checkpoint.Boundary> listBoundariesFrom(LogPosition start) {
+    List<Checkpoint.Boundary> boundaries = checkpoint.boundaries();
+    int index = boundaries.size() - 1;
+    while (boundaries.get(index).position().offset() > start.offset()) {
+      index--;
+    }
+    return boundaries.subList(index, boundaries.size());
   }
 
   public byte[] encodeKeys() {

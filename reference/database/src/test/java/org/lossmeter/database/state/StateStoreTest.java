@@ -8,7 +8,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -16,6 +18,8 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.lifecycle.BeforeTry;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.database.format.ByteReader;
 import org.lossmeter.database.format.ByteWriter;
 import org.lossmeter.database.format.FrameReader;
@@ -118,6 +122,32 @@ class StateStoreTest {
     assertThat(state.getApplied()).isEqualTo(LogPosition.START);
     applyWholeLog();
     assertThat(exportRows()).containsExactlyInAnyOrderElementsOf(records);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void shouldKeepTheEarlierSegmentsIfTheLogIsDamagedBeforeTheCheckpoint(boolean truncated)
+      throws IOException {
+    Random random = new Random(1);
+    openStore();
+    while (state.listBoundariesFrom(LogPosition.START).size() < 4) {
+      appendRandomBatch(random);
+      applyWholeLog();
+    }
+    LogPosition previousBoundary = state.listBoundariesFrom(LogPosition.START).get(2).position();
+    int damageOffset = (int) state.getCheckpointHistory().getEnd().offset() - 1;
+    byte[] content = Objects.requireNonNull(storage.readFile(WriteAheadLog.FILE_NAME));
+    content[damageOffset]++;
+    storage.replaceFile(
+        WriteAheadLog.FILE_NAME, truncated ? Arrays.copyOf(content, damageOffset) : content);
+
+    openStore();
+
+    assertThat(state.getApplied()).isEqualTo(previousBoundary);
+    assertThat(log.getEnd()).isEqualTo(boundaries.get(boundaries.size() - 2));
+    applyWholeLog();
+    assertThat(exportRows())
+        .containsExactlyInAnyOrderElementsOf(records.subList(0, (int) log.getEnd().recordCount()));
   }
 
   @Test

@@ -21,6 +21,7 @@ public final class ClusterView {
   private final Duration syncTimeout;
   private final Duration contactTimeout;
   private final ActiveClock clock;
+  private final boolean replicaSetsGrow;
   private final Map<String, Long> lastReplyNanos = new HashMap<>();
   private final Set<String> nodesWithVerifiedTerm = new HashSet<>();
   private @Nullable PrimaryMonitor primary;
@@ -31,6 +32,7 @@ public final class ClusterView {
 
   public ClusterView(TrialSettings settings, ActiveClock clock) {
     this.clock = clock;
+    replicaSetsGrow = settings.fault().count() > 1;
     detectionTimeout = settings.failover().detectionTimeout();
     contactTimeout = detectionTimeout.dividedBy(3);
     ReplicationSettings replication = settings.replication();
@@ -88,6 +90,16 @@ public final class ClusterView {
     }
   }
 
+  /**
+   * Records that {@code node} may replicate from the primary, if a restore can add it to the
+   * replica set.
+   */
+  public void recordFollower(String node) {
+    if (replicaSetsGrow && primary != null) {
+      primary.recordFollower(node);
+    }
+  }
+
   public void recordStatus(NodeStatus status) {
     if (!hasContact()) {
       contactStartNanos = clock.getNanos();
@@ -105,6 +117,8 @@ public final class ClusterView {
     }
     if (primary != null && primary.getNode().equals(status.node())) {
       primary.recordStatus(status);
+    } else if (primary != null && primary.getNode().equals(status.upstream())) {
+      recordFollower(status.node());
     }
   }
 

@@ -1,7 +1,10 @@
 package org.lossmeter.failover.detection;
 
 import java.time.Duration;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapter.Position;
@@ -14,6 +17,7 @@ public final class PrimaryMonitor {
   private final long term;
   private final ActiveClock clock;
   private final long startNanos;
+  private final Set<String> followers = new HashSet<>();
   private List<String> replicaSet;
   private @Nullable String processIdentity;
   private @Nullable Position synced;
@@ -44,6 +48,18 @@ public final class PrimaryMonitor {
   /** Returns the term's replica set, or an empty list if it is unknown. */
   public List<String> getReplicaSet() {
     return replicaSet;
+  }
+
+  /**
+   * Returns the nodes that may replicate from this primary. An operator may add any of them to the
+   * replica set between two probes.
+   */
+  public Set<String> getFollowers() {
+    return Collections.unmodifiableSet(followers);
+  }
+
+  public void recordFollower(String follower) {
+    followers.add(follower);
   }
 
   /** Returns whether the node's latest status showed it as the primary of this term. */

@@ -38,14 +38,15 @@ public final class Election {
       FailoverCause cause,
       List<String> nodes,
       TrialSettings settings,
-      @Nullable PrimaryMonitor oldPrimary) {
+      @Nullable PrimaryMonitor oldPrimary,
+      VotingRule votingRule) {
     this.term = term;
     this.cause = cause;
     this.nodes = nodes;
     this.settings = settings.failover();
     this.oldPrimary = oldPrimary == null ? null : oldPrimary.getNode();
     quorumRule = new QuorumRule(term, nodes, settings.replication(), oldPrimary);
-    votingRule = new VotingRule(settings);
+    this.votingRule = votingRule;
   }
 
   public FailoverCause getCause() {

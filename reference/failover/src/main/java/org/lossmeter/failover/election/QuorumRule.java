@@ -60,7 +60,7 @@ final class QuorumRule {
     }
     return replication.mode() == ReplicationMode.SYNC
         ? replicaSet.stream().anyMatch(fenced::contains)
-        : fenced.containsAll(replicaSet);
+        : fenced.containsAll(replicaSet) && fenced.containsAll(oldPrimary.getFollowers());
   }
 
   /**

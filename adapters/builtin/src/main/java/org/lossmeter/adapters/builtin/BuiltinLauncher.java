@@ -1,0 +1,53 @@
+package org.lossmeter.adapters.builtin;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.lossmeter.adapter.LaunchCommand;
+import org.lossmeter.adapter.NodeLauncher;
+import org.lossmeter.adapter.RestoreRequest;
+import org.lossmeter.database.DatabaseNodeMain;
+import org.lossmeter.database.log.WriteAheadLog;
+import org.lossmeter.database.replication.DatabaseNode;
+import org.lossmeter.settings.ProcessConfiguration;
+import org.lossmeter.storage.FileStorage;
+import org.lossmeter.storage.Storage;
+
+/** Starts built-in database nodes. */
+final class BuiltinLauncher implements NodeLauncher {
+  private static final int HEAP_MIB = 512;
+  private static final int DIRECT_MIB = 256;
+
+  @Override
+  public LaunchCommand prepareLaunch(ProcessConfiguration node) {
+    return new LaunchCommand.JavaMain(DatabaseNodeMain.class.getName(), HEAP_MIB, DIRECT_MIB);
+  }
+
+  @Override
+  public Path findLogFile(ProcessConfiguration node) {
+    return Path.of(node.dataDirectory(), WriteAheadLog.FILE_NAME);
+  }
+
+  /** A node rewinds itself when it is repointed. One that cannot start gets an empty disk. */
+  @Override
+  public void restoreNode(RestoreRequest request) throws IOException {
+    if (request.process().isRunning() && request.process().startProcess()) {
+      return;
+    }
+    request.process().killProcess();
+    Path runtimeDirectory = Path.of(request.node().runtimeDirectory());
+    Storage disk = FileStorage.open(Path.of(request.node().dataDirectory()), runtimeDirectory);
+    try {
+      if (request.node().plan().settings().failover().restartAsPrimary()) {
+        DatabaseNode.clearRole(FileStorage.open(runtimeDirectory, runtimeDirectory));
+        DatabaseNode.clearRole(disk);
+      }
+      request.process().startOrThrow();
+    } catch (IOException damage) {
+      request.stopForRebuild(damage);
+      for (String name : disk.listFiles()) {
+        disk.deleteFile(name);
+      }
+      request.process().startOrThrow();
+    }
+  }
+}
