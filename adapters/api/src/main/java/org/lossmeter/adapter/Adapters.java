@@ -1,18 +1,31 @@
 package org.lossmeter.adapter;
 
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
-import java.util.stream.Collectors;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import org.lossmeter.common.AdapterJars;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.settings.AttachedCluster;
 import org.lossmeter.settings.LocalConfiguration;
-import org.lossmeter.settings.ManagerKind;
 import org.lossmeter.settings.TrialSettings;
+import org.lossmeter.settings.topology.DatabaseType;
 
-/** The adapters on the class path. */
+/** The adapters on the class path and in the {@link AdapterJars}. */
 public final class Adapters {
-  private static final List<DatabaseAdapter> ADAPTERS =
-      ServiceLoader.load(DatabaseAdapter.class).stream().map(ServiceLoader.Provider::get).toList();
+  private static final Map<ClassLoader, Map<String, DatabaseAdapter>> ADAPTERS_BY_LOADER =
+      new ConcurrentHashMap<>();
+
+  /** Gives the settings module access to the adapters. */
+  public static final class TypeRegistry implements DatabaseType.Registry {
+    @Override
+    public Optional<DatabaseType> findType(String name) {
+      return Optional.ofNullable(getAdapters().get(name));
+    }
+  }
 
   private Adapters() {}
 
@@ -24,10 +37,11 @@ public final class Adapters {
     if (settings.database().cluster() != null) {
       requireCapability(adapter, Capability.ATTACHED_CLUSTER, "database.cluster");
     }
-    if (settings.failover().manager() == ManagerKind.SENTINEL) {
-      requireCapability(adapter, Capability.SENTINEL, "failover.manager: sentinel");
+    if (settings.database().calibrationLoss() > 0) {
+      requireCapability(adapter, Capability.CALIBRATION, "database.calibration_loss");
     }
     adapter.validate(settings);
+    findFailoverTool(settings).validate(settings);
   }
 
   /**
@@ -50,18 +64,57 @@ public final class Adapters {
   }
 
   public static DatabaseAdapter find(String type) {
-    return ADAPTERS.stream()
-        .filter(adapter -> adapter.getType().equals(type))
+    DatabaseAdapter adapter = getAdapters().get(type);
+    if (adapter == null) {
+      throw new UsageException(
+          "database.type is \"%s\"; expected one of %s"
+              .formatted(type, String.join(", ", listTypes())));
+    }
+    return adapter;
+  }
+
+  public static List<String> listTypes() {
+    return List.copyOf(getAdapters().keySet());
+  }
+
+  public static FailoverTool findFailoverTool(TrialSettings settings) {
+    String type = settings.database().type();
+    String manager = settings.failover().manager();
+    return find(type).listFailoverTools().stream()
+        .filter(tool -> tool.getType().name().equals(manager))
         .findFirst()
         .orElseThrow(
             () ->
                 new UsageException(
-                    "database.type is \""
-                        + type
-                        + "\"; expected one of "
-                        + ADAPTERS.stream()
-                            .map(DatabaseAdapter::getType)
-                            .sorted()
-                            .collect(Collectors.joining(", "))));
+                    "failover.manager: "
+                        + manager
+                        + " is not supported for database.type "
+                        + type));
+  }
+
+  private static Map<String, DatabaseAdapter> getAdapters() {
+    return ADAPTERS_BY_LOADER.computeIfAbsent(AdapterJars.getClassLoader(), Adapters::loadAdapters);
+  }
+
+  private static Map<String, DatabaseAdapter> loadAdapters(ClassLoader loader) {
+    Map<String, DatabaseAdapter> adapters = new TreeMap<>();
+    try {
+      for (DatabaseAdapter adapter : ServiceLoader.load(DatabaseAdapter.class, loader)) {
+        AdapterJars.checkOrigin(adapter.getClass());
+        DatabaseAdapter other = adapters.put(adapter.getType(), adapter);
+        if (other != null) {
+          throw new UsageException(
+              "the adapters %s and %s both define database.type %s"
+                  .formatted(
+                      other.getClass().getName(), adapter.getClass().getName(), adapter.getType()));
+        }
+      }
+    } catch (ServiceConfigurationError | LinkageError e) {
+      throw new UsageException(
+          "cannot load an adapter; build it against this release, and add the jars that it needs: "
+              + e,
+          e);
+    }
+    return adapters;
   }
 }

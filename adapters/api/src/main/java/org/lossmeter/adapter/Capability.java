@@ -5,6 +5,9 @@ public enum Capability {
   /** {@code database.cluster}: a trial on servers that lossmeter did not start. */
   ATTACHED_CLUSTER,
 
-  /** {@code failover.manager: sentinel}: the {@link NodeLauncher} also starts the manager. */
-  SENTINEL
+  /**
+   * {@code database.calibration_loss}: the servers drop that share of the acknowledged writes, and
+   * list them in the column {@code value_hex} of {@code planted.csv} in their runtime directories.
+   */
+  CALIBRATION
 }

@@ -55,7 +55,7 @@ public record NodeStatus(
         false);
   }
 
-  /** Returns a status without a term or positions, for an {@link ObservingClusterAdmin}. */
+  /** Returns a status without a term or positions, for an {@link ClusterObserver}. */
   public static NodeStatus ofRole(String node, String processIdentity, boolean primary) {
     Position unknown = new Position(0, 0);
     return new NodeStatus(

@@ -7,7 +7,6 @@ import org.lossmeter.adapter.ClusterAdmin;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.common.Polling;
 import org.lossmeter.settings.FailoverSettings;
-import org.lossmeter.settings.ManagerKind;
 
 /** The part of a restore that is the same for every database with terms and positions. */
 public final class ReplicaCatchUp {
@@ -30,7 +29,7 @@ public final class ReplicaCatchUp {
       throw new IOException(primary + " is not the primary");
     }
     for (String replica : replicas) {
-      if (failover.manager() != ManagerKind.BUILTIN) {
+      if (!failover.hasBuiltinManager()) {
         admin.repoint(replica, source.term(), primary);
       }
       if (!Polling.waitUntil(TIMEOUT, () -> hasCaughtUp(admin.getStatus(replica), source))) {

@@ -78,7 +78,7 @@ class AccessControlTest extends AgentFixture {
 
     restartAgent();
 
-    assertThatThrownBy(api.prepareAttempt(1, ATTEMPT_ID, SETTINGS, 1)::join)
+    assertThatThrownBy(api.prepareAttempt(1, ATTEMPT_ID, SETTINGS, List.of(APPENDER))::join)
         .hasMessageContaining("fenced by generation 2");
     assertThatThrownBy(api.deleteAttempt(1, ATTEMPT_ID)::join)
         .hasMessageContaining("fenced by generation 2");
@@ -100,7 +100,8 @@ class AccessControlTest extends AgentFixture {
             api.readChunk(ATTEMPT_ID, FileArea.LOGS, SHELL + "/private/configuration.json", 0)
                 ::join)
         .hasMessageContaining("not a log file");
-    assertThatThrownBy(api.prepareAttempt(GENERATION, "../escape", SETTINGS, 1)::join)
+    assertThatThrownBy(
+            api.prepareAttempt(GENERATION, "../escape", SETTINGS, List.of(APPENDER))::join)
         .hasMessageContaining("16 hexadecimal digits");
     assertThat(outside).hasContent("original");
   }

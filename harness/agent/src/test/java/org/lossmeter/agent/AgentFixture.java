@@ -95,10 +95,11 @@ abstract class AgentFixture {
   /** Starts an attempt in which the agent runs {@code localName} only. */
   final void startAttempt(String localName) {
     List<ProcessPlan> template = AttemptPlan.createLoopback(SETTINGS).processes();
-    Endpoint localAddress = api.prepareAttempt(GENERATION, ATTEMPT_ID, SETTINGS, 1).join().get(0);
+    Endpoint localAddress =
+        api.prepareAttempt(GENERATION, ATTEMPT_ID, SETTINGS, List.of(APPENDER)).join().get(0);
     // A reserved port refuses connections, so it can represent the absent processes.
     Endpoint closedAddress =
-        api.prepareAttempt(GENERATION, "f".repeat(16), SETTINGS, 1).join().get(0);
+        api.prepareAttempt(GENERATION, "f".repeat(16), SETTINGS, List.of(APPENDER)).join().get(0);
     List<ProcessPlan> processes = new ArrayList<>();
     for (ProcessPlan process : template) {
       Endpoint address = process.name().equals(localName) ? localAddress : closedAddress;

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.lossmeter.adapter.AdapterContext;
-import org.lossmeter.adapter.ClusterAdmin;
+import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapter.DatabaseAdapter;
 import org.lossmeter.adapter.LaunchCommand;
 import org.lossmeter.adapter.NodeLauncher;
@@ -61,7 +61,7 @@ public final class FakeAdapter implements DatabaseAdapter, NodeLauncher {
   }
 
   @Override
-  public ClusterAdmin createClusterAdmin(AdapterContext context) {
+  public ClusterObserver createClusterObserver(AdapterContext context) {
     throw new UnsupportedOperationException();
   }
 

@@ -25,7 +25,7 @@ class RecordingStoreTest extends AgentFixture {
   @BeforeEach
   void prepareAttempt() throws IOException {
     startAgent();
-    api.prepareAttempt(GENERATION, ATTEMPT_ID, SETTINGS, 0).join();
+    api.prepareAttempt(GENERATION, ATTEMPT_ID, SETTINGS, List.of()).join();
   }
 
   @Test

@@ -12,11 +12,13 @@ import org.lossmeter.agent.AgentOptions;
 import org.lossmeter.agent.AgentServer;
 import org.lossmeter.agent.MachineRequirements;
 import org.lossmeter.agent.MetricsServer;
+import org.lossmeter.common.AdapterJars;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.control.Credentials;
 import org.lossmeter.network.EventLoops;
 import org.lossmeter.settings.InventoryLoader;
+import org.lossmeter.settings.LocalConfiguration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -71,7 +73,7 @@ final class AgentCommand implements Callable<Integer> {
   @Option(
       names = "--local-config",
       paramLabel = "FILE",
-      description = "This machine's database binaries and hooks.")
+      description = "This machine's database binaries, adapter jars and hooks.")
   @Nullable Path localConfigurationFile;
 
   @Option(
@@ -83,6 +85,7 @@ final class AgentCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     MachineRequirements.checkPrograms();
+    AdapterJars.loadJars(LocalConfiguration.load(localConfigurationFile).adapterJars());
     try {
       AgentServer server =
           new AgentServer(

@@ -62,6 +62,7 @@ final class CampaignCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    runOptions.loadAdapterJars();
     if (outputDirectory == null && !dryRun) {
       throw new ParameterException(spec.commandLine(), "Missing required option: '--output=DIR'");
     }

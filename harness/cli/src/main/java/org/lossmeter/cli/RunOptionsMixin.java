@@ -5,6 +5,7 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.AdapterJars;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.coordinator.RunOptions;
 import org.lossmeter.coordinator.attempt.Cancellation;
@@ -33,7 +34,7 @@ final class RunOptionsMixin {
   @Option(
       names = "--local-config",
       paramLabel = "FILE",
-      description = "This machine's database binaries, hooks and attached clusters.")
+      description = "This machine's database binaries, adapter jars, hooks and attached clusters.")
   @Nullable Path localConfigurationFile;
 
   @Option(names = "--keep-data", description = "Keep all database and ledger files.")
@@ -44,6 +45,11 @@ final class RunOptionsMixin {
       paramLabel = "GB",
       description = "Limit on the files that are kept after an unexpected loss or an anomaly.")
   double dataBudgetGigabytes = 10;
+
+  /** Call it before resolving any settings, which depend on the adapters. */
+  void loadAdapterJars() {
+    AdapterJars.loadJars(LocalConfiguration.load(localConfigurationFile).adapterJars());
+  }
 
   /**
    * Returns the cores that default loads are sized for. With an inventory they must not depend on
@@ -77,7 +83,9 @@ final class RunOptionsMixin {
       return new FleetOptions(List.of(), null, localConfigurationFile);
     }
     LocalConfiguration configuration = LocalConfiguration.load(localConfigurationFile);
-    if (localConfigurationFile != null && configuration.clusters().isEmpty()) {
+    if (localConfigurationFile != null
+        && configuration.clusters().isEmpty()
+        && configuration.adapterJars().isEmpty()) {
       throw new UsageException(
           "with --inventory, pass hooks and binary_directories in each agent's --local-config instead");
     }

@@ -51,6 +51,7 @@ final class TrialCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    runOptions.loadAdapterJars();
     TrialSettings settings =
         SettingsLoader.load(settingsFile, overrides, runOptions.getSizingCores());
     return ShutdownGuard.runCommand(

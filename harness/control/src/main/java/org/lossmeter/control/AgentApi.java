@@ -25,9 +25,11 @@ public interface AgentApi {
 
   /**
    * Checks that this machine can run {@code settings}, and reserves ports until the attempt stops.
+   *
+   * @param portNodes for each port, the topology's node that it belongs to
    */
   CompletableFuture<List<Endpoint>> prepareAttempt(
-      long generation, String attemptId, TrialSettings settings, int portCount);
+      long generation, String attemptId, TrialSettings settings, List<String> portNodes);
 
   /**
    * Starts the plan's local processes. Idempotent; a higher controller generation moves the

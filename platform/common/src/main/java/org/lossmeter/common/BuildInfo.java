@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.stream.Collectors;
 
 /** Identifies the running build. */
 public final class BuildInfo {
@@ -15,10 +16,14 @@ public final class BuildInfo {
 
   /**
    * Returns the release number and a digest of every module's main sources and POM, such as {@code
-   * 0.1.0+3fa94c01d2e7}. Equal sources give equal versions, with or without a Git checkout.
+   * 0.1.0+3fa94c01d2e7}. Equal sources give equal versions, with or without a Git checkout. Each of
+   * the {@link AdapterJars} adds a dot and the start of its SHA-256 digest.
    */
   public static String getVersion() {
-    return VERSION;
+    return VERSION
+        + AdapterJars.listDigests().stream()
+            .map(digest -> "." + digest.substring(0, DIGEST_PREFIX_LENGTH))
+            .collect(Collectors.joining());
   }
 
   private static String readVersion() {

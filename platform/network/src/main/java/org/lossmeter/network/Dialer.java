@@ -167,7 +167,7 @@ public final class Dialer implements AutoCloseable {
   }
 
   private boolean isClientLink(String peer) {
-    return worker && plan.getProcess(peer).role() == Role.DATABASE;
+    return worker && plan.getProcess(peer).role().isUnderTest();
   }
 
   private @Nullable Endpoint findTap(String peer) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.lossmeter.common.Endpoint;
+import org.lossmeter.settings.topology.Link;
 
 /** Everything that the processes of one attempt must agree on. */
 public record AttemptPlan(
@@ -84,12 +85,18 @@ public record AttemptPlan(
         attemptId, token, labels, settings, attached, List.of(), controllerGeneration);
   }
 
-  /** Returns the address that {@code from} dials to reach {@code to}. */
+  /** Returns the address that {@code from} dials to reach the main port of {@code to}. */
   public Endpoint resolveRoute(String from, String to) {
+    return resolveRoute(from, to, Link.MAIN_PORT);
+  }
+
+  public Endpoint resolveRoute(String from, String to, String port) {
     return proxies.stream()
-        .filter(proxy -> proxy.from().equals(from) && proxy.to().equals(to))
+        .filter(
+            proxy ->
+                proxy.from().equals(from) && proxy.to().equals(to) && proxy.port().equals(port))
         .map(ProxyPlan::address)
         .findFirst()
-        .orElseGet(() -> getProcess(to).address());
+        .orElseGet(() -> getProcess(to).resolvePort(port));
   }
 }

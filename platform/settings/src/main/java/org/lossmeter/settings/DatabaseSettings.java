@@ -3,6 +3,7 @@ package org.lossmeter.settings;
 import java.time.Duration;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.settings.topology.DatabaseType;
 
 /** The {@code database.*} settings. */
 public record DatabaseSettings(
@@ -14,5 +15,9 @@ public record DatabaseSettings(
     @Nullable String cluster) {
   public static final int MIN_NODES = 2;
   public static final int MAX_NODES = 7;
-  public static final String BUILTIN_TYPE = "builtin";
+  public static final String DEFAULT_TYPE = "builtin";
+
+  public DatabaseType resolveType() {
+    return DatabaseType.resolveType(type);
+  }
 }

@@ -1,14 +1,23 @@
 package org.lossmeter.settings;
 
 import java.time.Duration;
+import org.lossmeter.settings.topology.ManagerType;
 
 /** The {@code failover.*} settings. */
 public record FailoverSettings(
-    ManagerKind manager,
+    String manager,
     PromotionPolicy promotion,
     boolean applyBacklog,
     boolean requireQuorum,
     boolean restartAsPrimary,
     Duration detectionTimeout,
     Duration deadline,
-    Duration settleTime) {}
+    Duration settleTime) {
+  public boolean hasBuiltinManager() {
+    return manager.equals(ManagerType.BUILTIN.name());
+  }
+
+  public boolean hasExternalManager() {
+    return manager.equals(ManagerType.EXTERNAL.name());
+  }
+}

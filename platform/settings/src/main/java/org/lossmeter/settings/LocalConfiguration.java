@@ -20,12 +20,14 @@ import org.lossmeter.settings.yaml.YamlFile;
  * @param binaryDirectories by {@code database.type}, where its programs are if not on PATH
  * @param hooks by name, a program and its arguments
  * @param clusters by name, the existing clusters that {@code database.cluster} can refer to
+ * @param adapterJars the absolute paths of adapters' jars, or of directories of jars
  */
 public record LocalConfiguration(
     Map<String, String> binaryDirectories,
     Map<String, List<String>> hooks,
-    Map<String, AttachedCluster> clusters) {
-  private static final int MAX_HOOK_ARGUMENTS = 1_000;
+    Map<String, AttachedCluster> clusters,
+    List<String> adapterJars) {
+  private static final int MAX_LIST_SIZE = 1_000;
 
   /**
    * Reads {@code file}, or returns an empty configuration if it is null. Relative paths start at
@@ -33,7 +35,7 @@ public record LocalConfiguration(
    */
   public static LocalConfiguration load(@Nullable Path file) {
     if (file == null) {
-      return new LocalConfiguration(Map.of(), Map.of(), Map.of());
+      return new LocalConfiguration(Map.of(), Map.of(), Map.of(), List.of());
     }
     return YamlFile.readFile(file)
         .asRecord(
@@ -42,7 +44,8 @@ public record LocalConfiguration(
                     readMap(
                         section, "binary_directories", directory -> resolvePath(file, directory)),
                     readMap(section, "hooks", LocalConfiguration::readHook),
-                    readMap(section, "clusters", cluster -> readCluster(file, cluster))));
+                    readMap(section, "clusters", cluster -> readCluster(file, cluster)),
+                    section.getList("adapter_jars", MAX_LIST_SIZE, jar -> resolvePath(file, jar))));
   }
 
   /**
@@ -71,7 +74,7 @@ public record LocalConfiguration(
   }
 
   private static List<String> readHook(Value hook) {
-    List<String> arguments = hook.asList(MAX_HOOK_ARGUMENTS, Value::asText);
+    List<String> arguments = hook.asList(MAX_LIST_SIZE, Value::asText);
     // No shell splits a command line, so a single value with a space is ambiguous.
     if (arguments.isEmpty() || (!hook.isSequence() && hook.asText().contains(" "))) {
       throw hook.createError(

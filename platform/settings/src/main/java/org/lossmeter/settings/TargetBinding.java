@@ -31,13 +31,16 @@ public final class TargetBinding {
    */
   public TargetBinding(TrialSettings settings, String primary, long targetSeed) {
     possibleSteps = settings.fault().steps();
-    for (Role role : Role.values()) {
-      IntStream.rangeClosed(1, settings.countProcesses(role))
-          .forEach(number -> roles.put(role.formatName(number), role));
-    }
+    settings.listProcesses().forEach(process -> roles.put(process.name(), process.role()));
     List<String> replicas =
         listNames(Role.DATABASE).stream().filter(node -> !node.equals(primary)).toList();
     List<String> workers = listNames(Role.WORKER);
+    // A router is a client of the database servers.
+    List<String> endpoints = settings.describeTopology().clientEndpoints();
+    List<String> routers =
+        listNames(Role.FAILOVER_MANAGER).stream().filter(endpoints::contains).toList();
+    List<String> managers =
+        listNames(Role.FAILOVER_MANAGER).stream().filter(name -> !routers.contains(name)).toList();
     // Drawn from the seed, so that a policy that prefers one node meets both cases.
     SplittableRandom random = new SplittableRandom(targetSeed).split();
     List<String> unnumbered = new ArrayList<>(replicas);
@@ -50,10 +53,11 @@ public final class TargetBinding {
     namesBySelector.put("replicas", replicas);
     namesBySelector.put("databases", listNames(Role.DATABASE));
     namesBySelector.put(
-        "peers",
-        Stream.concat(listNames(Role.DATABASE).stream(), listNames(Role.FAILOVER_MANAGER).stream())
-            .toList());
-    namesBySelector.put("clients", workers);
+        "peers", Stream.concat(listNames(Role.DATABASE).stream(), managers.stream()).toList());
+    if (!managers.isEmpty()) {
+      namesBySelector.put(Role.FAILOVER_MANAGER.getLabel(), managers);
+    }
+    namesBySelector.put("clients", Stream.concat(workers.stream(), routers.stream()).toList());
     namesBySelector.put(
         "odd-workers",
         IntStream.range(0, workers.size())

@@ -2,8 +2,14 @@ package org.lossmeter.settings;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.lossmeter.settings.topology.ProcessSpec;
+import org.lossmeter.settings.topology.Topology;
 
 /** The resolved settings of one trial. */
 public record TrialSettings(
@@ -56,8 +62,28 @@ public record TrialSettings(
       case WORKER -> load.workers();
       case LEDGER -> ledger.nodes();
       case DATABASE -> database.nodes();
-      case FAILOVER_MANAGER -> failover.manager() == ManagerKind.EXTERNAL ? 0 : 1;
+      case FAILOVER_MANAGER -> describeTopology().listNames(role).size();
     };
+  }
+
+  public Topology describeTopology() {
+    return database.resolveType().describeTopology(this);
+  }
+
+  /** Returns the harness's processes, followed by those of the system under test. */
+  public List<ProcessSpec> listProcesses() {
+    Stream<ProcessSpec> harness =
+        Stream.of(Role.CONTROLLER, Role.WORKER, Role.LEDGER)
+            .flatMap(
+                role ->
+                    IntStream.rangeClosed(1, countProcesses(role))
+                        .mapToObj(number -> ProcessSpec.of(role, number)));
+    return Stream.concat(harness, describeTopology().processes().stream()).toList();
+  }
+
+  public Map<String, ProcessSpec> indexProcesses() {
+    return listProcesses().stream()
+        .collect(Collectors.toMap(ProcessSpec::name, process -> process));
   }
 
   /**

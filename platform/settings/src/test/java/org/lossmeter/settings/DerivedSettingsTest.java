@@ -62,8 +62,8 @@ class DerivedSettingsTest {
   @Test
   void rateIsMeasuredByDefaultOnlyForRealDatabase() {
     assertThat(loadOverrides().load().autoRate()).isFalse();
-    assertThat(loadOverrides("database.type=mysql").load().autoRate()).isTrue();
-    assertThat(loadOverrides("database.type=mysql", "load.rate=5").load().autoRate()).isFalse();
+    assertThat(loadOverrides("database.type=routed").load().autoRate()).isTrue();
+    assertThat(loadOverrides("database.type=routed", "load.rate=5").load().autoRate()).isFalse();
   }
 
   @ParameterizedTest

@@ -24,7 +24,8 @@ public final class FailoverManagerMain {
     AttemptPlan plan = context.getPlan();
     ClusterAdmin admin =
         Adapters.find(plan.settings().database().type())
-            .createClusterAdmin(AdapterContext.of(context));
+            .createClusterObserver(AdapterContext.of(context))
+            .getAdmin();
     RpcServer.start(
         EventLoops.createGroup(1, "rpc"),
         context.getConfiguration().bindHost(),

@@ -1,8 +1,10 @@
 package org.lossmeter.adapters.builtin;
 
 import java.util.List;
+import java.util.Set;
 import org.lossmeter.adapter.AdapterContext;
-import org.lossmeter.adapter.ClusterAdmin;
+import org.lossmeter.adapter.Capability;
+import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapter.DatabaseAdapter;
 import org.lossmeter.adapter.NodeLauncher;
 import org.lossmeter.adapter.ResourceEstimate;
@@ -13,7 +15,6 @@ import org.lossmeter.adapters.resp.RespWriteClient;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.database.state.StateStore;
 import org.lossmeter.recording.ProbeCodec;
-import org.lossmeter.settings.DatabaseSettings;
 import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.PayloadSize;
@@ -22,6 +23,8 @@ import org.lossmeter.settings.TrialSettings;
 
 /** The adapter for {@code database.type: builtin}, which supports every fault. */
 public final class BuiltinAdapter implements DatabaseAdapter {
+  static final String TYPE = "builtin";
+
   /** The client name of load connections, by which the final read ends them. */
   static final String LOAD_CLIENT_NAME = "lossmeter-load";
 
@@ -36,7 +39,22 @@ public final class BuiltinAdapter implements DatabaseAdapter {
 
   @Override
   public String getType() {
-    return DatabaseSettings.BUILTIN_TYPE;
+    return TYPE;
+  }
+
+  @Override
+  public Set<Capability> getCapabilities() {
+    return Set.of(Capability.CALIBRATION);
+  }
+
+  @Override
+  public boolean sustainsDefaultRate() {
+    return true;
+  }
+
+  @Override
+  public boolean withholdsVoteAfterRestart() {
+    return true;
   }
 
   @Override
@@ -98,7 +116,7 @@ public final class BuiltinAdapter implements DatabaseAdapter {
   }
 
   @Override
-  public ClusterAdmin createClusterAdmin(AdapterContext context) {
+  public ClusterObserver createClusterObserver(AdapterContext context) {
     return new BuiltinClusterAdmin(context);
   }
 

@@ -16,7 +16,6 @@ import org.lossmeter.common.Polling;
 import org.lossmeter.database.protocol.Command;
 import org.lossmeter.database.replication.NodeReport;
 import org.lossmeter.recording.observation.ServerObservation;
-import org.lossmeter.settings.DatabaseSettings;
 import org.lossmeter.settings.FailoverSettings;
 import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.ReplicationMode;
@@ -109,7 +108,7 @@ final class BuiltinClusterAdmin implements ClusterAdmin {
   /** A node runs this build and takes its settings from the attempt's plan, so it reports none. */
   @Override
   public ServerObservation describeServer(String node) {
-    return new ServerObservation(node, DatabaseSettings.BUILTIN_TYPE, new TreeMap<>());
+    return new ServerObservation(node, BuiltinAdapter.TYPE, new TreeMap<>());
   }
 
   @Override

@@ -53,7 +53,7 @@ final class BuiltinCluster implements AutoCloseable {
     context =
         new AdapterContext(
             plan, new Dialer(plan, "controller", new LinkTable()), LocalConfiguration.load(null));
-    admin = new BuiltinAdapter().createClusterAdmin(context);
+    admin = new BuiltinAdapter().createClusterObserver(context).getAdmin();
     for (String node : List.of(NODE_1, NODE_2, NODE_3)) {
       startNode(node);
     }

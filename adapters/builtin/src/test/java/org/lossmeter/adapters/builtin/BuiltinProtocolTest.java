@@ -27,7 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.adapter.AdapterContext;
-import org.lossmeter.adapter.ClusterAdmin;
+import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapter.RowReader;
 import org.lossmeter.adapter.WriteClient;
 import org.lossmeter.adapter.WriteConnection;
@@ -133,9 +133,9 @@ class BuiltinProtocolTest {
     AttemptPlan plan = cluster.getContext().plan();
     LinkTable links = new LinkTable();
     try (Dialer dialer = new Dialer(plan, "controller", links);
-        ClusterAdmin admin =
+        ClusterObserver admin =
             new BuiltinAdapter()
-                .createClusterAdmin(
+                .createClusterObserver(
                     new AdapterContext(plan, dialer, LocalConfiguration.load(null)))) {
       admin.getStatus(NODE_1);
       links

@@ -7,8 +7,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.lossmeter.adapter.AdapterContext;
+import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapter.NodeStatus;
-import org.lossmeter.adapter.ObservingClusterAdmin;
 import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.sql.SqlConnector;
@@ -19,7 +19,7 @@ import org.lossmeter.settings.AttemptPlan;
 /**
  * Observes an existing cluster, whose primary is the node without {@code read_only}. Thread-safe.
  */
-final class AttachedMysqlAdmin implements ObservingClusterAdmin {
+final class AttachedMysqlAdmin implements ClusterObserver {
   private static final Duration CREATE_TIMEOUT = Duration.ofSeconds(30);
 
   private final AttemptPlan plan;

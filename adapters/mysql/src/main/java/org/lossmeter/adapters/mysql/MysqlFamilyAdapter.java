@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Set;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.Capability;
-import org.lossmeter.adapter.ClusterAdmin;
+import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapter.DatabaseAdapter;
 import org.lossmeter.adapter.NodeLauncher;
 import org.lossmeter.adapter.ResourceEstimate;
@@ -20,7 +20,6 @@ import org.lossmeter.adapters.sql.SqlWriteClient;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.LocalConfiguration;
-import org.lossmeter.settings.ManagerKind;
 import org.lossmeter.settings.TrialSettings;
 
 /** What the adapters for MySQL and MariaDB share. */
@@ -58,8 +57,7 @@ abstract class MysqlFamilyAdapter implements DatabaseAdapter {
     if (settings.failover().restartAsPrimary()) {
       throw createRefusal("failover.restart_as_primary", "every node restarts read-only");
     }
-    if (settings.failover().manager() == ManagerKind.EXTERNAL
-        && settings.database().cluster() == null) {
+    if (settings.failover().hasExternalManager() && settings.database().cluster() == null) {
       throw createRefusal(
           "failover.manager external without database.cluster",
           "only the builtin manager stores terms on the nodes");
@@ -116,7 +114,7 @@ abstract class MysqlFamilyAdapter implements DatabaseAdapter {
   }
 
   @Override
-  public ClusterAdmin createClusterAdmin(AdapterContext context) {
+  public ClusterObserver createClusterObserver(AdapterContext context) {
     return context.plan().settings().database().cluster() == null
         ? new MysqlClusterAdmin(context, flavor)
         : new AttachedMysqlAdmin(context, flavor);

@@ -22,7 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.Adapters;
-import org.lossmeter.adapter.ClusterAdmin;
+import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapter.DatabaseAdapter;
 import org.lossmeter.adapter.DatabaseLogin;
 import org.lossmeter.adapter.NodeStatus;
@@ -56,7 +56,7 @@ class AttachedMysqlTest {
     assertThat(awaitReply(otherClient)).isEqualTo(ACKNOWLEDGED);
     AdapterContext context = cluster.createAttachedContext(getLogin());
     DatabaseAdapter adapter = Adapters.find(type);
-    try (ClusterAdmin admin = adapter.createClusterAdmin(context);
+    try (ClusterObserver admin = adapter.createClusterObserver(context);
         WriteClient client = adapter.createWriteClient(context);
         RowReader reader = adapter.createRowReader(context)) {
       admin.initializeCluster();
@@ -93,7 +93,7 @@ class AttachedMysqlTest {
       throws IOException {
     cluster.startCluster(directory, type);
     Flavor flavor = type.equals("mysql") ? new MysqlFlavor() : new MariadbFlavor();
-    ClusterAdmin admin = cluster.attachCluster(getLogin());
+    ClusterObserver admin = cluster.attachCluster(getLogin());
     assertThat(admin.describeServer(NODE_1).version()).matches("\\d+\\.\\d+\\..*");
     assertThat(admin.describeServer(NODE_1).settings())
         .containsEntry("sync_binlog", "1")

@@ -8,7 +8,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.lossmeter.adapter.ClusterAdmin;
+import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapters.SettingConflict;
 import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.common.Json;
@@ -60,17 +60,17 @@ record PatroniSettings(Map<String, String> values) {
             values.put(
                 PREFIX + name,
                 text.isEmpty()
-                    ? ClusterAdmin.UNKNOWN_VALUE
+                    ? ClusterObserver.UNKNOWN_VALUE
                     : configuration.path(name).asText(defaultValue)));
     return new PatroniSettings(values);
   }
 
   /** Outside strict mode, Patroni lets a primary without standbys acknowledge alone. */
   @Nullable SettingConflict findConflict(ReplicationSettings settings) {
-    String value = values.getOrDefault(PREFIX + STRICT_MODE, ClusterAdmin.UNKNOWN_VALUE);
+    String value = values.getOrDefault(PREFIX + STRICT_MODE, ClusterObserver.UNKNOWN_VALUE);
     boolean strict = Set.of("true", "on", "yes", "1").contains(value.toLowerCase(Locale.ROOT));
     if (settings.mode() == ReplicationMode.ASYNC
-        || value.equals(ClusterAdmin.UNKNOWN_VALUE)
+        || value.equals(ClusterObserver.UNKNOWN_VALUE)
         || strict == (settings.fallbackTimeout() == null)) {
       return null;
     }

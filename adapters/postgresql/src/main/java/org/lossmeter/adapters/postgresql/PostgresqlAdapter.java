@@ -3,7 +3,7 @@ package org.lossmeter.adapters.postgresql;
 import java.util.Set;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.Capability;
-import org.lossmeter.adapter.ClusterAdmin;
+import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapter.DatabaseAdapter;
 import org.lossmeter.adapter.NodeLauncher;
 import org.lossmeter.adapter.ResourceEstimate;
@@ -107,7 +107,7 @@ public final class PostgresqlAdapter implements DatabaseAdapter {
   }
 
   @Override
-  public ClusterAdmin createClusterAdmin(AdapterContext context) {
+  public ClusterObserver createClusterObserver(AdapterContext context) {
     return context.plan().settings().database().cluster() == null
         ? new PostgresqlClusterAdmin(context)
         : new PostgresqlObserver(context);

@@ -5,6 +5,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import org.lossmeter.adapter.AdapterContext;
+import org.lossmeter.adapter.ClusterAdmin;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapters.ClusterBootstrap;
 import org.lossmeter.adapters.sql.SqlSessionPool;
@@ -14,7 +15,7 @@ import org.lossmeter.adapters.sql.TermRecord;
  * Administers the servers that lossmeter started, through SQL alone. Becoming a standby takes a
  * restart and often pg_rewind, so a replaced primary only stays read-only. Thread-safe.
  */
-final class PostgresqlClusterAdmin extends PostgresqlObserver {
+final class PostgresqlClusterAdmin extends PostgresqlObserver implements ClusterAdmin {
   private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(10);
   private static final String PRIMARY_CONNINFO = "primary_conninfo";
 

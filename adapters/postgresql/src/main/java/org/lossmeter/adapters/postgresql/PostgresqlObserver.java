@@ -4,8 +4,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import org.lossmeter.adapter.AdapterContext;
+import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapter.NodeStatus;
-import org.lossmeter.adapter.ObservingClusterAdmin;
 import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapters.SettingConflict;
 import org.lossmeter.adapters.sql.ProbeTable;
@@ -22,7 +22,7 @@ import org.postgresql.util.PSQLState;
  * The administration that changes no role, which is all that an attached cluster gets. It writes to
  * the attempt's table only. Thread-safe.
  */
-class PostgresqlObserver implements ObservingClusterAdmin {
+class PostgresqlObserver implements ClusterObserver {
   static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
 
   private static final String STANDBY_QUERY =

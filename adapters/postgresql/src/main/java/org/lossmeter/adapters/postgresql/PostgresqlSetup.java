@@ -13,7 +13,6 @@ import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Polling;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.FailoverSettings;
-import org.lossmeter.settings.ManagerKind;
 import org.lossmeter.settings.ProcessConfiguration;
 import org.lossmeter.settings.Role;
 
@@ -72,8 +71,7 @@ final class PostgresqlSetup implements ServerSetup {
     // Only the built-in manager's restart policy demotes a restarted primary. A standby keeps its
     // file.
     FailoverSettings failover = node.plan().settings().failover();
-    boolean restartsAsStandby =
-        failover.manager() == ManagerKind.BUILTIN && !failover.restartAsPrimary();
+    boolean restartsAsStandby = failover.hasBuiltinManager() && !failover.restartAsPrimary();
     if (restarted ? restartsAsStandby : !node.name().equals(FIRST_NODE)) {
       directory.writeFile(DATA_DIRECTORY + "/standby.signal", "");
     }

@@ -13,7 +13,6 @@ import org.lossmeter.adapters.server.ServerPrograms;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.settings.AckPoint;
 import org.lossmeter.settings.AttemptPlan;
-import org.lossmeter.settings.ManagerKind;
 import org.lossmeter.settings.ProcessConfiguration;
 import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.ReplicationMode;
@@ -203,7 +202,7 @@ final class ServerParameters {
     parameters.put(STANDBY_NAMES, formatStandbyNames(settings.replication().mode(), otherNodes));
     parameters.put(SYNCHRONOUS_COMMIT, getCommitLevel(settings));
     // Other tools expect a promoted standby to be writable.
-    parameters.put(READ_ONLY, settings.failover().manager() == ManagerKind.BUILTIN ? "on" : "off");
+    parameters.put(READ_ONLY, settings.failover().hasBuiltinManager() ? "on" : "off");
     parameters.put(TERM_RECORD, "");
     parameters.putAll(settings.database().settings());
     return parameters.entrySet().stream()

@@ -21,6 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.ClusterAdmin;
+import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapter.DatabaseLogin;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapter.Position;
@@ -137,7 +138,7 @@ class PostgresqlReplicationTest {
     AdapterContext context = cluster.createAttachedContext(getLogin());
     AttemptPlan plan = context.plan();
 
-    try (ClusterAdmin admin = new PostgresqlAdapter().createClusterAdmin(context)) {
+    try (ClusterObserver admin = new PostgresqlAdapter().createClusterObserver(context)) {
       admin.initializeCluster();
       admin.confirmReplication(NODE_1);
       admin.prepareFinalRead(NODE_1, TIMEOUT);
@@ -192,7 +193,7 @@ class PostgresqlReplicationTest {
   @Test
   void setupAcceptsOnlyServersThatMatchTheSettings() throws IOException {
     startCluster("failover.manager=external");
-    ClusterAdmin admin = cluster.attachCluster(getLogin());
+    ClusterObserver admin = cluster.attachCluster(getLogin());
     assertThat(admin.describeServer(NODE_1).settings())
         .containsEntry("synchronous_standby_names", "ANY 1")
         .isEqualTo(admin.describeServer(NODE_3).settings());
@@ -209,7 +210,7 @@ class PostgresqlReplicationTest {
     restartWithoutStandbyNames(
         "--cluster_name=patroni", "--track_commit_timestamp=off", "--wal_log_hints=on");
     assertThat(cluster.attachCluster(getLogin()).describeServer(NODE_3).settings())
-        .containsEntry("patroni.synchronous_mode_strict", ClusterAdmin.UNKNOWN_VALUE);
+        .containsEntry("patroni.synchronous_mode_strict", ClusterObserver.UNKNOWN_VALUE);
   }
 
   private void restartWithoutStandbyNames(String... options) throws IOException {

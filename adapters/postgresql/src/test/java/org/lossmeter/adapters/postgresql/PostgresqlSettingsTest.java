@@ -94,7 +94,8 @@ class PostgresqlSettingsTest {
   @Test
   void namesTheMissingProgram(@TempDir Path emptyDirectory) {
     LocalConfiguration configuration =
-        new LocalConfiguration(Map.of("postgresql", emptyDirectory.toString()), Map.of(), Map.of());
+        new LocalConfiguration(
+            Map.of("postgresql", emptyDirectory.toString()), Map.of(), Map.of(), List.of());
 
     assertThatThrownBy(() -> adapter.checkMachine(loadSettings("seed=1"), configuration))
         .isInstanceOf(UsageException.class)

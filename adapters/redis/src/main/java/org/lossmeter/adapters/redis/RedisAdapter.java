@@ -1,10 +1,12 @@
 package org.lossmeter.adapters.redis;
 
+import java.util.List;
 import java.util.Set;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.Capability;
-import org.lossmeter.adapter.ClusterAdmin;
+import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapter.DatabaseAdapter;
+import org.lossmeter.adapter.FailoverTool;
 import org.lossmeter.adapter.NodeLauncher;
 import org.lossmeter.adapter.ResourceEstimate;
 import org.lossmeter.adapter.RowReader;
@@ -18,7 +20,6 @@ import org.lossmeter.recording.ProbeCodec;
 import org.lossmeter.settings.Action;
 import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.LocalConfiguration;
-import org.lossmeter.settings.ManagerKind;
 import org.lossmeter.settings.ReplicationMode;
 import org.lossmeter.settings.TimeoutAction;
 import org.lossmeter.settings.TrialSettings;
@@ -39,16 +40,19 @@ public class RedisAdapter implements DatabaseAdapter {
 
   @Override
   public Set<Capability> getCapabilities() {
-    return Set.of(Capability.ATTACHED_CLUSTER, Capability.SENTINEL);
+    return Set.of(Capability.ATTACHED_CLUSTER);
+  }
+
+  @Override
+  public List<FailoverTool> listFailoverTools() {
+    return List.of(FailoverTool.createBuiltin(), new SentinelTool(), FailoverTool.createExternal());
   }
 
   @Override
   public void validate(TrialSettings settings) {
     ServerFaults.validateFaults(settings);
     RedisSetup.deriveParameters(settings);
-    if (settings.failover().manager() == ManagerKind.SENTINEL) {
-      SentinelFaults.validateSteps(settings);
-    }
+
     String noBacklog = "a replica applies each command as it receives it";
     refuseIf(
         ServerFaults.listDatabaseActions(settings).contains(Action.APPLY_STALL),
@@ -99,8 +103,8 @@ public class RedisAdapter implements DatabaseAdapter {
   }
 
   @Override
-  public ClusterAdmin createClusterAdmin(AdapterContext context) {
-    return context.plan().settings().failover().manager() == ManagerKind.BUILTIN
+  public ClusterObserver createClusterObserver(AdapterContext context) {
+    return context.plan().settings().failover().hasBuiltinManager()
         ? new RedisClusterAdmin(context)
         : new RedisObserver(context);
   }

@@ -9,6 +9,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
 import org.lossmeter.adapter.AdapterContext;
+import org.lossmeter.adapter.ClusterAdmin;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapter.Position;
 import org.lossmeter.adapters.ClusterBootstrap;
@@ -18,7 +19,7 @@ import org.lossmeter.recording.ProbeCodec;
 import redis.clients.jedis.Jedis;
 
 /** Adds terms and role changes for the built-in failover manager. Thread-safe. */
-final class RedisClusterAdmin extends RedisObserver {
+final class RedisClusterAdmin extends RedisObserver implements ClusterAdmin {
   /**
    * Holds the node's {@link TermRecord}. The parameter is free text, has no effect under {@code
    * set-proc-title no}, is not replicated, and is durable after {@code CONFIG REWRITE}.

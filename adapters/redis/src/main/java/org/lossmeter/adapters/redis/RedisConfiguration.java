@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import org.lossmeter.adapter.ClusterAdmin;
+import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapters.SettingConflict;
 import org.lossmeter.settings.AckPoint;
 import redis.clients.jedis.Jedis;
@@ -46,7 +46,7 @@ record RedisConfiguration(SortedMap<String, String> parameters) {
     parameters.put(
         APPEND_ONLY,
         ServerInfo.parseReply(jedis.info()).getText("aof_enabled").equals("1") ? "yes" : "no");
-    REPORTED_NAMES.forEach(name -> parameters.put(name, ClusterAdmin.UNKNOWN_VALUE));
+    REPORTED_NAMES.forEach(name -> parameters.put(name, ClusterObserver.UNKNOWN_VALUE));
     try {
       // INFO shows the file as off during a full resynchronization.
       parameters.putAll(jedis.configGet(APPEND_ONLY));

@@ -4,14 +4,13 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import org.lossmeter.adapter.AdapterContext;
+import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapter.NodeStatus;
-import org.lossmeter.adapter.ObservingClusterAdmin;
 import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapters.SettingConflict;
 import org.lossmeter.recording.ProbeCodec;
 import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.settings.AttemptPlan;
-import org.lossmeter.settings.ManagerKind;
 import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.Role;
 import redis.clients.jedis.Jedis;
@@ -19,7 +18,7 @@ import redis.clients.jedis.Jedis;
 /**
  * The administration that changes no role, and so works under any failover manager. Thread-safe.
  */
-class RedisObserver implements ObservingClusterAdmin {
+class RedisObserver implements ClusterObserver {
   final AttemptPlan plan;
   final RedisConnector connector;
   final List<String> nodes;
@@ -34,10 +33,7 @@ class RedisObserver implements ObservingClusterAdmin {
   /** The first roles come from the servers' configuration files. */
   @Override
   public void initializeCluster() throws IOException {
-    if (hasSentinel()) {
-      confirmPrimary(nodes.get(0));
-      new Sentinel(plan, connector).startMonitoring(nodes.get(0));
-    } else if (plan.settings().database().cluster() != null) {
+    if (plan.settings().database().cluster() != null) {
       for (String node : nodes) {
         confirmPlainConnection(node);
       }
@@ -47,20 +43,12 @@ class RedisObserver implements ObservingClusterAdmin {
   @Override
   public void confirmReplication(String primary) throws IOException {
     confirmPrimary(primary);
-    if (hasSentinel()) {
-      new Sentinel(plan, connector).confirmMonitoring(nodes.size() - 1);
-    }
   }
 
   @Override
   public NodeStatus getStatus(String node) throws IOException {
     ServerInfo info = connector.queryInfo(node);
     return NodeStatus.ofRole(node, info.getText("run_id"), info.isPrimary());
-  }
-
-  @Override
-  public boolean isElectionUnderWay() throws IOException {
-    return hasSentinel() && new Sentinel(plan, connector).isElectionUnderWay();
   }
 
   @Override
@@ -188,9 +176,5 @@ class RedisObserver implements ObservingClusterAdmin {
       throw new IOException(
           "only " + confirmationCount + " replicas confirmed a write to " + primary);
     }
-  }
-
-  private boolean hasSentinel() {
-    return plan.settings().failover().manager() == ManagerKind.SENTINEL;
   }
 }

@@ -19,7 +19,6 @@ import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.settings.AckPoint;
 import org.lossmeter.settings.AttemptPlan;
-import org.lossmeter.settings.ManagerKind;
 import org.lossmeter.settings.ProcessConfiguration;
 import org.lossmeter.settings.Role;
 import org.lossmeter.settings.TrialSettings;
@@ -107,8 +106,7 @@ final class RedisSetup implements ServerSetup {
     command.add(directory.resolveServerPath(FILE_NAME));
     if (sentinel) {
       command.add("--sentinel");
-    } else if (settings.failover().manager() == ManagerKind.BUILTIN
-        && !settings.failover().restartAsPrimary()) {
+    } else if (settings.failover().hasBuiltinManager() && !settings.failover().restartAsPrimary()) {
       // Overrides the role in the file, so that a restarted node waits for the failover manager.
       command.addAll(
           List.of("--replicaof", NO_UPSTREAM.host(), Integer.toString(NO_UPSTREAM.port())));
@@ -125,7 +123,7 @@ final class RedisSetup implements ServerSetup {
     lines.add("replica-announce-ip " + quoteValue(announced.host()));
     lines.add("replica-announce-port " + announced.port());
     String firstPrimary = Role.DATABASE.formatName(1);
-    boolean builtinManager = settings.failover().manager() == ManagerKind.BUILTIN;
+    boolean builtinManager = settings.failover().hasBuiltinManager();
     if (builtinManager || !node.equals(firstPrimary)) {
       Endpoint upstream = builtinManager ? NO_UPSTREAM : plan.resolveRoute(node, firstPrimary);
       lines.add("replicaof " + quoteValue(upstream.host()) + " " + upstream.port());

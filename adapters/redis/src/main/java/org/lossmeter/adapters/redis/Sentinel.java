@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import org.lossmeter.adapter.ManagerClient;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.Role;
@@ -11,7 +12,8 @@ import org.lossmeter.settings.Role;
 /**
  * Configures the Sentinel of {@code failover.manager: sentinel}, which decides alone (quorum 1).
  */
-record Sentinel(AttemptPlan plan, RedisConnector connector) {
+record Sentinel(AttemptPlan plan, RedisConnector connector, RedisObserver observer)
+    implements ManagerClient {
   static final String PROCESS_NAME = Role.FAILOVER_MANAGER.formatName(1);
 
   private static final String GROUP_NAME = "lossmeter";
@@ -22,8 +24,11 @@ record Sentinel(AttemptPlan plan, RedisConnector connector) {
    */
   private static final Duration FAILOVER_TIMEOUT = Duration.ofDays(20);
 
-  /** Idempotent. Call it once the replicas are online, so that Sentinel's first INFO lists them. */
-  void startMonitoring(String primary) throws IOException {
+  @Override
+  public void startMonitoring() throws IOException {
+    String primary = Role.DATABASE.formatName(1);
+    // Sentinel's first INFO must list the replicas.
+    observer.confirmReplication(primary);
     Endpoint route = plan.resolveRoute(PROCESS_NAME, primary);
     List<List<String>> commands =
         List.of(
@@ -53,7 +58,9 @@ record Sentinel(AttemptPlan plan, RedisConnector connector) {
                 : List.of());
   }
 
-  void confirmMonitoring(int expectedReplicaCount) throws IOException {
+  @Override
+  public void confirmMonitoring() throws IOException {
+    int expectedReplicaCount = plan.settings().database().nodes() - 1;
     long replicaCount =
         connector
             .runQuery(
@@ -72,8 +79,8 @@ record Sentinel(AttemptPlan plan, RedisConnector connector) {
     }
   }
 
-  /** Returns whether Sentinel regards its primary as down or is replacing it. */
-  boolean isElectionUnderWay() throws IOException {
+  @Override
+  public boolean isElectionUnderWay() throws IOException {
     String flags =
         connector
             .runQuery(

@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.adapter.Adapters;
 import org.lossmeter.adapter.ClusterAdmin;
+import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapter.DatabaseLogin;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapter.Position;
@@ -167,10 +168,10 @@ class RedisReplicationTest {
     cluster.startCluster(directory, type);
     RedisConnector connector = new RedisConnector(cluster.getContext());
     DatabaseLogin login = new DatabaseLogin("default", cluster.getContext().plan().token());
-    ClusterAdmin admin = cluster.attachCluster(login);
+    ClusterObserver admin = cluster.attachCluster(login);
     assertThat(admin.describeServer(NODE_1).settings())
         .containsEntry("appendfsync", "always")
-        .doesNotContainValue(ClusterAdmin.UNKNOWN_VALUE)
+        .doesNotContainValue(ClusterObserver.UNKNOWN_VALUE)
         .isEqualTo(admin.describeServer(NODE_3).settings());
 
     cluster.assertAttachRefused("WRONGPASS", new DatabaseLogin("default", "wrong"));

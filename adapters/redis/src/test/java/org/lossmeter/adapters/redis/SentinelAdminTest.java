@@ -28,13 +28,13 @@ class SentinelAdminTest {
       throws IOException {
     cluster.startCluster(
         directory, "redis", "failover.manager=sentinel", "database.settings.replica-priority=0");
-    assertThat(cluster.getAdmin().isElectionUnderWay()).isFalse();
+    assertThat(cluster.getManager().isElectionUnderWay()).isFalse();
 
     cluster.killNode(NODE_1);
-    await().atMost(TIMEOUT).until(cluster.getAdmin()::isElectionUnderWay);
+    await().atMost(TIMEOUT).until(cluster.getManager()::isElectionUnderWay);
 
     cluster.startNode(NODE_1);
-    await().atMost(TIMEOUT).until(() -> !cluster.getAdmin().isElectionUnderWay());
+    await().atMost(TIMEOUT).until(() -> !cluster.getManager().isElectionUnderWay());
   }
 
   @ParameterizedTest

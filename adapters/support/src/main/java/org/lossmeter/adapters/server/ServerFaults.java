@@ -44,7 +44,7 @@ public final class ServerFaults {
         .collect(Collectors.toCollection(() -> EnumSet.noneOf(Action.class)));
   }
 
-  /** Throws a {@link UsageException} that names a step or setting that no server supports. */
+  /** Throws a {@link UsageException} that names a step that no server supports. */
   public static void validateFaults(TrialSettings settings) {
     String refusal = " is not supported for database.type " + settings.database().type();
     Set<Action> actions = listDatabaseActions(settings);
@@ -61,9 +61,6 @@ public final class ServerFaults {
                 + refusal
                 + ": freezing a filesystem syncs it, and its blocked writers receive no signal");
       }
-    }
-    if (settings.database().calibrationLoss() > 0) {
-      throw new UsageException("database.calibration_loss" + refusal);
     }
   }
 

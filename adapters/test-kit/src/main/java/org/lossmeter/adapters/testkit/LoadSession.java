@@ -3,6 +3,8 @@ package org.lossmeter.adapters.testkit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.channel.EventLoopGroup;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.Adapters;
 import org.lossmeter.adapter.WriteClient;
@@ -13,7 +15,7 @@ import org.lossmeter.network.EventLoops;
 public final class LoadSession implements AutoCloseable {
   private final EventLoopGroup group = EventLoops.createGroup(1, "test-session");
   private final WriteClient client;
-  private WriteConnection connection;
+  private @Nullable WriteConnection connection;
 
   public LoadSession(AdapterContext context) {
     client = Adapters.find(context.plan().settings().database().type()).createWriteClient(context);
@@ -23,19 +25,21 @@ public final class LoadSession implements AutoCloseable {
   public RecordingListener sendWrite(String node, String value) throws Exception {
     RecordingListener listener = new RecordingListener();
     byte[] bytes = value.getBytes(UTF_8);
-    connection = group.submit(() -> client.connect(node, group.next(), listener)).get().get();
+    WriteConnection opened =
+        group.submit(() -> client.connect(node, group.next(), listener)).get().get();
+    connection = opened;
     group
         .submit(
             () -> {
-              connection.send(bytes, bytes.length, bytes, bytes.length);
-              connection.flush();
+              opened.send(bytes, bytes.length, bytes, bytes.length);
+              opened.flush();
             })
         .get();
     return listener;
   }
 
   public boolean cancelWrite() throws Exception {
-    return group.submit(connection::cancel).get();
+    return group.submit(Objects.requireNonNull(connection, "no write was sent")::cancel).get();
   }
 
   @Override

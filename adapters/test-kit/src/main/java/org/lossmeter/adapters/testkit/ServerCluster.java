@@ -18,18 +18,22 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.agrona.CloseHelper;
+import org.apache.commons.io.function.Uncheck;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.Adapters;
 import org.lossmeter.adapter.ClusterAdmin;
+import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapter.DatabaseAdapter;
 import org.lossmeter.adapter.DatabaseLogin;
 import org.lossmeter.adapter.LaunchCommand;
+import org.lossmeter.adapter.ManagerClient;
 import org.lossmeter.adapter.NodeLauncher;
 import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapter.RowReader;
@@ -42,14 +46,14 @@ import org.lossmeter.recording.ProbeCodec;
 import org.lossmeter.settings.AttachedCluster;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.LocalConfiguration;
-import org.lossmeter.settings.ManagerKind;
 import org.lossmeter.settings.ProcessConfiguration;
 import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.Role;
 import org.lossmeter.settings.SettingsLoader;
 import org.lossmeter.settings.TrialSettings;
 
-/** A JUnit extension that runs three database servers on loopback, without an agent. */
+/** A JUnit extension that runs a trial's database servers on loopback, without an agent. */
+@SuppressWarnings("NullAway.Init") // startCluster initializes the fields.
 public final class ServerCluster implements AfterEachCallback {
   public static final String NODE_1 = "database-1";
   public static final String NODE_2 = "database-2";
@@ -63,7 +67,8 @@ public final class ServerCluster implements AfterEachCallback {
   private DatabaseAdapter adapter;
   private AdapterContext context;
   private NodeLauncher launcher;
-  private ClusterAdmin admin;
+  private ClusterObserver observer;
+  private ManagerClient manager;
   private WriteClient writeClient;
   private EventLoopGroup eventLoops;
 
@@ -90,24 +95,37 @@ public final class ServerCluster implements AfterEachCallback {
         new AdapterContext(
             plan, new Dialer(plan, "controller", new LinkTable()), localConfiguration);
     launcher = adapter.createNodeLauncher();
-    admin = adapter.createClusterAdmin(context);
+    observer = adapter.createClusterObserver(context);
     writeClient = adapter.createWriteClient(context);
     eventLoops = EventLoops.createGroup(1, "test-load");
-    resources.addAll(List.of(writeClient, admin, context.dialer(), eventLoops::shutdownGracefully));
-    for (String node : List.of(NODE_1, NODE_2, NODE_3)) {
+    manager = Adapters.findFailoverTool(settings).createClient(context, eventLoops);
+    resources.addAll(
+        List.of(writeClient, observer, context.dialer(), eventLoops::shutdownGracefully));
+    for (String node : settings.describeTopology().listNames(Role.DATABASE)) {
       startNode(node);
     }
-    if (settings.failover().manager() == ManagerKind.SENTINEL) {
-      startProcess(Role.FAILOVER_MANAGER.formatName(1));
+    // A test issues the built-in manager's commands itself.
+    if (!settings.failover().hasBuiltinManager()) {
+      for (String process : settings.describeTopology().listNames(Role.FAILOVER_MANAGER)) {
+        startProcess(process);
+      }
     }
     await()
         .atMost(TIMEOUT)
         .ignoreException(IOException.class)
-        .untilAsserted(admin::initializeCluster);
+        .untilAsserted(
+            () -> {
+              observer.initializeCluster();
+              manager.startMonitoring();
+            });
     await()
         .atMost(TIMEOUT)
         .ignoreException(IOException.class)
-        .untilAsserted(() -> admin.confirmReplication(NODE_1));
+        .untilAsserted(
+            () -> {
+              observer.confirmReplication(NODE_1);
+              manager.confirmMonitoring();
+            });
   }
 
   public AdapterContext getContext() {
@@ -140,12 +158,15 @@ public final class ServerCluster implements AfterEachCallback {
         new LocalConfiguration(
             Map.of(),
             Map.of(),
-            Map.of("test", new AttachedCluster(nodes, login.user(), passwordFile.toString()))));
+            Map.of("test", new AttachedCluster(nodes, login.user(), passwordFile.toString())),
+            List.of()));
   }
 
   /** Runs the set-up of an attached trial once, with {@link #NODE_1} as the primary. */
-  public ClusterAdmin attachCluster(DatabaseLogin login, String... overrides) throws IOException {
-    ClusterAdmin attached = adapter.createClusterAdmin(createAttachedContext(login, overrides));
+  public ClusterObserver attachCluster(DatabaseLogin login, String... overrides)
+      throws IOException {
+    ClusterObserver attached =
+        adapter.createClusterObserver(createAttachedContext(login, overrides));
     resources.addFirst(attached);
     attached.initializeCluster();
     attached.confirmReplication(NODE_1);
@@ -160,7 +181,15 @@ public final class ServerCluster implements AfterEachCallback {
   }
 
   public ClusterAdmin getAdmin() {
-    return admin;
+    return Uncheck.get(observer::getAdmin);
+  }
+
+  public ClusterObserver getObserver() {
+    return observer;
+  }
+
+  public ManagerClient getManager() {
+    return manager;
   }
 
   /** Starts or restarts {@code node} and waits until it answers. */
@@ -170,7 +199,7 @@ public final class ServerCluster implements AfterEachCallback {
         .atMost(TIMEOUT)
         .failFast(node + " exited", () -> !process.isAlive())
         .ignoreException(IOException.class)
-        .untilAsserted(() -> admin.getStatus(node));
+        .untilAsserted(() -> observer.getStatus(node));
   }
 
   public Process startProcess(String node, String... extraArguments) throws IOException {
@@ -205,7 +234,7 @@ public final class ServerCluster implements AfterEachCallback {
   }
 
   public void killNode(String node) {
-    Process process = processes.remove(node);
+    Process process = Objects.requireNonNull(processes.remove(node), node);
     List<ProcessHandle> handles =
         Stream.concat(Stream.of(process.toHandle()), process.descendants()).toList();
     handles.forEach(ProcessHandle::destroyForcibly);
@@ -220,7 +249,7 @@ public final class ServerCluster implements AfterEachCallback {
 
   public void cutPower(String node) throws IOException {
     killNode(node);
-    launcher.cutPower(configurations.get(node));
+    launcher.cutPower(Objects.requireNonNull(configurations.get(node), node));
   }
 
   /** Sends one write on a new connection, and returns the listener of its reply. */
@@ -247,7 +276,7 @@ public final class ServerCluster implements AfterEachCallback {
 
   /** Does a final read of the state, and returns the values of the keys that are not reserved. */
   public List<String> readValues(String node) throws IOException {
-    admin.prepareFinalRead(node, TIMEOUT);
+    observer.prepareFinalRead(node, TIMEOUT);
     List<String> values = Collections.synchronizedList(new ArrayList<>());
     try (RowReader reader = adapter.createRowReader(context)) {
       reader.readState(

@@ -12,6 +12,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.agent.network.NetworkBackend;
+import org.lossmeter.agent.network.ProxyBackend;
 import org.lossmeter.agent.process.OsProcesses;
 import org.lossmeter.agent.process.ProcessFiles;
 import org.lossmeter.agent.service.AgentContext;
@@ -37,7 +39,7 @@ public final class Attempt {
   private final String attemptId;
   private final AttemptFiles files;
   private final AgentContext context;
-  private final PortReservation ports = new PortReservation();
+  private final NetworkBackend network;
   private final ChangeCounter changes = new ChangeCounter();
   private final Set<String> confirmedSteps = ConcurrentHashMap.newKeySet();
   private volatile State state = new State(List.of(), null, false);
@@ -55,15 +57,17 @@ public final class Attempt {
     this.attemptId = attemptId;
     this.files = files;
     this.context = context;
+    this.network = new ProxyBackend(context.options(), context.group().next());
   }
 
-  public synchronized List<Endpoint> reservePorts(int portCount) throws IOException {
+  /** Returns an address for each of {@code portNodes}. */
+  public synchronized List<Endpoint> reservePorts(List<String> portNodes) throws IOException {
     // The lease also frees the ports of a reservation that fails halfway.
     state = new State(List.of(), null, true);
     startLease();
     List<Endpoint> addresses = new ArrayList<>();
-    for (int index = 0; index < portCount; index++) {
-      addresses.add(ports.reservePort(context.options()));
+    for (String node : portNodes) {
+      addresses.add(network.reserveAddress(node));
     }
     state = new State(addresses, null, true);
     return addresses;
@@ -77,7 +81,8 @@ public final class Attempt {
       saveState(new State(state.addresses(), plan, true));
       DurableFiles.replace(resolveMarker(RUNNING_MARKER), new byte[0]);
       if (deployment == null) {
-        deployment = new Deployment(plan, state.addresses(), files, context, changes::recordChange);
+        deployment =
+            new Deployment(plan, state.addresses(), network, files, context, changes::recordChange);
         getDeployment().startProcesses();
       } else {
         getDeployment().moveController(plan);
@@ -94,11 +99,12 @@ public final class Attempt {
     }
     AttemptPlan plan = state.plan();
     if (plan != null && state.active()) {
-      deployment = new Deployment(plan, state.addresses(), files, context, changes::recordChange);
+      deployment =
+          new Deployment(plan, state.addresses(), network, files, context, changes::recordChange);
       if (context.options().resumeAttempts()) {
         startLease();
         for (Endpoint address : state.addresses()) {
-          ports.restorePort(context.options(), address.port());
+          network.restoreAddress(address);
         }
         getDeployment().startProcesses();
       } else {
@@ -116,7 +122,7 @@ public final class Attempt {
           getDeployment().stopProcesses();
         }
       } finally {
-        ports.releasePorts();
+        network.releaseAddresses();
       }
     }
   }

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import org.lossmeter.adapter.AdapterContext;
-import org.lossmeter.adapter.ClusterAdmin;
+import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapter.DatabaseAdapter;
 import org.lossmeter.adapter.RestoreRequest;
 import org.lossmeter.adapter.RowReader;
@@ -65,17 +65,17 @@ public record DatabaseAccess(
   }
 
   private void checkRoles(String node, String primary) throws IOException {
-    try (ClusterAdmin admin = adapter.createClusterAdmin(context)) {
-      if (!admin.getStatus(primary).primary() || isWritable(admin, node)) {
+    try (ClusterObserver observer = adapter.createClusterObserver(context)) {
+      if (!observer.getStatus(primary).primary() || isWritable(observer, node)) {
         throw new IOException(
             "cannot restore " + node + ": " + primary + " is not the only primary");
       }
     }
   }
 
-  private static boolean isWritable(ClusterAdmin admin, String node) {
+  private static boolean isWritable(ClusterObserver observer, String node) {
     try {
-      return admin.getStatus(node).primary();
+      return observer.getStatus(node).primary();
     } catch (IOException unreachable) {
       return false;
     }

@@ -22,6 +22,7 @@ import org.lossmeter.adapter.NodeLauncher;
 import org.lossmeter.agent.AgentOptions;
 import org.lossmeter.agent.fault.FaultApplier;
 import org.lossmeter.agent.fault.LinkFaults;
+import org.lossmeter.agent.network.NetworkBackend;
 import org.lossmeter.agent.process.ClassArchive;
 import org.lossmeter.agent.process.HookRunner;
 import org.lossmeter.agent.process.Incarnation;
@@ -34,24 +35,23 @@ import org.lossmeter.control.ProcessFailure;
 import org.lossmeter.control.ProcessStatus;
 import org.lossmeter.load.ReservationRelease;
 import org.lossmeter.network.Dialer;
-import org.lossmeter.network.LinkProxy;
-import org.lossmeter.network.LinkTable;
 import org.lossmeter.process.BlockingTasks;
 import org.lossmeter.settings.AttachedCluster;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.ProcessConfiguration;
 import org.lossmeter.settings.ProcessPlan;
-import org.lossmeter.settings.ProxyPlan;
 import org.lossmeter.settings.Role;
+import org.lossmeter.settings.topology.ProcessSpec;
 
-/** The processes and link proxies that one agent runs for one attempt. Thread-safe. */
+/** The processes and links that one agent runs for one attempt. Thread-safe. */
 public final class Deployment {
   private static final long RELEASE_TIMEOUT_SECONDS = 5;
   private static final Duration STATE_SAMPLE_INTERVAL = Duration.ofMillis(500);
 
   private final AttemptPlan plan;
-  private final List<Endpoint> localAddresses;
+  private final Map<String, ProcessSpec> specs;
+  private final NetworkBackend network;
   private final Set<Endpoint> localAgents;
   private final AttemptFiles files;
   private final AgentOptions options;
@@ -60,9 +60,8 @@ public final class Deployment {
   private final NodeLauncher nodeLauncher;
   private final Dialer dialer;
   private final Map<String, ManagedProcess> processes = new ConcurrentSkipListMap<>();
-  private final List<LinkProxy> proxies = new CopyOnWriteArrayList<>();
   private final List<CompletableFuture<Void>> releases = new CopyOnWriteArrayList<>();
-  private final LinkFaults links = new LinkFaults();
+  private final LinkFaults links;
   private final OrphanWatchdog watchdog;
   private final HookRunner hooks;
   private final FaultApplier faults;
@@ -72,13 +71,16 @@ public final class Deployment {
   Deployment(
       AttemptPlan plan,
       List<Endpoint> localAddresses,
+      NetworkBackend network,
       AttemptFiles files,
       AgentContext context,
       Runnable changeListener)
       throws IOException {
     this.plan = plan;
+    this.specs = plan.settings().indexProcesses();
     this.changeListener = changeListener;
-    this.localAddresses = localAddresses;
+    this.network = network;
+    this.links = new LinkFaults(network.getLinkControl());
     // The coordinator may know this agent by any name, so the reserved addresses identify it.
     this.localAgents =
         plan.processes().stream()
@@ -96,7 +98,7 @@ public final class Deployment {
         new HookRunner(plan.attemptId(), files.getProcessFiles("hooks").getLogFile(), watchdog);
     this.adapter = Adapters.find(plan.settings().database().type());
     this.nodeLauncher = adapter.createNodeLauncher();
-    this.dialer = new Dialer(plan, "agent", new LinkTable());
+    this.dialer = network.createDialer(plan);
     this.faults = new FaultApplier(processes, links, nodeLauncher, plan.settings().seed());
     for (ProcessPlan process : plan.processes()) {
       addIfLocal(plan, process);
@@ -104,18 +106,7 @@ public final class Deployment {
   }
 
   void startProcesses() throws IOException {
-    for (ProxyPlan proxy : plan.proxies()) {
-      if (localAddresses.contains(proxy.address())) {
-        proxies.add(
-            LinkProxy.start(
-                loop,
-                options.listenAddress().host(),
-                proxy,
-                plan.getProcess(proxy.to()).address(),
-                links.getProxyTable(),
-                plan.settings().conditions().linkLatency()));
-      }
-    }
+    network.startLinks(plan);
     processes.values().forEach(ManagedProcess::startSupervision);
     checkProcessStates();
     ClassArchive.startPendingDump();
@@ -135,13 +126,13 @@ public final class Deployment {
     stopped = true;
     hooks.stopHooks();
     retireProcesses(processes.values());
-    proxies.forEach(LinkProxy::close);
+    network.stopLinks();
     dialer.close();
     // Before the wait: a process that writes to a frozen file system cannot exit.
     faults.revertSteps("");
     awaitExits(processes.values());
     for (ManagedProcess process : processes.values()) {
-      if (process.getRole() == Role.DATABASE || process.getRole() == Role.FAILOVER_MANAGER) {
+      if (process.getRole().isUnderTest()) {
         nodeLauncher.cleanUp(process.getConfiguration());
       }
     }
@@ -211,7 +202,8 @@ public final class Deployment {
   }
 
   private void addIfLocal(AttemptPlan currentPlan, ProcessPlan process) throws IOException {
-    if (!process.name().equals(process.role().formatName(process.number()))) {
+    ProcessSpec spec = specs.get(process.name());
+    if (spec == null || spec.role() != process.role() || spec.number() != process.number()) {
       throw new IOException(
           "the process name \"" + process.name() + "\" does not match its role and number");
     }
@@ -225,10 +217,10 @@ public final class Deployment {
               files.getProcessFiles(process.name()),
               options,
               nodeLauncher,
+              network,
               watchdog);
-      // Database nodes reach their peers through the proxies.
       Consumer<Incarnation> startListener =
-          process.role() == Role.DATABASE ? incarnation -> {} : links::attachProcess;
+          network.needsRulesInProcess(process) ? links::attachProcess : incarnation -> {};
       processes.put(
           process.name(),
           new ManagedProcess(launcher, startListener, this::handleExit, changeListener));
@@ -244,7 +236,7 @@ public final class Deployment {
   }
 
   private void handleExit(ProcessConfiguration exited) {
-    links.getProxyTable().discardFrom(exited.name());
+    network.getLinkControl().discardFrom(exited.name());
     if (plan.getProcess(exited.name()).role() == Role.WORKER) {
       releases.add(ReservationRelease.releaseUnsent(exited, dialer, loop));
     }

@@ -22,11 +22,11 @@ import org.lossmeter.control.BoundStep;
 import org.lossmeter.network.LinkControl;
 import org.lossmeter.network.LinkCount;
 import org.lossmeter.network.LinkRule;
-import org.lossmeter.network.LinkTable;
 import org.lossmeter.recording.observation.StepEffect;
 
 /**
- * Keeps the link rules of an attempt's local proxies and harness processes the same. Thread-safe.
+ * Keeps the link rules of an attempt's network backend and local harness processes the same.
+ * Thread-safe.
  */
 public final class LinkFaults {
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(4);
@@ -35,15 +35,15 @@ public final class LinkFaults {
   private static final Duration SAVE_TIMEOUT = Duration.ofMillis(200);
 
   private final Map<Incarnation, LinkControl> controls = new HashMap<>();
-  private final LinkTable proxyTable = new LinkTable();
+  private final LinkControl backendControl;
   private final List<LinkRule> activeRules = new ArrayList<>();
 
   /** The last count that each link table reported, by rule ID. Entries outlive their process. */
   private final Map<String, Map<LinkControl, List<LinkCount>>> countsByRule =
       new ConcurrentHashMap<>();
 
-  public LinkTable getProxyTable() {
-    return proxyTable;
+  public LinkFaults(LinkControl backendControl) {
+    this.backendControl = backendControl;
   }
 
   /** Sends the active rules, which a new process applies before it connects, and all later ones. */
@@ -178,7 +178,7 @@ public final class LinkFaults {
     List<BooleanSupplier> settled = new ArrayList<>();
     synchronized (this) {
       update.run();
-      settled.add(request.apply(proxyTable)::isDone);
+      settled.add(request.apply(backendControl)::isDone);
       controls.keySet().removeIf(incarnation -> !incarnation.isAlive());
       controls.forEach(
           (incarnation, control) -> {

@@ -1,8 +1,6 @@
 package org.lossmeter.agent.process;
 
 import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -10,8 +8,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
-import org.lossmeter.common.Endpoint;
 import org.lossmeter.network.LinkControl;
 import org.lossmeter.process.RoleProcessHandle;
 import org.lossmeter.settings.Signal;
@@ -22,13 +20,13 @@ import org.slf4j.LoggerFactory;
  * program.
  */
 public final class Incarnation {
-  private static final int CONNECT_TIMEOUT_MILLIS = 200;
+
   private static final long EXIT_TIMEOUT_SECONDS = 30;
 
   private final ProcessTree tree;
   private final Process process;
   private final @Nullable RoleProcessHandle control;
-  private final Endpoint address;
+  private final BooleanSupplier portCheck;
   private final long startNanos = System.nanoTime();
   private final AtomicLong cpuNanos = new AtomicLong();
   private final AtomicLong peakResidentBytes = new AtomicLong();
@@ -41,11 +39,11 @@ public final class Incarnation {
   /** True from before a fault step's SIGSTOP until after its SIGCONT. */
   private volatile boolean stopPlanned;
 
-  Incarnation(ProcessTree tree, @Nullable RoleProcessHandle control, Endpoint address) {
+  Incarnation(ProcessTree tree, @Nullable RoleProcessHandle control, BooleanSupplier portCheck) {
     this.tree = tree;
     this.process = tree.getRoot();
     this.control = control;
-    this.address = address;
+    this.portCheck = portCheck;
     if (control != null) {
       control.awaitReady().thenRun(() -> ready = true);
     }
@@ -90,7 +88,7 @@ public final class Incarnation {
 
   public boolean isReady() {
     if (!ready && control == null && isAlive()) {
-      ready = acceptsConnections();
+      ready = portCheck.getAsBoolean();
     }
     return ready && isAlive();
   }
@@ -178,14 +176,5 @@ public final class Incarnation {
   void planExit() {
     sampleUsage();
     exitPlanned = true;
-  }
-
-  private boolean acceptsConnections() {
-    try (Socket socket = new Socket()) {
-      socket.connect(new InetSocketAddress(address.host(), address.port()), CONNECT_TIMEOUT_MILLIS);
-      return true;
-    } catch (IOException e) {
-      return false;
-    }
   }
 }

@@ -1,9 +1,11 @@
 package org.lossmeter.agent.process;
 
+import java.io.File;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.lossmeter.adapter.LaunchCommand;
+import org.lossmeter.common.AdapterJars;
 
 /**
  * The command lines of lossmeter's own processes. A machine runs dozens, so each has explicit
@@ -59,9 +61,16 @@ public final class JavaCommands {
         List.of(
             "-Xmx" + main.heapMiB() + "m",
             "-XX:MaxDirectMemorySize=" + main.directMiB() + "m",
+            "-D" + AdapterJars.PATH_PROPERTY + "=" + AdapterJars.formatPath(),
             "-cp",
-            CLASS_PATH,
+            isOnClassPath(main.mainClass())
+                ? CLASS_PATH
+                : CLASS_PATH + File.pathSeparator + AdapterJars.formatPath(),
             main.mainClass()));
     return command;
+  }
+
+  private static boolean isOnClassPath(String className) {
+    return ClassLoader.getSystemResource(className.replace('.', '/') + ".class") != null;
   }
 }

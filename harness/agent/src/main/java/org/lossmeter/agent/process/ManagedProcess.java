@@ -32,6 +32,8 @@ public final class ManagedProcess {
   /** A controller that stays stopped without a fault step is replaced after this long. */
   private static final Duration CONTROLLER_STOP_TIMEOUT = Duration.ofSeconds(30);
 
+  private static final Duration DEPENDENCY_POLL_INTERVAL = Duration.ofMillis(50);
+
   private final ProcessLauncher launcher;
   private final Consumer<Incarnation> startListener;
   private final Consumer<ProcessConfiguration> exitListener;
@@ -43,7 +45,7 @@ public final class ManagedProcess {
   private final AtomicInteger unplannedExits = new AtomicInteger();
   private final Object restoreLock = new Object();
   private volatile boolean autoRestart;
-  private boolean retired;
+  private volatile boolean retired;
 
   /** An operation on the files of a process that is not running. */
   public interface FileOperation<T> {
@@ -81,7 +83,17 @@ public final class ManagedProcess {
    */
   public void startSupervision() {
     if (inheritedCount == 0 || getRole() != Role.DATABASE) {
-      BlockingTasks.scheduleTask("starting " + getName(), Duration.ZERO, this::startProcess);
+      BlockingTasks.scheduleTask(
+          "starting " + getName(), Duration.ZERO, this::startAfterDependencies);
+    }
+  }
+
+  private void startAfterDependencies() throws IOException {
+    if (inheritedCount > 0 || retired || launcher.areDependenciesReady()) {
+      startProcess();
+    } else {
+      BlockingTasks.scheduleTask(
+          "starting " + getName(), DEPENDENCY_POLL_INTERVAL, this::startAfterDependencies);
     }
   }
 

@@ -5,13 +5,14 @@ import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.adapter.Adapters;
 import org.lossmeter.adapter.LaunchCommand;
 import org.lossmeter.adapter.NodeLauncher;
 import org.lossmeter.agent.AgentOptions;
+import org.lossmeter.agent.network.NetworkBackend;
 import org.lossmeter.common.Json;
 import org.lossmeter.process.RoleProcessHandle;
 import org.lossmeter.settings.AttemptPlan;
-import org.lossmeter.settings.ManagerKind;
 import org.lossmeter.settings.ProcessConfiguration;
 import org.lossmeter.settings.ProcessPlan;
 
@@ -22,6 +23,7 @@ public record ProcessLauncher(
     ProcessFiles files,
     AgentOptions options,
     NodeLauncher nodeLauncher,
+    NetworkBackend network,
     OrphanWatchdog watchdog) {
 
   /** Returns the number of the last incarnation that any agent started, or 0. */
@@ -37,7 +39,7 @@ public record ProcessLauncher(
         plan,
         process.name(),
         incarnation,
-        options.listenAddress().host(),
+        network.getBindHost(process),
         files.dataDirectory().toString(),
         files.runtimeDirectory().toString(),
         formatPath(options.credentialsDirectory()),
@@ -63,10 +65,21 @@ public record ProcessLauncher(
       builder.command().addAll(program.arguments());
       builder.redirectOutput(log).environment().putAll(program.environment());
     }
+    builder.command(network.wrapCommand(process, builder.command()));
     boolean isNative = launch instanceof LaunchCommand.Native;
     ProcessTree tree = ProcessTree.startTree(builder, isNative, watchdog);
     return new Incarnation(
-        tree, isNative ? null : new RoleProcessHandle(tree.getRoot()), process.address());
+        tree,
+        isNative ? null : new RoleProcessHandle(tree.getRoot()),
+        () -> network.acceptsConnections(process.address()));
+  }
+
+  /** Returns whether every process that must start before this one accepts connections. */
+  boolean areDependenciesReady() {
+    return plan.settings().describeTopology().processes().stream()
+        .filter(spec -> spec.name().equals(process.name()))
+        .flatMap(spec -> spec.startsAfter().stream())
+        .allMatch(name -> network.acceptsConnections(plan.getProcess(name).address()));
   }
 
   private LaunchCommand prepareCommand(ProcessConfiguration configuration) throws IOException {
@@ -75,9 +88,7 @@ public record ProcessLauncher(
       case WORKER -> RoleCommands.createWorker(plan.settings().load());
       case LEDGER -> RoleCommands.LEDGER;
       case FAILOVER_MANAGER ->
-          plan.settings().failover().manager() == ManagerKind.BUILTIN
-              ? RoleCommands.FAILOVER_MANAGER
-              : nodeLauncher.prepareLaunch(configuration);
+          Adapters.findFailoverTool(plan.settings()).prepareLaunch(configuration, nodeLauncher);
       case DATABASE -> nodeLauncher.prepareLaunch(configuration);
     };
   }

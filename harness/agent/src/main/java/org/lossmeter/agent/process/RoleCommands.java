@@ -11,9 +11,6 @@ import org.lossmeter.settings.Role;
 /** The main class and the heap and direct memory limits of each harness role. */
 final class RoleCommands {
   static final JavaMain CONTROLLER = new JavaMain(ControllerMain.class.getName(), 512, 256);
-  // The harness is not compiled against the system under test.
-  static final JavaMain FAILOVER_MANAGER =
-      new JavaMain("org.lossmeter.failover.FailoverManagerMain", 64, 32);
 
   static final JavaMain LEDGER = new JavaMain(LedgerNodeMain.class.getName(), 96, 128);
 

@@ -83,17 +83,20 @@ public final class AgentService implements AgentApi {
 
   @Override
   public CompletableFuture<List<Endpoint>> prepareAttempt(
-      long generation, String attemptId, TrialSettings settings, int portCount) {
+      long generation, String attemptId, TrialSettings settings, List<String> portNodes) {
     return callAsync(
         () -> {
-          if (portCount < 0 || portCount > MAX_PORT_COUNT) {
+          if (portNodes.size() > MAX_PORT_COUNT) {
             throw new IOException(
-                "portCount is " + portCount + "; expected 0 to " + MAX_PORT_COUNT);
+                "portNodes has "
+                    + portNodes.size()
+                    + " entries; expected at most "
+                    + MAX_PORT_COUNT);
           }
           MachineRequirements.checkOpenFileLimit(settings.load());
           Adapters.checkMachine(
               settings, LocalConfiguration.load(options.localConfigurationFile()));
-          return admitCoordinator(generation).addAttempt(attemptId).reservePorts(portCount);
+          return admitCoordinator(generation).addAttempt(attemptId).reservePorts(portNodes);
         });
   }
 

@@ -19,7 +19,6 @@ import org.lossmeter.recording.observation.NodeRole;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.rules.trial.RoleHistory;
 import org.lossmeter.settings.AttemptPlan;
-import org.lossmeter.settings.ManagerKind;
 import org.lossmeter.settings.Role;
 
 /**
@@ -64,7 +63,7 @@ public final class RoleMonitor {
     this.timers = timers;
     this.clock = clock;
     this.roleLog = new RoleLog(log);
-    this.nodesReportTerms = plan.settings().failover().manager() == ManagerKind.BUILTIN;
+    this.nodesReportTerms = plan.settings().failover().hasBuiltinManager();
     this.nodes =
         plan.getProcesses(Role.DATABASE).stream().map(node -> new NodeState(node.name())).toList();
   }

@@ -7,7 +7,7 @@ import org.lossmeter.recording.observation.ServerObservation;
 
 /**
  * The system under test: the asynchronous forms of {@link org.lossmeter.adapter.ClusterAdmin} and
- * {@link org.lossmeter.adapter.ManagerApi}.
+ * {@link org.lossmeter.adapter.ManagerClient}.
  */
 public interface ClusterPort {
   CompletableFuture<Void> initializeCluster();

@@ -10,8 +10,8 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.Adapters;
-import org.lossmeter.adapter.ClusterAdmin;
-import org.lossmeter.adapter.ManagerApi;
+import org.lossmeter.adapter.ClusterObserver;
+import org.lossmeter.adapter.ManagerClient;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.control.AgentClient;
 import org.lossmeter.control.Credentials;
@@ -28,7 +28,6 @@ import org.lossmeter.process.ProcessContext;
 import org.lossmeter.rpc.RpcClient;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessConfiguration;
-import org.lossmeter.settings.Role;
 
 /** Connects the controller's ports to the attempt's real processes. */
 public final class ProcessPorts {
@@ -51,17 +50,16 @@ public final class ProcessPorts {
                 Collectors.toMap(
                     agent -> agent, agent -> new AgentClient(agent, credentials, group)));
     Function<Endpoint, AgentClient> agents = agent -> Objects.requireNonNull(clients.get(agent));
-    ClusterAdmin admin =
-        Adapters.find(plan.settings().database().type())
-            .createClusterAdmin(AdapterContext.of(context));
-    ManagerApi manager =
-        RpcClient.create(ManagerApi.class, dialer, Role.FAILOVER_MANAGER.formatName(1), group)
-            .getProxy();
+    AdapterContext adapterContext = AdapterContext.of(context);
+    ClusterObserver observer =
+        Adapters.find(plan.settings().database().type()).createClusterObserver(adapterContext);
+    ManagerClient manager =
+        Adapters.findFailoverTool(plan.settings()).createClient(adapterContext, group);
     Path stagingDirectory = Path.of(configuration.dataDirectory(), "recording-" + controllerId);
     return new ControllerPorts(
         thread,
         thread.confineReplies(LedgerPort.class, new RemoteLedger(ledger)),
-        thread.confineReplies(ClusterPort.class, new RemoteCluster(admin, manager)),
+        thread.confineReplies(ClusterPort.class, new RemoteCluster(observer, manager)),
         agent ->
             thread.confineReplies(
                 AgentPort.class, new RemoteAgent(agents.apply(agent).getApi(), plan.attemptId())),

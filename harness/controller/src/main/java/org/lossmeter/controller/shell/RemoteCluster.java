@@ -2,8 +2,8 @@ package org.lossmeter.controller.shell;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import org.lossmeter.adapter.ClusterAdmin;
-import org.lossmeter.adapter.ManagerApi;
+import org.lossmeter.adapter.ClusterObserver;
+import org.lossmeter.adapter.ManagerClient;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.controller.port.ClusterPort;
 import org.lossmeter.process.BlockingTasks;
@@ -11,42 +11,50 @@ import org.lossmeter.recording.observation.ServerObservation;
 
 /** Runs each blocking call of an adapter on a thread of its own. */
 final class RemoteCluster implements ClusterPort {
-  private final ClusterAdmin admin;
-  private final ManagerApi manager;
+  private final ClusterObserver observer;
+  private final ManagerClient manager;
 
-  RemoteCluster(ClusterAdmin admin, ManagerApi manager) {
-    this.admin = admin;
+  RemoteCluster(ClusterObserver observer, ManagerClient manager) {
+    this.observer = observer;
     this.manager = manager;
   }
 
   @Override
   public CompletableFuture<Void> initializeCluster() {
-    return BlockingTasks.runAsync(admin::initializeCluster);
+    return BlockingTasks.runAsync(
+        () -> {
+          observer.initializeCluster();
+          manager.startMonitoring();
+        });
   }
 
   @Override
   public CompletableFuture<Void> confirmReplication(String primary) {
-    return BlockingTasks.runAsync(() -> admin.confirmReplication(primary));
+    return BlockingTasks.runAsync(
+        () -> {
+          observer.confirmReplication(primary);
+          manager.confirmMonitoring();
+        });
   }
 
   @Override
   public CompletableFuture<NodeStatus> getStatus(String node) {
-    return BlockingTasks.callAsync(() -> admin.getStatus(node));
+    return BlockingTasks.callAsync(() -> observer.getStatus(node));
   }
 
   @Override
   public CompletableFuture<Boolean> isElectionUnderWay() {
-    return BlockingTasks.callAsync(admin::isElectionUnderWay);
+    return BlockingTasks.callAsync(manager::isElectionUnderWay);
   }
 
   @Override
   public CompletableFuture<ServerObservation> describeServer(String node) {
-    return BlockingTasks.callAsync(() -> admin.describeServer(node));
+    return BlockingTasks.callAsync(() -> observer.describeServer(node));
   }
 
   @Override
   public CompletableFuture<Void> setApplyStalled(String node, boolean stalled) {
-    return BlockingTasks.runAsync(() -> admin.setApplyStalled(node, stalled));
+    return BlockingTasks.runAsync(() -> observer.getAdmin().setApplyStalled(node, stalled));
   }
 
   @Override
@@ -56,6 +64,6 @@ final class RemoteCluster implements ClusterPort {
 
   @Override
   public CompletableFuture<Void> prepareFinalRead(String node, Duration timeout) {
-    return BlockingTasks.runAsync(() -> admin.prepareFinalRead(node, timeout));
+    return BlockingTasks.runAsync(() -> observer.prepareFinalRead(node, timeout));
   }
 }

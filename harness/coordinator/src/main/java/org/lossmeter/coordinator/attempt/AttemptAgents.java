@@ -65,7 +65,7 @@ public final class AttemptAgents {
                         fleet.getGeneration(),
                         attemptId,
                         settings,
-                        AttemptPlans.countPorts(placement, agent)));
+                        AttemptPlans.listPortNodes(settings, placement, agent)));
     replies.failures().keySet().forEach(fleet::recordFailure);
     return replies;
   }

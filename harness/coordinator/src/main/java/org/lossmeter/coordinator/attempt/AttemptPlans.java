@@ -2,6 +2,7 @@ package org.lossmeter.coordinator.attempt;
 
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.Iterator;
@@ -20,6 +21,8 @@ import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.ProxyPlan;
 import org.lossmeter.settings.Role;
 import org.lossmeter.settings.TrialSettings;
+import org.lossmeter.settings.topology.Link;
+import org.lossmeter.settings.topology.ProcessSpec;
 
 /** Converts between placements and the plans that agents execute. */
 public final class AttemptPlans {
@@ -57,11 +60,15 @@ public final class AttemptPlans {
     return new Placement(processesByAgent, demand.traffic(), /* undersized= */ false);
   }
 
-  /** Returns one port for each process on {@code agent}, plus one for each of their proxies. */
-  static int countPorts(Placement placement, Endpoint agent) {
-    return placement.processesByAgent().getOrDefault(agent, List.of()).stream()
-        .mapToInt(process -> 1 + listProxyTargets(placement, process).size())
-        .sum();
+  /** Returns the node of each port that the processes on {@code agent} and their links need. */
+  static List<String> listPortNodes(TrialSettings settings, Placement placement, Endpoint agent) {
+    return listSpecs(settings, placement.processesByAgent().getOrDefault(agent, List.of())).stream()
+        .flatMap(
+            process ->
+                Collections.nCopies(
+                    1 + process.ports().size() + process.links().size(), process.node())
+                    .stream())
+        .toList();
   }
 
   static AttemptPlan createPlan(
@@ -74,13 +81,11 @@ public final class AttemptPlans {
             (agent, demands) -> {
               Iterator<Endpoint> addresses =
                   Objects.requireNonNull(addressesByAgent.get(agent)).iterator();
-              for (ProcessDemand process : demands) {
-                String name = process.getName();
-                processes.add(
-                    new ProcessPlan(
-                        name, process.role(), process.number(), agent, addresses.next()));
-                for (String target : listProxyTargets(placement, process)) {
-                  proxies.add(new ProxyPlan(name, target, addresses.next()));
+              for (ProcessSpec process : listSpecs(info.settings(), demands)) {
+                processes.add(ProcessPlan.of(process, agent, addresses::next));
+                for (Link link : process.links()) {
+                  proxies.add(
+                      new ProxyPlan(process.name(), link.target(), link.port(), addresses.next()));
                 }
               }
             });
@@ -117,14 +122,10 @@ public final class AttemptPlans {
         plan.controllerGeneration() + 1);
   }
 
-  private static List<String> listProxyTargets(Placement placement, ProcessDemand source) {
-    if (source.role() != Role.DATABASE && source.role() != Role.FAILOVER_MANAGER) {
-      return List.of();
-    }
-    return placement.processesByAgent().values().stream()
-        .flatMap(List::stream)
-        .filter(process -> process.role() == Role.DATABASE && !process.equals(source))
-        .map(ProcessDemand::getName)
+  private static List<ProcessSpec> listSpecs(TrialSettings settings, List<ProcessDemand> demands) {
+    Map<String, ProcessSpec> specs = settings.indexProcesses();
+    return demands.stream()
+        .map(demand -> Objects.requireNonNull(specs.get(demand.getName())))
         .toList();
   }
 }

@@ -8,8 +8,21 @@ import org.lossmeter.settings.Role;
  *
  * @param number the process's number within its role, from 1
  * @param primaryMillicores the part of {@code resources} that a database node needs only as primary
+ * @param node the processes of one node share a machine
  */
-public record ProcessDemand(Role role, int number, Resources resources, long primaryMillicores) {
+public record ProcessDemand(
+    Role role, int number, Resources resources, long primaryMillicores, String name, String node) {
+  /** Creates the demand of a process with its role's default name that is a node of its own. */
+  public ProcessDemand(Role role, int number, Resources resources, long primaryMillicores) {
+    this(
+        role,
+        number,
+        resources,
+        primaryMillicores,
+        role.formatName(number),
+        role.formatName(number));
+  }
+
   /** Of the database nodes that share a machine, only one is the primary at any time. */
   ProcessDemand discountReplica(List<ProcessDemand> colocated) {
     if (primaryMillicores == 0
@@ -18,10 +31,10 @@ public record ProcessDemand(Role role, int number, Resources resources, long pri
       return this;
     }
     return new ProcessDemand(
-        role, number, resources.minus(new Resources(primaryMillicores, 0, 0)), 0);
+        role, number, resources.minus(new Resources(primaryMillicores, 0, 0)), 0, name, node);
   }
 
   public String getName() {
-    return role.formatName(number);
+    return name;
   }
 }

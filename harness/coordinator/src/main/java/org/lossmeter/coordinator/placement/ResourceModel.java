@@ -11,6 +11,7 @@ import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.PlacementMode;
 import org.lossmeter.settings.Role;
 import org.lossmeter.settings.TrialSettings;
+import org.lossmeter.settings.topology.ProcessSpec;
 
 /** Estimates what each process needs. journal/campaign-scheduling.md has the measurements. */
 public final class ResourceModel {
@@ -65,8 +66,17 @@ public final class ResourceModel {
           };
       long primaryMillicores =
           role == Role.DATABASE ? Math.round(forWrites.millicores() * PRIMARY_SHARE) : 0;
-      for (int number = 1; number <= settings.countProcesses(role); number++) {
-        processes.add(new ProcessDemand(role, number, fixed.plus(forWrites), primaryMillicores));
+      for (ProcessSpec process : settings.listProcesses()) {
+        if (process.role() == role) {
+          processes.add(
+              new ProcessDemand(
+                  role,
+                  process.number(),
+                  fixed.plus(forWrites),
+                  primaryMillicores,
+                  process.name(),
+                  process.node()));
+        }
       }
     }
     return processes;

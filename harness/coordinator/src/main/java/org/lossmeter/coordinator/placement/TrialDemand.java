@@ -1,9 +1,11 @@
 package org.lossmeter.coordinator.placement;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.lossmeter.settings.PlacementMode;
 import org.lossmeter.settings.Role;
 
@@ -25,7 +27,12 @@ public record TrialDemand(List<ProcessDemand> processes, TrialTraffic traffic, P
       return List.of(processes);
     }
     if (mode != PlacementMode.COMPACT) {
-      return processes.stream().map(List::of).toList();
+      return List.copyOf(
+          processes.stream()
+              .collect(
+                  Collectors.groupingBy(
+                      ProcessDemand::node, LinkedHashMap::new, Collectors.toList()))
+              .values());
     }
     Map<Integer, List<ProcessDemand>> groups = new TreeMap<>();
     for (ProcessDemand process : processes) {

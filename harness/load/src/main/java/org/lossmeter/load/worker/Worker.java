@@ -20,8 +20,6 @@ import org.lossmeter.recording.Outcome;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.ProcessConfiguration;
-import org.lossmeter.settings.ProcessPlan;
-import org.lossmeter.settings.Role;
 import org.lossmeter.settings.TimeoutAction;
 
 /** A load worker's life cycle. Everything runs on one event loop, RPC calls included. */
@@ -86,7 +84,7 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
         new ConnectionPool(
             writeClient,
             loop,
-            plan.getProcesses(Role.DATABASE).stream().map(ProcessPlan::name).toList(),
+            plan.settings().describeTopology().clientEndpoints(),
             (clientIds.length + load.clientsPerConnection() - 1) / load.clientsPerConnection(),
             connectionIndex -> cancelsOnTimeout(load, workerNumber, connectionIndex),
             node -> new ClientConnection(node, recorder, this::readClockMicros));

@@ -151,7 +151,7 @@ final class SimulatedFleet implements AutoCloseable {
                                   (long) arguments[0],
                                   (String) arguments[1],
                                   (TrialSettings) arguments[2],
-                                  0)
+                                  List.of())
                               .thenApply(
                                   none ->
                                       Collections.nCopies(

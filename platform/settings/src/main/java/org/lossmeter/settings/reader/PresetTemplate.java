@@ -49,7 +49,7 @@ final class PresetTemplate {
     Map<String, String> variables = new HashMap<>();
     variables.put("past_detection", Durations.format(pastDetection));
     variables.put("apply_stall", Durations.format(pastDetection.plusSeconds(1)));
-    if (database.type().equals(DatabaseSettings.BUILTIN_TYPE)) {
+    if (database.resolveType().withholdsVoteAfterRestart()) {
       variables.put("quorum_wait", Durations.format(pastDetection));
     }
     Duration fallback = replication.fallbackTimeout();

@@ -4,7 +4,6 @@ import org.lossmeter.settings.AckPoint;
 import org.lossmeter.settings.DatabaseSettings;
 import org.lossmeter.settings.FailoverSettings;
 import org.lossmeter.settings.Labeled;
-import org.lossmeter.settings.ManagerKind;
 import org.lossmeter.settings.ReplicationMode;
 import org.lossmeter.settings.ReplicationSettings;
 
@@ -21,8 +20,8 @@ enum Requirement implements Labeled {
   boolean isMet(
       DatabaseSettings database, ReplicationSettings replication, FailoverSettings failover) {
     return switch (this) {
-      case BUILTIN_DATABASE -> database.type().equals(DatabaseSettings.BUILTIN_TYPE);
-      case BUILTIN_MANAGER -> failover.manager() == ManagerKind.BUILTIN;
+      case BUILTIN_DATABASE -> database.resolveType().withholdsVoteAfterRestart();
+      case BUILTIN_MANAGER -> failover.hasBuiltinManager();
       case SEVERAL_REPLICAS -> database.nodes() > 2;
       case FSYNC_BEFORE_ACK -> replication.ackPoint() == AckPoint.FSYNC;
       case SPARE_REPLICA -> database.nodes() > 2 && replication.mode() != ReplicationMode.SYNC;

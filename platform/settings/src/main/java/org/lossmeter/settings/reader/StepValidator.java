@@ -7,12 +7,12 @@ import java.util.function.Function;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.settings.Action;
 import org.lossmeter.settings.FaultStep;
-import org.lossmeter.settings.ManagerKind;
 import org.lossmeter.settings.Role;
 import org.lossmeter.settings.Signal;
 import org.lossmeter.settings.TargetBinding;
 import org.lossmeter.settings.TrialSettings;
 import org.lossmeter.settings.WipeMode;
+import org.lossmeter.settings.topology.ManagerType;
 
 /** Refuses steps that cannot take effect, or that mix up the system under test and the harness. */
 final class StepValidator {
@@ -110,8 +110,9 @@ final class StepValidator {
         && targets.stream().anyMatch(target -> binding.getRole(target) != Role.DATABASE)) {
       throw sourced.createError("every target must be a database node");
     }
-    if (action == Action.SWITCHOVER && settings.failover().manager() != ManagerKind.BUILTIN) {
-      throw sourced.createError("it needs failover.manager: builtin; use an external step instead");
+    if (action == Action.SWITCHOVER && !supportsSwitchover()) {
+      throw sourced.createError(
+          "it needs failover.manager: builtin, or another tool with a switchover; use an external step instead");
     }
     if (action == Action.EXTERNAL && !externalStepNames.add(step.name())) {
       throw sourced.createError("external steps are confirmed by name, so each needs its own name");
@@ -139,5 +140,11 @@ final class StepValidator {
 
   private boolean containsRole(List<String> processes, Role role) {
     return processes.stream().anyMatch(process -> binding.getRole(process) == role);
+  }
+
+  private boolean supportsSwitchover() {
+    return settings.database().resolveType().listManagerTypes().stream()
+        .filter(ManagerType::supportsSwitchover)
+        .anyMatch(manager -> manager.name().equals(settings.failover().manager()));
   }
 }

@@ -3,6 +3,7 @@ package org.lossmeter.settings.reader;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.apache.commons.lang3.ObjectUtils;
 import org.lossmeter.common.Durations;
 import org.lossmeter.settings.AckPoint;
@@ -12,7 +13,6 @@ import org.lossmeter.settings.FailoverSettings;
 import org.lossmeter.settings.LedgerSettings;
 import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.LoadStage;
-import org.lossmeter.settings.ManagerKind;
 import org.lossmeter.settings.PayloadSize;
 import org.lossmeter.settings.PlacementMode;
 import org.lossmeter.settings.PromotionPolicy;
@@ -20,6 +20,7 @@ import org.lossmeter.settings.ReplicationMode;
 import org.lossmeter.settings.ReplicationSettings;
 import org.lossmeter.settings.TimeoutAction;
 import org.lossmeter.settings.TrialSettings;
+import org.lossmeter.settings.topology.ManagerType;
 import org.lossmeter.settings.yaml.Section;
 import org.lossmeter.settings.yaml.Value;
 
@@ -29,9 +30,6 @@ public final class TrialReader {
   private static final int FULL_LOAD_CORES = 8;
   private static final int MAX_RATE = 10_000_000;
   private static final int MAX_PAYLOAD_BYTES = 16_384;
-
-  /** An unknown failover tool is assumed to be as slow as the common 30 s leader lease. */
-  private static final Duration EXTERNAL_DETECTION = Duration.ofSeconds(30);
 
   private TrialReader() {}
 
@@ -74,7 +72,7 @@ public final class TrialReader {
         section
             .findValue("database.type")
             .map(Value::asLabel)
-            .orElse(DatabaseSettings.BUILTIN_TYPE),
+            .orElse(DatabaseSettings.DEFAULT_TYPE),
         section.getInt("database.nodes", 3, DatabaseSettings.MIN_NODES, DatabaseSettings.MAX_NODES),
         section.getTexts("database.settings"),
         section.getDecimal("database.calibration_loss", 0, 0.1),
@@ -99,7 +97,7 @@ public final class TrialReader {
       return;
     }
     Value cluster = section.findValue("database.cluster").orElseThrow();
-    if (settings.failover().manager() != ManagerKind.EXTERNAL) {
+    if (!settings.failover().hasExternalManager()) {
       throw cluster.createError(
           "needs failover.manager: external, because lossmeter changes no role in an attached cluster");
     }
@@ -113,19 +111,40 @@ public final class TrialReader {
     }
   }
 
+  private static ManagerType readManager(Section section, DatabaseSettings database) {
+    List<ManagerType> managers = database.resolveType().listManagerTypes();
+    Optional<Value> value = section.findValue("failover.manager");
+    if (value.isPresent()) {
+      return managers.stream()
+          .filter(manager -> manager.name().equals(value.get().asLabel()))
+          .findFirst()
+          .orElseThrow(
+              () ->
+                  value
+                      .get()
+                      .createMismatch(
+                          managers.stream()
+                              .map(ManagerType::name)
+                              .collect(
+                                  Collectors.joining(
+                                      ", ", "one of ", " for database.type " + database.type()))));
+    }
+    if (database.cluster() != null) {
+      return ManagerType.EXTERNAL;
+    }
+    return managers.contains(ManagerType.BUILTIN) ? ManagerType.BUILTIN : managers.get(0);
+  }
+
   private static FailoverSettings readFailover(Section section, DatabaseSettings database) {
-    ManagerKind manager =
-        section.getChoice(
-            "failover.manager",
-            database.cluster() == null ? ManagerKind.BUILTIN : ManagerKind.EXTERNAL);
+    ManagerType manager = readManager(section, database);
     Optional<Duration> givenDeadline = section.findDuration("failover.deadline", "1s", "1h");
     Duration defaultDetection =
-        manager == ManagerKind.EXTERNAL
+        manager.equals(ManagerType.EXTERNAL)
             ? givenDeadline
-                .filter(limit -> limit.compareTo(EXTERNAL_DETECTION) <= 0)
+                .filter(limit -> limit.compareTo(manager.detectionTimeout()) <= 0)
                 .map(limit -> limit.dividedBy(2))
-                .orElse(EXTERNAL_DETECTION)
-            : Duration.ofSeconds(3);
+                .orElse(manager.detectionTimeout())
+            : manager.detectionTimeout();
     Duration detection =
         section.findDuration("failover.detection_timeout", "200ms", "10m").orElse(defaultDetection);
     Duration deadline =
@@ -138,7 +157,7 @@ public final class TrialReader {
               "more than failover.detection_timeout, which is " + Durations.format(detection));
     }
     return new FailoverSettings(
-        manager,
+        manager.name(),
         section.getChoice("failover.promotion", PromotionPolicy.MOST_RECEIVED),
         section.getBoolean("failover.apply_backlog", true),
         section.getBoolean("failover.require_quorum", true),
@@ -189,7 +208,7 @@ public final class TrialReader {
     boolean autoRate =
         fixedRate.isEmpty()
             && stages.isEmpty()
-            && (rateValue.isPresent() || !database.type().equals(DatabaseSettings.BUILTIN_TYPE));
+            && (rateValue.isPresent() || !database.resolveType().sustainsDefaultRate());
     // One worker thread sustains well over 30,000 writes/s.
     long peakRate = stages.stream().mapToLong(LoadStage::rate).max().orElse(rate);
     int defaultWorkers = (int) Math.min(clients, Math.max(2, Math.min(8, peakRate / 30_000)));

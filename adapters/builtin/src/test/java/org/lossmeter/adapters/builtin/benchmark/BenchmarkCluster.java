@@ -38,7 +38,7 @@ final class BenchmarkCluster implements AutoCloseable {
     context =
         new AdapterContext(
             plan, new Dialer(plan, "benchmark", new LinkTable()), LocalConfiguration.load(null));
-    admin = adapter.createClusterAdmin(context);
+    admin = adapter.createClusterObserver(context).getAdmin();
   }
 
   Path getDataDirectory(String node) {

@@ -1,0 +1,29 @@
+package org.lossmeter.adapter;
+
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The controller's access to a failover tool. Thread-safe. The methods that throw block, with a
+ * timeout, and are idempotent. The defaults describe a tool that cannot be queried.
+ */
+public interface ManagerClient extends ManagerApi {
+  /** Gives the tool its cluster. Called after {@link ClusterObserver#initializeCluster}. */
+  default void startMonitoring() throws IOException {}
+
+  /** Throws unless the tool could promote each replica. */
+  default void confirmMonitoring() throws IOException {}
+
+  /**
+   * Returns whether the tool regards the primary as failed or is replacing it. An election that
+   * shows in the nodes' terms is found by {@link NodeStatus#hasTermWithoutPrimary} instead.
+   */
+  default boolean isElectionUnderWay() throws IOException {
+    return false;
+  }
+
+  @Override
+  default CompletableFuture<Void> requestSwitchover() {
+    return CompletableFuture.failedFuture(new IOException("the failover tool has no switchover"));
+  }
+}

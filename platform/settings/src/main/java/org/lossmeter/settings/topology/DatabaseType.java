@@ -1,0 +1,40 @@
+package org.lossmeter.settings.topology;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.ServiceLoader;
+import org.lossmeter.settings.TrialSettings;
+
+/** The part of a database's adapter on which defaults, presets and selectors depend. */
+public interface DatabaseType {
+  /** Lets this module reach the adapters, which depend on it. Found by {@link ServiceLoader}. */
+  interface Registry {
+    Optional<DatabaseType> findType(String name);
+  }
+
+  /** Returns the type for {@code database.type}, or generic defaults if no adapter has it. */
+  static DatabaseType resolveType(String name) {
+    return UnregisteredType.REGISTRY
+        .flatMap(registry -> registry.findType(name))
+        .orElseGet(UnregisteredType::new);
+  }
+
+  /** Returns the supported values of {@code failover.manager}. */
+  List<ManagerType> listManagerTypes();
+
+  /** Returns the database servers together with the processes of their failover tool. */
+  Topology describeTopology(TrialSettings settings);
+
+  /** Returns true if {@code load.rate} defaults to a fixed rate instead of {@code auto}. */
+  default boolean sustainsDefaultRate() {
+    return false;
+  }
+
+  /**
+   * Returns true if a restarted node has no vote until it has caught up. Presets then restart
+   * enough nodes for an election.
+   */
+  default boolean withholdsVoteAfterRestart() {
+    return false;
+  }
+}

@@ -1,0 +1,82 @@
+package org.lossmeter.settings.topology;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.lossmeter.settings.Role;
+
+/**
+ * The processes of the system under test. Database servers have {@link Role#DATABASE}. Every other
+ * process, such as a monitor, a consensus store or a router, has {@link Role#FAILOVER_MANAGER}.
+ *
+ * @param clientEndpoints the processes to whose main ports the workers connect
+ */
+public record Topology(List<ProcessSpec> processes, List<String> clientEndpoints) {
+  /** A name is also a directory name, and must differ from the harness's names. */
+  private static final Pattern NAME =
+      Pattern.compile("(?!agent|controller|hooks|ledger|worker)[a-z][a-z0-9-]{0,63}");
+
+  /** Throws an {@link IllegalArgumentException} for an invalid name, role or reference. */
+  public Topology {
+    Set<Link> ports = new HashSet<>();
+    List<Link> references = new ArrayList<>(clientEndpoints.stream().map(Link::new).toList());
+    for (ProcessSpec process : processes) {
+      if (!hasValidName(process) || !ports.add(new Link(process.name()))) {
+        throw new IllegalArgumentException(
+            "the process name \"%s\" is repeated, or invalid for role %s"
+                .formatted(process.name(), process.role().getLabel()));
+      }
+      process.ports().forEach(port -> ports.add(new Link(process.name(), port)));
+      process.startsAfter().forEach(name -> references.add(new Link(name)));
+      references.addAll(process.links());
+    }
+    references.removeAll(ports);
+    if (!references.isEmpty()) {
+      throw new IllegalArgumentException("the topology refers to undefined ports: " + references);
+    }
+  }
+
+  /** Returns {@code nodeCount} database servers that connect to each other and serve clients. */
+  public static Topology ofServers(int nodeCount) {
+    List<String> names =
+        IntStream.rangeClosed(1, nodeCount).mapToObj(Role.DATABASE::formatName).toList();
+    return new Topology(
+        IntStream.rangeClosed(1, nodeCount)
+            .mapToObj(number -> linkProcess(ProcessSpec.of(Role.DATABASE, number), names))
+            .toList(),
+        names);
+  }
+
+  public Topology addProcess(ProcessSpec process) {
+    return new Topology(
+        Stream.concat(processes.stream(), Stream.of(process)).toList(), clientEndpoints);
+  }
+
+  /** Adds the process {@code failover-manager}, which connects to every database server. */
+  public Topology addSingleManager() {
+    return addProcess(
+        linkProcess(ProcessSpec.of(Role.FAILOVER_MANAGER, 1), listNames(Role.DATABASE)));
+  }
+
+  public List<String> listNames(Role role) {
+    return processes.stream()
+        .filter(process -> process.role() == role)
+        .map(ProcessSpec::name)
+        .toList();
+  }
+
+  private static ProcessSpec linkProcess(ProcessSpec process, List<String> targets) {
+    return process.withLinks(
+        targets.stream().filter(target -> !target.equals(process.name())).map(Link::new).toList());
+  }
+
+  private static boolean hasValidName(ProcessSpec process) {
+    return process.role() == Role.DATABASE
+        ? process.name().equals(Role.DATABASE.formatName(process.number()))
+        : process.role() == Role.FAILOVER_MANAGER && NAME.matcher(process.name()).matches();
+  }
+}
