@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Event;
+import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.TrialSettings;
@@ -66,6 +67,9 @@ public interface AgentApi {
    * final.
    */
   CompletableFuture<Void> recordFaultStart(String attemptId);
+
+  /** Durably raises {@link AttemptStatus#roundLoss}, which outlasts the attempt's ledger. */
+  CompletableFuture<Void> recordRoundLoss(String attemptId, LossBounds loss);
 
   /**
    * Applies the local part of {@code step}, and reverts it after the step's duration, if it has

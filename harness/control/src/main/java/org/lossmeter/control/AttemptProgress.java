@@ -6,6 +6,8 @@ import org.lossmeter.recording.Invalidity;
 /**
  * What a controller reports. {@code abort} comes with {@link Phase#ABORTED}, {@code metrics} with
  * {@link Phase#DONE}.
+ *
+ * @param round the number of the current round, from 1; 0 before the first
  */
 public record AttemptProgress(
     Phase phase,
@@ -16,4 +18,5 @@ public record AttemptProgress(
     String activity,
     @Nullable String awaitedExternalStep,
     @Nullable Invalidity abort,
-    @Nullable ControllerMetrics metrics) {}
+    @Nullable ControllerMetrics metrics,
+    int round) {}

@@ -3,6 +3,7 @@ package org.lossmeter.control;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.recording.LossBounds;
 
 /**
  * One agent's view of an attempt.
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param progress null except on the controller's agent
  * @param agentCpuNanos the CPU time of the agent's whole process
  * @param faultBegan whether a controller has called {@link AgentApi#recordFaultStart} here
+ * @param roundLoss the highest values of {@link AgentApi#recordRoundLoss}
  */
 public record AttemptStatus(
     boolean active,
@@ -20,4 +22,5 @@ public record AttemptStatus(
     long agentCpuNanos,
     long agentPeakResidentBytes,
     boolean faultBegan,
-    List<ProcessFailure> failures) {}
+    List<ProcessFailure> failures,
+    LossBounds roundLoss) {}

@@ -5,19 +5,20 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.lossmeter.control.Phase;
-import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.cluster.ClusterSetup;
 import org.lossmeter.controller.fault.HarnessFaults;
 import org.lossmeter.controller.load.LoadStart;
 import org.lossmeter.controller.log.LogKey;
-import org.lossmeter.controller.round.Round;
+import org.lossmeter.controller.port.RecordingPort;
 import org.lossmeter.controller.round.RoundReport;
+import org.lossmeter.controller.round.RoundSequence;
 import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.settings.LoadSettings;
+import org.lossmeter.settings.RoundSchedule;
 import org.lossmeter.settings.TrialSettings;
 
-/** Runs the load, its round and the harness faults, and drains the workers. */
+/** Runs the load, its rounds and the harness faults, and drains the workers. */
 final class LoadPhase {
   private static final LogKey<Report> LOAD_END = new LogKey<>("load/end", Report.class);
   private static final LogKey<LoadObservation> LOAD_DRAINED =
@@ -28,25 +29,30 @@ final class LoadPhase {
   private final MetricsRecorder metrics;
   private final LoadStart loadStart;
   private final HarnessFaults harnessFaults;
-  private final Round round;
+  private final RoundSequence rounds;
 
   /** What the controller observed until {@code endMillis}, when the load could stop. */
-  record Report(RoundReport round, List<StepObservation> harnessSteps, long endMillis) {}
+  record Report(RoundSequence.End end, List<StepObservation> harnessSteps, long endMillis) {}
 
   /** {@code settings} has the rate that the load ran at. */
-  record Result(TrialSettings settings, Report report, LoadObservation totalLoad) {}
+  record Result(
+      TrialSettings settings, Report report, List<RoundReport> rounds, LoadObservation totalLoad) {}
 
-  LoadPhase(TrialContext context, ClusterSetup.Result setup, MetricsRecorder metrics) {
+  LoadPhase(
+      TrialContext context,
+      RecordingPort recording,
+      ClusterSetup.Result setup,
+      MetricsRecorder metrics) {
     this.context = context;
     this.setup = setup;
     this.metrics = metrics;
     this.loadStart = new LoadStart(context);
     this.harnessFaults = new HarnessFaults(context);
-    this.round = new Round(context, "fault/", setup.primary(), harnessFaults);
+    this.rounds = new RoundSequence(context, recording, setup.primary(), harnessFaults);
   }
 
   boolean hasFaultBegun() {
-    return round.hasFaultBegun();
+    return rounds.hasFaultBegun();
   }
 
   /**
@@ -70,7 +76,11 @@ final class LoadPhase {
                     .thenCombine(
                         drainLoad(report),
                         (unused, totalLoad) ->
-                            new Result(loadStart.getSettings(), report, totalLoad)));
+                            new Result(
+                                loadStart.getSettings(),
+                                report,
+                                rounds.listRounds(report.end()),
+                                totalLoad)));
   }
 
   private CompletableFuture<Report> continueLoad(long elapsedMillis, Runnable startMonitor) {
@@ -87,7 +97,7 @@ final class LoadPhase {
               startMonitor.run();
               context.progress().enterPhase(Phase.LOAD, "writing to " + setup.primary());
             })
-        .thenCompose(unused -> runRound())
+        .thenCompose(unused -> runRounds())
         .thenCompose(
             report -> {
               context.monitor().saveObservations();
@@ -95,34 +105,23 @@ final class LoadPhase {
             });
   }
 
-  private CompletableFuture<Report> runRound() {
+  private CompletableFuture<Report> runRounds() {
     long originMillis = loadStart.getOriginMillis();
-    context.progress().setActivity("writing to " + setup.primary());
-    harnessFaults.scheduleFaults(setup.primary(), originMillis, round.hasFaultBegun());
-    return round
-        .runFault(
-            originMillis, originMillis + loadStart.getSettings().computeFaultOffset().toMillis())
+    harnessFaults.scheduleFaults(setup.primary(), originMillis, rounds.hasFaultBegun());
+    return rounds
+        .runRounds(new RoundSchedule(loadStart.getSettings()), originMillis, this::awaitLoadEnd)
         .thenCompose(
-            injected -> {
-              context
-                  .progress()
-                  .setActivity(
-                      injected.degraded()
-                          ? "degraded before the fault"
-                          : "writing until the end of the load");
+            end -> {
+              harnessFaults.cancelPendingFaults();
               return harnessFaults
                   .awaitSteps()
-                  .thenCompose(
-                      harnessSteps ->
-                          (injected.degraded()
-                                  ? Futures.createCompleted()
-                                  : awaitConfiguredLength())
-                              .thenCompose(unused -> round.awaitSettled(injected))
-                              .thenApply(
-                                  settled ->
-                                      new Report(
-                                          settled, harnessSteps, context.clock().getMillis())));
+                  .thenApply(steps -> new Report(end, steps, context.clock().getMillis()));
             });
+  }
+
+  private CompletableFuture<Void> awaitLoadEnd() {
+    context.progress().setActivity("writing until the end of the load");
+    return harnessFaults.awaitSteps().thenCompose(unused -> awaitConfiguredLength());
   }
 
   private CompletableFuture<Void> awaitConfiguredLength() {

@@ -2,6 +2,8 @@ package org.lossmeter.controller;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -14,8 +16,11 @@ import org.lossmeter.control.Phase;
 import org.lossmeter.controller.agents.ProcessReport;
 import org.lossmeter.controller.cluster.ClusterSetup;
 import org.lossmeter.controller.cluster.FinalRead;
+import org.lossmeter.controller.cluster.PrimaryRead;
 import org.lossmeter.controller.port.ControllerPorts;
+import org.lossmeter.controller.port.StoredRows;
 import org.lossmeter.controller.round.Round;
+import org.lossmeter.controller.round.RoundRead;
 import org.lossmeter.controller.round.RoundReport;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.Reason;
@@ -23,6 +28,7 @@ import org.lossmeter.recording.SealEvidence;
 import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.observation.Observations;
 import org.lossmeter.recording.observation.RoleObservation;
+import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.rules.trial.EvidenceSummaries;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessPlan;
@@ -38,7 +44,7 @@ final class RecordingPhase {
   private final MetricsRecorder metrics;
   private final ClusterSetup.Result setup;
   private final LoadPhase.Result load;
-  private final RoundReport round;
+  private final List<RoundReport> rounds;
 
   RecordingPhase(
       TrialContext context,
@@ -51,7 +57,7 @@ final class RecordingPhase {
     this.metrics = metrics;
     this.setup = setup;
     this.load = load;
-    this.round = load.report().round();
+    this.rounds = load.rounds();
   }
 
   /** Returns the checksums of the staged recording. */
@@ -64,22 +70,29 @@ final class RecordingPhase {
         .thenCompose(seal -> readPrimary(seal).thenCompose(read -> storeFiles(seal, read)));
   }
 
-  private CompletableFuture<FinalRead.Result> readPrimary(SealEvidence seal) {
+  private CompletableFuture<PrimaryRead.Result<FinalRead>> readPrimary(SealEvidence seal) {
     metrics.endPhase("seal");
     context.progress().enterPhase(Phase.FINAL_READ, "reading the primary's state and log");
-    FinalRead finalRead =
-        new FinalRead(
-            context, ports.recording(), Round.createSettleCondition(context, round.observation()));
+    PrimaryRead<FinalRead> finalRead =
+        new PrimaryRead<>(
+            context,
+            Round.createSettleCondition(context, rounds.get(rounds.size() - 1).observation()),
+            node -> FinalRead.readNode(context, ports.recording(), node));
     return ports
         .recording()
         .replayStreams(seal)
         .thenCombine(finalRead.readPrimary(), (unused, read) -> read);
   }
 
-  private CompletableFuture<String> storeFiles(SealEvidence seal, FinalRead.Result read) {
+  private CompletableFuture<String> storeFiles(
+      SealEvidence seal, PrimaryRead.Result<FinalRead> read) {
     List<RoleObservation> roles = context.monitor().stopPolling();
     metrics.endPhase("final_read");
     context.progress().enterPhase(Phase.RECORDING, "storing the recording");
+    Map<String, StoredRows> reads =
+        rounds.stream()
+            .flatMap(round -> round.reads().stream())
+            .collect(Collectors.toMap(RoundRead::getName, RoundRead::rows));
     CompletableFuture<List<Event>> events = context.agents().readEvents();
     return context
         .requestProcessReport()
@@ -88,29 +101,35 @@ final class RecordingPhase {
             trial ->
                 events.thenCompose(
                     recorded ->
-                        ports.recording().stageRecording(trial, recorded, read.failure() == null)));
+                        ports
+                            .recording()
+                            .stageRecording(trial, recorded, read.failure() == null, reads)));
   }
 
   private TrialRecord createRecord(
       SealEvidence seal,
-      FinalRead.Result read,
+      PrimaryRead.Result<FinalRead> read,
       List<RoleObservation> roles,
       ProcessReport processes) {
     AttemptPlan plan = context.plan();
     TrialSettings settings = load.settings();
+    FinalRead finalRead = Objects.requireNonNullElse(read.value(), new FinalRead(false, List.of()));
     Observations observations =
         new Observations(
             roles,
-            List.of(round.completeObservation(load.totalLoad(), read.read())),
+            rounds.stream()
+                .map(round -> round.completeObservation(load.totalLoad(), read.read()))
+                .toList(),
             load.report().harnessSteps(),
             Stream.concat(
-                    round.unplannedFaults().stream(),
-                    processes.findUnplannedFaults(round.observation().steps()).stream())
+                    rounds.stream().flatMap(round -> round.unplannedFaults().stream()),
+                    processes.findUnplannedFaults(listSteps()).stream())
                 .toList(),
             setup.servers(),
-            read.servers(),
+            finalRead.servers(),
             plan.settings().load().autoRate(),
-            load.totalLoad());
+            load.totalLoad(),
+            load.report().end().earlyEnd());
     Invalidity failure =
         read.failure() == null ? null : attributeFailure(read.failure(), processes);
     return EvidenceSummaries.addObservations(
@@ -130,8 +149,12 @@ final class RecordingPhase {
             null,
             null,
             null,
-            read.logReadable()),
+            finalRead.logReadable()),
         observations);
+  }
+
+  private List<StepObservation> listSteps() {
+    return rounds.stream().flatMap(round -> round.observation().steps().stream()).toList();
   }
 
   /**
@@ -139,8 +162,7 @@ final class RecordingPhase {
    * machine whose node still replies is not lost.
    */
   private Invalidity attributeFailure(Invalidity failure, ProcessReport processes) {
-    List<String> lostProcesses =
-        new ArrayList<>(processes.findLostProcesses(round.observation().steps()));
+    List<String> lostProcesses = new ArrayList<>(processes.findLostProcesses(listSteps()));
     for (NodeStatus status : context.monitor().listStatuses()) {
       Endpoint machine = context.plan().getProcess(status.node()).agent();
       lostProcesses.removeIf(process -> context.plan().getProcess(process).agent().equals(machine));

@@ -110,7 +110,7 @@ public final class TrialController {
         .thenCompose(unused -> log.computeOnce(SETUP_END, new ClusterSetup(context)::setUpCluster))
         .thenCompose(
             setup -> {
-              loadPhase = new LoadPhase(context, setup, metrics);
+              loadPhase = new LoadPhase(context, ports.recording(), setup, metrics);
               return loadPhase
                   .runLoad(publishedMillis, log.findRecovered(SETUP_END).isPresent())
                   .thenCompose(

@@ -16,6 +16,7 @@ import org.lossmeter.control.BoundStep;
 import org.lossmeter.control.ProcessStatus;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.port.AgentPort;
+import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.settings.Action;
 import org.lossmeter.settings.AttemptPlan;
@@ -34,6 +35,13 @@ final class FakeAgent implements AgentPort {
   final Set<String> exitedProcesses = new TreeSet<>();
   boolean reachable = true;
   boolean faultBegan;
+  LossBounds roundLoss = LossBounds.ZERO;
+
+  /** Runs after each SIGKILL. */
+  Runnable killListener = () -> {};
+
+  /** Runs before each restore of a node. */
+  Runnable restoreListener = () -> {};
 
   /** Requests for this action never arrive. */
   @Nullable Action droppedAction;
@@ -63,7 +71,16 @@ final class FakeAgent implements AgentPort {
         .thenApply(
             unused ->
                 new AttemptStatus(
-                    true, progress, processes, null, Set.of(), 0, 0, faultBegan, List.of()));
+                    true,
+                    progress,
+                    processes,
+                    null,
+                    Set.of(),
+                    0,
+                    0,
+                    faultBegan,
+                    List.of(),
+                    roundLoss));
   }
 
   @Override
@@ -82,6 +99,7 @@ final class FakeAgent implements AgentPort {
           appliedMillis.put(bound.step().name(), scheduler.getMillis());
           if (bound.step().signal() == Signal.KILL) {
             bound.targets().forEach(cluster::removeNode);
+            killListener.run();
           }
         });
   }
@@ -117,6 +135,23 @@ final class FakeAgent implements AgentPort {
   @Override
   public CompletableFuture<Void> runHook(String hook, Map<String, String> variables) {
     return handleRequest(() -> {});
+  }
+
+  @Override
+  public CompletableFuture<String> takeCursor(String primary, String previousCursor) {
+    return handleRequest(() -> {}).thenApply(unused -> Long.toString(scheduler.getMillis()));
+  }
+
+  @Override
+  public CompletableFuture<Void> recordRoundLoss(LossBounds loss) {
+    return handleRequest(() -> roundLoss = roundLoss.mergeMaximum(loss));
+  }
+
+  @Override
+  public CompletableFuture<Void> restoreNode(String node, String primary, String cursor) {
+    return handleRequest(restoreListener)
+        .thenCompose(unused -> cluster.getStatus(primary))
+        .thenAccept(status -> cluster.setReplica(node, status.term(), primary));
   }
 
   @Override

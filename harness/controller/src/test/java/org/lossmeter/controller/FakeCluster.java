@@ -21,6 +21,7 @@ final class FakeCluster implements ClusterPort {
   final Set<String> stalledNodes = new TreeSet<>();
   final Set<String> silentNodes = new TreeSet<>();
   @Nullable IOException replicationFailure;
+  @Nullable IOException restoreFailure;
   int confirmationCount;
   boolean electing;
   String version = "1";
@@ -66,6 +67,13 @@ final class FakeCluster implements ClusterPort {
     return replicationFailure == null
         ? Futures.createCompleted()
         : CompletableFuture.failedFuture(replicationFailure);
+  }
+
+  @Override
+  public CompletableFuture<Void> restoreReplication(String primary) {
+    return restoreFailure == null
+        ? Futures.createCompleted()
+        : CompletableFuture.failedFuture(restoreFailure);
   }
 
   @Override

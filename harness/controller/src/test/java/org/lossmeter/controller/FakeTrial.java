@@ -19,9 +19,12 @@ import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.port.ControllerPorts;
 import org.lossmeter.controller.port.LedgerPort;
 import org.lossmeter.controller.port.ProgressPort;
+import org.lossmeter.controller.port.ReadRequest;
 import org.lossmeter.controller.port.RecordingPort;
 import org.lossmeter.controller.port.Scheduler;
+import org.lossmeter.controller.port.StoredRows;
 import org.lossmeter.recording.Invalidity;
+import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.SealEvidence;
 import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.observation.Observations;
@@ -49,10 +52,13 @@ final class FakeTrial implements LedgerPort, RecordingPort, ProgressPort {
   /** Runs during each read, which takes 1 s. An exception fails the read. */
   Runnable readListener = () -> {};
 
+  final List<ReadRequest> readRequests = new ArrayList<>();
+  LossBounds lossPerRead = LossBounds.ZERO;
+  Map<String, StoredRows> stagedReads = Map.of();
   boolean streamsReplayed;
   boolean rowsIncluded;
   private final AttemptPlan plan;
-  private final Map<String, byte[]> decisions = new TreeMap<>();
+  final Map<String, byte[]> decisions = new TreeMap<>();
   private CompletableFuture<AttemptProgress> result = new CompletableFuture<>();
   private Scheduler controllerScheduler = scheduler.replaceController();
   private @Nullable TrialRecord stagedRecord;
@@ -182,8 +188,18 @@ final class FakeTrial implements LedgerPort, RecordingPort, ProgressPort {
   }
 
   @Override
+  public CompletableFuture<StoredRows> storeNewRows(ReadRequest request) {
+    readRequests.add(request);
+    return readRows(request.node())
+        .thenApply(
+            unused ->
+                new StoredRows(request.name(), 0, 1, request.cursor().isEmpty(), lossPerRead));
+  }
+
+  @Override
   public CompletableFuture<String> stageRecording(
-      TrialRecord trial, List<Event> events, boolean includeRows) {
+      TrialRecord trial, List<Event> events, boolean includeRows, Map<String, StoredRows> reads) {
+    stagedReads = reads;
     stagedRecord = trial;
     rowsIncluded = includeRows;
     return CompletableFuture.completedFuture("checksums");

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.controller.async.Futures;
+import org.lossmeter.load.Checkpoint;
 import org.lossmeter.load.RateSchedule;
 import org.lossmeter.load.SlotCounters;
 import org.lossmeter.load.WorkerApi;
@@ -104,6 +105,11 @@ final class FakeWorker implements WorkerApi {
   public CompletableFuture<WorkerStatus> markAfter(String step) {
     closedMarkers.add(step);
     return getStatus();
+  }
+
+  @Override
+  public CompletableFuture<Checkpoint> takeCheckpoint(String name) {
+    return markBefore(name).thenApply(status -> new Checkpoint("worker-1.1", status.sent()));
   }
 
   @Override

@@ -10,6 +10,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.lossmeter.ledger.client.ControllerSession;
 import org.lossmeter.ledger.network.SocketNetwork;
+import org.lossmeter.ledger.protocol.Limits;
 import org.lossmeter.network.Dialer;
 import org.lossmeter.network.EventLoops;
 import org.lossmeter.recording.SealEvidence;
@@ -17,7 +18,7 @@ import org.lossmeter.recording.SealedStream;
 import org.lossmeter.settings.AttemptPlan;
 
 /**
- * A controller's access to the ledger: decisions, the seal, and reading sealed streams.
+ * A controller's access to the ledger: decisions, the seal, and reading streams.
  *
  * <p>Thread-safe. Futures complete and consumers run on the session's own thread, which must not be
  * blocked. Operations retry without a deadline, because silence may mean that the controller itself
@@ -25,6 +26,8 @@ import org.lossmeter.settings.AttemptPlan;
  * does every later operation.
  */
 public final class LedgerSession implements AutoCloseable {
+  public static final int MAX_TOTAL_DECISION_BYTES = Limits.MAX_TOTAL_DECISION_BYTES;
+
   private final EventLoopGroup group = EventLoops.createGroup(1, "ledger-session");
   private final ControllerSession session;
 
@@ -72,6 +75,17 @@ public final class LedgerSession implements AutoCloseable {
    */
   public CompletableFuture<Void> readStream(SealedStream stream, Consumer<byte[]> consumer) {
     return submitOperation(() -> session.readStream(stream, consumer));
+  }
+
+  /**
+   * Passes the entries from {@code firstIndex} up to, but excluding, {@code endIndex} to {@code
+   * consumer}, while the stream's writer continues. The writer must have reported them as
+   * committed.
+   */
+  public CompletableFuture<Void> readCommitted(
+      String stream, long firstIndex, long endIndex, Consumer<byte[]> consumer) {
+    Objects.checkFromToIndex(firstIndex, endIndex, endIndex);
+    return submitOperation(() -> session.readCommitted(stream, firstIndex, endIndex, consumer));
   }
 
   /**

@@ -8,11 +8,13 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.load.stream.StreamNames;
 import org.lossmeter.load.stream.WorkerReplay;
+import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Marker;
+import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Outcomes;
 
 /**
- * Turns the sealed ledger streams into outcomes and markers. The result does not depend on the
+ * Turns the workers' ledger streams into outcomes and markers. The result does not depend on the
  * order of the streams. The outcomes take at most a few bits per write.
  *
  * <p>Different streams may be fed from different threads. Malformed or inconsistent streams cause
@@ -66,6 +68,17 @@ public final class StreamReplay {
         .flatMap(worker -> worker.getMarkers().stream())
         .sorted(Comparator.comparingInt(Marker::clientId))
         .toList();
+  }
+
+  /**
+   * Returns the writes with {@code outcome} after the marker {@code startStep}, up to {@code
+   * endStep}. More entries may follow. A client without the second marker is left out.
+   */
+  public IdentitySet selectWrites(Outcome outcome, @Nullable String startStep, String endStep) {
+    requireConsistency();
+    return workers.values().stream()
+        .map(worker -> worker.selectWrites(outcome, startStep, endStep))
+        .reduce(new IdentitySet(), IdentitySet::union);
   }
 
   private WorkerReplay getWorker(String stream) {

@@ -34,6 +34,13 @@ public interface WorkerApi {
   CompletableFuture<WorkerStatus> markAfter(String step);
 
   /**
+   * Records the marker {@code name} at each client's last issued sequence number, without a pause
+   * in the load. Completes once the ledger has committed the marker and the outcome of every write
+   * up to it. Fails if {@code name} was marked before.
+   */
+  CompletableFuture<Checkpoint> takeCheckpoint(String name);
+
+  /**
    * Drains the connections, releases the unsent reservations, and completes once that is committed.
    */
   CompletableFuture<WorkerStatus> stopLoad();

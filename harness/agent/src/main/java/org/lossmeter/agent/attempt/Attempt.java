@@ -25,6 +25,7 @@ import org.lossmeter.control.AttemptProgress;
 import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.control.Phase;
 import org.lossmeter.process.BlockingTasks;
+import org.lossmeter.recording.LossBounds;
 import org.lossmeter.settings.AttemptPlan;
 
 /** The life cycle of one attempt on one agent: prepared, running, stopped. Thread-safe. */
@@ -35,6 +36,7 @@ public final class Attempt {
   private static final String RUNNING_MARKER = "running";
 
   private static final String FAULT_MARKER = "fault-began";
+  private static final String ROUND_LOSS_FILE = "round-loss.json";
 
   private final String attemptId;
   private final AttemptFiles files;
@@ -46,6 +48,7 @@ public final class Attempt {
   private volatile @Nullable Deployment deployment;
   private volatile @Nullable AttemptProgress progress;
   private volatile long leaseEndNanos;
+  private volatile LossBounds roundLoss = LossBounds.ZERO;
 
   /**
    * What survives a restart of the agent. A process or proxy is local if its address is in {@code
@@ -92,6 +95,10 @@ public final class Attempt {
 
   /** Takes over from an agent that died. Its database nodes stay down, as after any crash. */
   public synchronized void recoverFromDisk() throws IOException {
+    if (Files.exists(resolveMarker(ROUND_LOSS_FILE))) {
+      roundLoss =
+          Json.fromBytes(Files.readAllBytes(resolveMarker(ROUND_LOSS_FILE)), LossBounds.class);
+    }
     if (Files.exists(files.getStateFile())) {
       State saved = Json.fromBytes(Files.readAllBytes(files.getStateFile()), State.class);
       state =
@@ -141,6 +148,11 @@ public final class Attempt {
   public synchronized void recordFaultStart() throws IOException {
     requireActive();
     DurableFiles.replace(resolveMarker(FAULT_MARKER), new byte[0]);
+  }
+
+  public synchronized void recordRoundLoss(LossBounds loss) throws IOException {
+    roundLoss = roundLoss.mergeMaximum(loss);
+    DurableFiles.replace(resolveMarker(ROUND_LOSS_FILE), Json.toBytes(roundLoss));
   }
 
   public synchronized void commitRecording(String checksums) throws IOException {
@@ -206,7 +218,8 @@ public final class Attempt {
         OsProcesses.readPeakResidentBytes(ProcessHandle.current()),
         // An unreadable directory is no evidence that the fault never began.
         !Files.notExists(resolveMarker(FAULT_MARKER)),
-        current == null ? List.of() : current.listFailures());
+        current == null ? List.of() : current.listFailures(),
+        roundLoss);
   }
 
   public AttemptFiles getFiles() {

@@ -27,6 +27,7 @@ import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.control.BoundStep;
 import org.lossmeter.control.FileArea;
 import org.lossmeter.control.MachineInfo;
+import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.settings.AttachedCluster;
 import org.lossmeter.settings.AttemptPlan;
@@ -157,6 +158,11 @@ public final class AgentService implements AgentApi {
   @Override
   public CompletableFuture<Void> recordFaultStart(String attemptId) {
     return runAsync(() -> attempts.getAttempt(attemptId).recordFaultStart());
+  }
+
+  @Override
+  public CompletableFuture<Void> recordRoundLoss(String attemptId, LossBounds loss) {
+    return runAsync(() -> attempts.getAttempt(attemptId).recordRoundLoss(loss));
   }
 
   @Override

@@ -15,6 +15,7 @@ import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.control.ProcessStatus;
 import org.lossmeter.controller.async.Timers;
 import org.lossmeter.controller.port.AgentPort;
+import org.lossmeter.recording.LossBounds;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.Role;
@@ -81,6 +82,12 @@ public final class AgentGroup {
         "recording the start of the fault",
         REPLY_TIMEOUT,
         () -> timers.awaitReply(getLocalAgent().recordFaultStart(), REPLY_TIMEOUT));
+  }
+
+  /** Leaves {@code loss} with every reachable agent. */
+  public CompletableFuture<?> recordRoundLoss(LossBounds loss) {
+    return timers.collectConfirmations(
+        getAll(), REPLY_TIMEOUT, agent -> agent.recordRoundLoss(loss));
   }
 
   /** Has every reachable agent kill its workers and release their unsent reservations. */

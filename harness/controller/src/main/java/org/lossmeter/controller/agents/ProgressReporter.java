@@ -17,6 +17,8 @@ public final class ProgressReporter {
   private final ProgressPort output;
   private final Supplier<LoadSample> sampler;
   private Phase phase = Phase.SETUP;
+  private int round;
+  private int roundCount;
   private String activity = "starting the processes";
   private @Nullable String awaitedExternalStep;
   private @Nullable Invalidity abort;
@@ -38,6 +40,11 @@ public final class ProgressReporter {
 
   public void setActivity(String nextActivity) {
     enterPhase(phase, nextActivity);
+  }
+
+  public void setRound(int number, int count) {
+    round = number;
+    roundCount = count;
   }
 
   public void setAwaitedExternalStep(@Nullable String step) {
@@ -74,9 +81,12 @@ public final class ProgressReporter {
         sample.sent(),
         sample.acknowledged(),
         sample.ledgerBacklogBytes(),
-        activity,
+        phase == Phase.LOAD && roundCount > 1
+            ? "round " + round + " of " + roundCount + ": " + activity
+            : activity,
         awaitedExternalStep,
         abort,
-        metrics);
+        metrics,
+        round);
   }
 }

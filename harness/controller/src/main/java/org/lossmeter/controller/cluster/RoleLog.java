@@ -1,11 +1,14 @@
 package org.lossmeter.controller.cluster;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.log.ControllerLog;
@@ -18,6 +21,10 @@ final class RoleLog {
   private final ControllerLog log;
   private final List<RoleObservation> observations = new ArrayList<>();
   private final Map<String, RoleObservation> latestByNode = new TreeMap<>();
+
+  /** Each node's last observation before the current round, and all later ones. */
+  private final List<RoleObservation> roundObservations = new ArrayList<>();
+
   private @Nullable RoleHistory history;
   private CompletableFuture<?> lastDecision = Futures.createCompleted();
   private int batchCount;
@@ -53,6 +60,7 @@ final class RoleLog {
     if (latest == null || !latest.hasSameState(observation)) {
       latestByNode.put(observation.node(), observation);
       observations.add(observation);
+      roundObservations.add(observation);
       history = null;
     }
   }
@@ -77,9 +85,34 @@ final class RoleLog {
     return List.copyOf(observations);
   }
 
+  int countObservations() {
+    return observations.size();
+  }
+
+  /**
+   * Drops from the history what the first {@code observationCount} observations have superseded.
+   */
+  void startRound(int observationCount) {
+    List<RoleObservation> earlier =
+        roundObservations.subList(
+            0, roundObservations.size() - (observations.size() - observationCount));
+    Set<String> nodes = new HashSet<>();
+    for (int index = earlier.size() - 1; index >= 0; index--) {
+      if (!nodes.add(earlier.get(index).node())) {
+        earlier.remove(index);
+      }
+    }
+    history = null;
+  }
+
+  Stream<RoleObservation> streamRoundObservations() {
+    return roundObservations.stream();
+  }
+
+  /** Covers only the current round, so that its cost does not grow with the trial. */
   RoleHistory getHistory() {
     if (history == null) {
-      history = new RoleHistory(observations);
+      history = new RoleHistory(roundObservations);
     }
     return history;
   }

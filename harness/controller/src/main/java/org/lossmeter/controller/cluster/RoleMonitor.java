@@ -100,10 +100,21 @@ public final class RoleMonitor {
     return roleLog.listObservations();
   }
 
-  /** Records in the ledger that the roles were observed until now. */
-  public void saveObservations() {
+  /**
+   * Records in the ledger that the roles were observed until now. Returns the number of
+   * observations in it.
+   */
+  public CompletableFuture<Integer> saveObservations() {
     detectGap();
-    timers.superviseTask(roleLog.saveBatch(lastTaskMillis));
+    int observationCount = roleLog.countObservations();
+    CompletableFuture<?> decision = roleLog.saveBatch(lastTaskMillis);
+    timers.superviseTask(decision);
+    return decision.thenApply(unused -> observationCount);
+  }
+
+  /** Makes the history begin with the state after {@code observationCount} observations. */
+  public void startRound(int observationCount) {
+    roleLog.startRound(observationCount);
   }
 
   public RoleHistory getHistory() {
@@ -179,7 +190,8 @@ public final class RoleMonitor {
 
   /** Only a node that was last seen as a primary can have kept that role over a restart. */
   private boolean wasReplicaBefore(RoleObservation promotion) {
-    return roleLog.listObservations().stream()
+    return roleLog
+            .streamRoundObservations()
             .takeWhile(observation -> !observation.equals(promotion))
             .filter(observation -> observation.node().equals(promotion.node()))
             .map(RoleObservation::role)

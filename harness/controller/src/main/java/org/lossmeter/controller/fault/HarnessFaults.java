@@ -29,7 +29,7 @@ public final class HarnessFaults {
    * controller.
    */
   private record ScheduledFault(
-      String idPrefix, boolean affectsFailover, CompletableFuture<Report> report) {}
+      String idPrefix, long dueMillis, boolean affectsFailover, CompletableFuture<Report> report) {}
 
   public HarnessFaults(TrialContext context) {
     this.context = context;
@@ -69,7 +69,12 @@ public final class HarnessFaults {
                           .thenCompose(unused -> run.collectObservations())
                           .thenApply(Report::new));
       context.timers().superviseTask(report);
-      faults.add(new ScheduledFault(idPrefix, affectsFailover(fault, primary), report));
+      faults.add(
+          new ScheduledFault(
+              idPrefix,
+              offset == null ? 0 : originMillis + offset.toMillis(),
+              affectsFailover(fault, primary),
+              report));
     }
   }
 
@@ -88,19 +93,21 @@ public final class HarnessFaults {
     return collectSteps(faults.stream());
   }
 
-  /** Like {@link #awaitSteps}, for the faults on the failover manager or the controller's links. */
-  public CompletableFuture<List<StepObservation>> awaitFailoverSteps() {
-    return collectSteps(faults.stream().filter(ScheduledFault::affectsFailover));
+  /**
+   * Like {@link #awaitSteps}, for the faults on the failover manager or the controller's links that
+   * are due by {@code dueMillis}.
+   */
+  public CompletableFuture<List<StepObservation>> awaitFailoverSteps(long dueMillis) {
+    return collectSteps(selectFailoverFaults(dueMillis));
   }
 
   /**
    * Ends the effects that the steps of {@link #awaitFailoverSteps} left, and fails unless that is
    * confirmed.
    */
-  public CompletableFuture<Void> liftFailoverEffects() {
+  public CompletableFuture<Void> liftFailoverEffects(long dueMillis) {
     return Futures.awaitAll(
-        faults.stream()
-            .filter(ScheduledFault::affectsFailover)
+        selectFailoverFaults(dueMillis)
             .map(
                 fault ->
                     fault
@@ -114,6 +121,11 @@ public final class HarnessFaults {
                                             .flatMap(step -> step.targets().stream())
                                             .distinct()
                                             .toList()))));
+  }
+
+  private Stream<ScheduledFault> selectFailoverFaults(long dueMillis) {
+    return faults.stream()
+        .filter(fault -> fault.affectsFailover() && fault.dueMillis() <= dueMillis);
   }
 
   /** Returns false if the fault was cancelled. */

@@ -102,6 +102,26 @@ public final class StepInjector {
             dead -> applyStep(new BoundStep(id, FaultStep.of(Action.RESTART), dead, List.of())));
   }
 
+  /**
+   * Ends every effect under {@code idPrefix}, reconnects {@code targets}, and restarts the dead
+   * ones except database nodes, which their adapter restores.
+   */
+  public CompletableFuture<Void> prepareRestore(String idPrefix, List<String> targets) {
+    return healProcesses(idPrefix, targets)
+        .thenCompose(
+            unused ->
+                Futures.awaitAll(
+                    targets.stream()
+                        .map(target -> healProcesses(formatSilenceId(target), List.of(target)))))
+        .thenCompose(
+            unused ->
+                restoreProcesses(
+                    idPrefix + "restore/",
+                    targets.stream()
+                        .filter(target -> plan.getProcess(target).role() != Role.DATABASE)
+                        .toList()));
+  }
+
   private CompletableFuture<List<String>> filterProcesses(
       List<String> names, Predicate<ProcessStatus> condition) {
     return agents

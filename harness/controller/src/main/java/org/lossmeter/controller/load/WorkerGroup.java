@@ -19,6 +19,7 @@ import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.async.LoadClock;
 import org.lossmeter.controller.async.Timers;
+import org.lossmeter.load.Checkpoint;
 import org.lossmeter.load.RateSchedule;
 import org.lossmeter.load.WorkerApi;
 import org.lossmeter.load.WorkerStatus;
@@ -212,15 +213,15 @@ public final class WorkerGroup {
    * if a worker did not reply, because its older counters would credit the window with earlier
    * writes.
    */
-  public CompletableFuture<Optional<LoadObservation>> markWindowStart() {
+  public CompletableFuture<Optional<LoadObservation>> markWindowStart(int round) {
+    String step = Marker.qualifyStep(round, Marker.WINDOW_STEP);
     long millis = clock.getMillis();
     return requestStatuses(
             markerTimeout,
             worker ->
                 worker
-                    .markBefore(Marker.WINDOW_STEP)
-                    .thenCompose(
-                        status -> worker.markAfter(Marker.WINDOW_STEP).thenApply(unused -> status)))
+                    .markBefore(step)
+                    .thenCompose(status -> worker.markAfter(step).thenApply(unused -> status)))
         .thenApply(
             replies ->
                 replies.size() < workers.size()
@@ -251,6 +252,14 @@ public final class WorkerGroup {
                                 markerTimeout,
                                 worker -> getWorker(worker).markAfter(step)))
                     .thenRun(() -> {}));
+  }
+
+  /** Has every worker take the checkpoint {@code name}, and fails unless all of them confirm it. */
+  public CompletableFuture<List<Checkpoint>> takeCheckpoints(String name) {
+    return timers.awaitReply(
+        Futures.collectResults(
+            workers.values().stream().map(worker -> worker.takeCheckpoint(name)).toList()),
+        load.timeout().plus(DRAIN_TIMEOUT));
   }
 
   /**

@@ -9,6 +9,7 @@ import java.util.function.Supplier;
 import org.lossmeter.common.Json;
 import org.lossmeter.controller.async.LoadClock;
 import org.lossmeter.controller.port.LedgerPort;
+import org.lossmeter.ledger.LedgerSession;
 
 /**
  * The attempt's progress, as single-decree decisions of the ledger. A successor adopts every entry
@@ -18,9 +19,13 @@ public final class ControllerLog {
   /** Separates these entries from the decisions of the ledger itself, such as its seal. */
   private static final String KEY_PREFIX = "controller/";
 
+  /** Covers one round and the end of the attempt. */
+  private static final int RESERVED_BYTES = 1 << 20;
+
   private final LedgerPort ledger;
   private final LoadClock clock;
   private final Map<String, Entry> recovered = new TreeMap<>();
+  private long totalBytes;
 
   /** {@code millis} is the time of the proposal, which no time inside {@code value} exceeds. */
   record Entry(long millis, JsonNode value) {}
@@ -38,6 +43,7 @@ public final class ControllerLog {
             decisions ->
                 decisions.forEach(
                     (name, bytes) -> {
+                      totalBytes += bytes.length;
                       if (name.startsWith(KEY_PREFIX)) {
                         recovered.put(
                             name.substring(KEY_PREFIX.length()),
@@ -59,8 +65,10 @@ public final class ControllerLog {
   /** The result differs from {@code proposal} if an earlier proposal won. */
   public <T> CompletableFuture<T> decideValue(LogKey<T> key, T proposal) {
     Entry entry = new Entry(clock.getMillis(), Json.getMapper().valueToTree(proposal));
+    byte[] encoded = Json.toBytes(entry);
+    totalBytes += encoded.length;
     return ledger
-        .decideValue(KEY_PREFIX + key.name(), Json.toBytes(entry))
+        .decideValue(KEY_PREFIX + key.name(), encoded)
         .thenApply(bytes -> decodeValue(Json.fromBytes(bytes, Entry.class), key));
   }
 
@@ -71,6 +79,11 @@ public final class ControllerLog {
     return findRecovered(key)
         .map(CompletableFuture::completedFuture)
         .orElseGet(() -> task.get().thenCompose(value -> decideValue(key, value)));
+  }
+
+  /** Returns whether the ledger's limit on all decisions may not allow another round. */
+  public boolean isNearlyFull() {
+    return totalBytes + RESERVED_BYTES > LedgerSession.MAX_TOTAL_DECISION_BYTES;
   }
 
   private static <T> T decodeValue(Entry entry, LogKey<T> key) {

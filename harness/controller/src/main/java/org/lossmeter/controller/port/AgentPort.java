@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import org.lossmeter.common.Event;
 import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.control.BoundStep;
+import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.observation.StepEffect;
 
 /** One machine's {@link org.lossmeter.control.AgentApi} operations on the controller's attempt. */
@@ -23,6 +24,12 @@ public interface AgentPort {
   CompletableFuture<Void> discardFrom(String deadProcess);
 
   CompletableFuture<Void> runHook(String hook, Map<String, String> variables);
+
+  CompletableFuture<String> takeCursor(String primary, String previousCursor);
+
+  CompletableFuture<Void> recordRoundLoss(LossBounds loss);
+
+  CompletableFuture<Void> restoreNode(String node, String primary, String cursor);
 
   CompletableFuture<Void> finishWorkers();
 

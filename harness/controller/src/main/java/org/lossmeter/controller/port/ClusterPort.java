@@ -14,6 +14,8 @@ public interface ClusterPort {
 
   CompletableFuture<Void> confirmReplication(String primary);
 
+  CompletableFuture<Void> restoreReplication(String primary);
+
   CompletableFuture<NodeStatus> getStatus(String node);
 
   /** Fails if the failover tool is unreachable. */

@@ -1,6 +1,7 @@
 package org.lossmeter.controller.port;
 
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.lossmeter.common.Event;
 import org.lossmeter.recording.SealEvidence;
@@ -18,12 +19,18 @@ public interface RecordingPort {
   CompletableFuture<Boolean> readRows(String node);
 
   /**
+   * Reads the rows after the request's cursor, and completes once the ledger has committed them.
+   */
+  CompletableFuture<StoredRows> storeNewRows(ReadRequest request);
+
+  /**
    * Stores the recording uncommitted, and returns its checksums.
    *
    * @param includeRows false if no read succeeded, so that the state and the log stay empty
+   * @param reads the rows of the reads under load, by name
    */
   CompletableFuture<String> stageRecording(
-      TrialRecord trial, List<Event> events, boolean includeRows);
+      TrialRecord trial, List<Event> events, boolean includeRows, Map<String, StoredRows> reads);
 
   /** Commits the recording that this controller or an earlier one staged. */
   CompletableFuture<Void> commitRecording(String checksums);

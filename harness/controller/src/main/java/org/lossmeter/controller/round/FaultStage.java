@@ -17,7 +17,6 @@ import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.recording.observation.UnplannedFault;
 import org.lossmeter.settings.FaultStep;
-import org.lossmeter.settings.RoundDraw;
 
 /**
  * The first part of a round: steady load, the markers, the fault's steps and the end of their
@@ -27,12 +26,15 @@ final class FaultStage {
   private static final int MAX_WINDOW_REPEAT_COUNT = 2;
 
   private final TrialContext context;
+  private final RoundPlan round;
   private final HarnessFaults harnessFaults;
   private final FaultRun run;
   private final HealthWatch health;
   private final LoadWindow window;
   private final LogKey<WindowCounters> windowKey;
   private final LongConsumer injectionListener;
+  private boolean stepsRunning;
+  private boolean effectsLasting;
   private WindowCounters counters = new WindowCounters(null, null);
 
   /** The counters at the window's marker and at the marker of the first injection. */
@@ -41,22 +43,22 @@ final class FaultStage {
   /** {@code injectionListener} gets a time just before the first injection. */
   FaultStage(
       TrialContext context,
-      String idPrefix,
-      String primary,
+      RoundPlan round,
       HarnessFaults harnessFaults,
       LongConsumer injectionListener) {
     this.context = context;
+    this.round = round;
     this.harnessFaults = harnessFaults;
-    this.health = new HealthWatch(context, primary);
-    this.window = new LoadWindow(context);
-    this.windowKey = new LogKey<>(idPrefix + "window", WindowCounters.class);
+    this.health = new HealthWatch(context, round.primary(), round.number() == 1);
+    this.window = new LoadWindow(context, round.number());
+    this.windowKey = round.createKey("window", WindowCounters.class);
     this.injectionListener = injectionListener;
     this.run =
         new FaultRun(
             context,
-            idPrefix,
-            RoundDraw.drawRound(context.plan().settings(), 1),
-            primary,
+            round.getIdPrefix(),
+            round.draw(),
+            round.primary(),
             this::injectBetweenMarkers);
     run.recoverSteps();
   }
@@ -64,6 +66,15 @@ final class FaultStage {
   /** Returns whether this controller or an earlier one may have injected a step. */
   boolean hasBegun() {
     return run.hasBegun();
+  }
+
+  /**
+   * Returns whether the fault may still depose the current primary or bring back a deposed one. A
+   * trial with one round has no cursor and must read every row, so it does that only for further
+   * steps.
+   */
+  boolean mayChangePrimary() {
+    return stepsRunning || (effectsLasting && context.plan().settings().fault().count() > 1);
   }
 
   /**
@@ -118,7 +129,8 @@ final class FaultStage {
                             return CompletableFuture.completedFuture(degradation);
                           }
                           return repeatCount == 0
-                              ? CompletableFuture.completedFuture(Optional.of(List.of()))
+                              ? CompletableFuture.completedFuture(
+                                  health.canQueueAgain() ? Optional.of(List.of()) : degradation)
                               : window
                                   .repeatWindow()
                                   .thenCompose(unused -> checkHealth(repeatCount - 1));
@@ -139,13 +151,15 @@ final class FaultStage {
                 new RoundReport(
                     new RoundObservation(steps, true, null, start, end, end, null, null),
                     degraded,
-                    degradation.orElse(List.of())));
+                    degradation.orElse(List.of()),
+                    List.of()));
   }
 
   private CompletableFuture<RoundReport> injectFault() {
     context.monitor().saveObservations();
     return CompletableFuture.allOf(context.agents().recordFaultStart(), run.saveFirstIntent())
         .thenCompose(unused -> window.renewIfTooLong())
+        .thenRun(() -> stepsRunning = true)
         .thenCompose(unused -> run.runRemainingSteps())
         .thenCompose(unused -> endEffects(true, run::liftEffects));
   }
@@ -159,16 +173,21 @@ final class FaultStage {
 
   private CompletableFuture<RoundReport> endEffects(
       boolean completed, Supplier<CompletableFuture<Void>> lift) {
+    stepsRunning = false;
+    effectsLasting = true;
     harnessFaults.signalReferenceStep();
+    // A later round takes over the harness faults that are not due yet.
+    long dueMillis = round.last() ? Long.MAX_VALUE : context.clock().getMillis();
     return harnessFaults
-        .awaitFailoverSteps()
+        .awaitFailoverSteps(dueMillis)
         .thenCompose(this::awaitReaction)
         .thenCompose(
             unused ->
-                CompletableFuture.allOf(lift.get(), harnessFaults.liftFailoverEffects())
+                CompletableFuture.allOf(lift.get(), harnessFaults.liftFailoverEffects(dueMillis))
                     .handle((lifted, failure) -> failure == null))
         .thenCompose(
             confirmed -> {
+              effectsLasting = false;
               Long effectsEndMillis = confirmed ? Long.valueOf(context.clock().getMillis()) : null;
               return run.collectObservations()
                   .thenApply(
@@ -184,6 +203,7 @@ final class FaultStage {
                                   null,
                                   null),
                               false,
+                              List.of(),
                               List.of()));
             });
   }
@@ -208,7 +228,7 @@ final class FaultStage {
     return context
         .workers()
         .injectBetweenMarkers(
-            step.name(),
+            Marker.qualifyStep(round.number(), step.name()),
             marked -> {
               if (counters.end() == null
                   && StepObservation.injectsFault(step.action().getLabel())) {

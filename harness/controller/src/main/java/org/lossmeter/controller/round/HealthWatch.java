@@ -35,13 +35,15 @@ final class HealthWatch {
 
   private final TrialContext context;
   private final String primary;
+  private final boolean firstRound;
   private final CompletableFuture<List<UnplannedFault>> degradation = new CompletableFuture<>();
   private final List<LoadObservation> history = new ArrayList<>();
   private boolean stopped;
 
-  HealthWatch(TrialContext context, String primary) {
+  HealthWatch(TrialContext context, String primary, boolean firstRound) {
     this.context = context;
     this.primary = primary;
+    this.firstRound = firstRound;
   }
 
   /**
@@ -81,8 +83,9 @@ final class HealthWatch {
    * fit for the fault.
    */
   CompletableFuture<Boolean> checkWindow(@Nullable LoadObservation windowStart) {
-    if (!canQueueAgain() || windowStart == null) {
-      return CompletableFuture.completedFuture(!canQueueAgain());
+    boolean unchecked = firstRound && !canQueueAgain();
+    if (unchecked || windowStart == null) {
+      return CompletableFuture.completedFuture(unchecked);
     }
     return context
         .workers()
@@ -104,7 +107,9 @@ final class HealthWatch {
             .timers()
             .callWithRetries(
                 "confirming replication",
-                context.getFailoverSettings().detectionTimeout(),
+                firstRound
+                    ? context.getFailoverSettings().detectionTimeout()
+                    : context.getFailoverSettings().deadline(),
                 () ->
                     context
                         .timers()
@@ -158,7 +163,8 @@ final class HealthWatch {
             .filter(index -> hasShortfall(history.get(index - 1), history.get(index)))
             .mapToLong(index -> history.get(index).millis() - history.get(index - 1).millis())
             .sum();
-    return shortfallMillis >= SUSTAINED_SHORTFALL_MILLIS
+    return firstRound
+        && shortfallMillis >= SUSTAINED_SHORTFALL_MILLIS
         && context.plan().settings().harnessFaults().isEmpty();
   }
 
@@ -171,11 +177,13 @@ final class HealthWatch {
   }
 
   /**
-   * Only a campaign runs a trial again, and a planned harness fault would recur. Any other trial
-   * gets its fault on an overloaded database too, since it can still find a loss.
+   * Only a campaign runs a trial again, only before its first fault, and a planned harness fault
+   * would recur. Any other trial gets its fault on an overloaded database too, since it can still
+   * find a loss.
    */
-  private boolean canQueueAgain() {
-    return !context.plan().labels().isEmpty()
+  boolean canQueueAgain() {
+    return firstRound
+        && !context.plan().labels().isEmpty()
         && context.plan().settings().harnessFaults().isEmpty();
   }
 }

@@ -20,11 +20,13 @@ final class LoadWindow {
   private static final long MAX_INJECTION_DELAY_MILLIS = 2_500;
 
   private final TrialContext context;
+  private final int round;
   private long startMillis;
   private @Nullable LoadObservation startCounters;
   private boolean cancelled;
 
-  LoadWindow(TrialContext context) {
+  LoadWindow(TrialContext context, int round) {
+    this.round = round;
     this.context = context;
   }
 
@@ -80,7 +82,7 @@ final class LoadWindow {
     startMillis = context.clock().getMillis();
     return context
         .workers()
-        .markWindowStart()
+        .markWindowStart(round)
         .thenAccept(counters -> startCounters = counters.orElse(null))
         .thenCompose(
             unused -> {

@@ -1,13 +1,13 @@
 package org.lossmeter.controller.round;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.controller.TrialContext;
 import org.lossmeter.controller.cluster.SettleCondition;
 import org.lossmeter.controller.fault.HarnessFaults;
-import org.lossmeter.controller.log.LogKey;
 import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.RoundObservation;
@@ -21,20 +21,19 @@ public final class Round {
   private static final Duration RECONNECT_TIMEOUT = Duration.ofSeconds(2);
 
   private final TrialContext context;
-  private final String idPrefix;
+  private final RoundPlan plan;
   private final HarnessFaults harnessFaults;
   private final FaultStage faultStage;
+  private final IntermediateReads intermediateReads;
   private @Nullable PromotionCounters promotionCounters;
 
-  /**
-   * Adopts what earlier controllers decided under {@code idPrefix}, which is unique in the attempt.
-   */
-  public Round(TrialContext context, String idPrefix, String primary, HarnessFaults harnessFaults) {
+  /** Adopts what earlier controllers decided for the round. */
+  Round(TrialContext context, RoundPlan plan, HarnessFaults harnessFaults, RoundReader reader) {
     this.context = context;
-    this.idPrefix = idPrefix;
+    this.plan = plan;
     this.harnessFaults = harnessFaults;
-    this.faultStage =
-        new FaultStage(context, idPrefix, primary, harnessFaults, this::watchPromotions);
+    this.faultStage = new FaultStage(context, plan, harnessFaults, this::watchPromotions);
+    this.intermediateReads = new IntermediateReads(context, plan, reader);
   }
 
   /** Returns the condition that must hold before the primary of {@code round} is read. */
@@ -51,18 +50,18 @@ public final class Round {
   }
 
   /** Returns whether this controller or an earlier one may have injected a step. */
-  public boolean hasFaultBegun() {
+  boolean hasFaultBegun() {
     return faultStage.hasBegun();
   }
 
   /**
    * The load is steady from {@code steadyMillis}, and the first step is due at {@code dueMillis}.
    */
-  public CompletableFuture<RoundReport> runFault(long steadyMillis, long dueMillis) {
+  CompletableFuture<RoundReport> runFault(long steadyMillis, long dueMillis) {
     return context
         .log()
         .computeOnce(
-            new LogKey<>(idPrefix + "end", RoundReport.class),
+            plan.createKey("end", RoundReport.class),
             () -> faultStage.runStage(steadyMillis, dueMillis))
         .thenApply(
             report -> {
@@ -80,12 +79,13 @@ public final class Round {
 
   /**
    * Waits until the cluster has settled and its primary has acknowledged writes, or that has timed
-   * out. Returns {@code report} with the counters at the last promotion.
+   * out. Returns {@code report} with the counters at the last promotion and the reads so far.
    */
-  public CompletableFuture<RoundReport> awaitSettled(RoundReport report) {
+  CompletableFuture<RoundReport> awaitSettled(RoundReport report) {
     PromotionCounters counters = promotionCounters;
     if (counters == null) {
-      return CompletableFuture.completedFuture(report);
+      return CompletableFuture.completedFuture(
+          report.withSettlement(plan.draw(), report.observation().promotion(), List.of()));
     }
     context.progress().setActivity("waiting for the cluster to settle");
     SettleCondition condition = createSettleCondition(context, report.observation());
@@ -101,13 +101,19 @@ public final class Round {
               counters.stopWatching();
               return counters.updateCounters();
             })
-        .thenApply(report::withPromotion);
+        .thenCompose(
+            promotion ->
+                intermediateReads
+                    .stopWatching()
+                    .thenApply(reads -> report.withSettlement(plan.draw(), promotion, reads)));
   }
 
   private void watchPromotions(long faultMillis) {
     if (promotionCounters == null) {
-      promotionCounters = new PromotionCounters(context, idPrefix + "promotion/", faultMillis);
+      promotionCounters =
+          new PromotionCounters(context, plan.getIdPrefix() + "promotion/", faultMillis);
       promotionCounters.startWatching();
+      intermediateReads.startWatching(faultMillis, faultStage::mayChangePrimary);
     }
   }
 

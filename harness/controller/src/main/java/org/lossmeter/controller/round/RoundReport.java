@@ -1,33 +1,68 @@
 package org.lossmeter.controller.round;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.Json;
 import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.ReadObservation;
 import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.recording.observation.UnplannedFault;
+import org.lossmeter.settings.RoundDraw;
 
 /**
  * What is known of a round so far.
  *
  * @param degraded whether the fault was withheld because the trial was not healthy
  * @param unplannedFaults the failures that were found before the fault
+ * @param reads the reads under load, in order
  */
 public record RoundReport(
-    RoundObservation observation, boolean degraded, List<UnplannedFault> unplannedFaults) {
-  RoundReport withPromotion(LoadObservation promotion) {
-    return new RoundReport(copyObservation(promotion, null, null), degraded, unplannedFaults);
+    RoundObservation observation,
+    boolean degraded,
+    List<UnplannedFault> unplannedFaults,
+    List<RoundRead> reads) {
+  RoundReport withSettlement(
+      RoundDraw draw, @Nullable LoadObservation promotion, List<RoundRead> intermediateReads) {
+    return new RoundReport(
+        copyObservation(
+            promotion,
+            null,
+            null,
+            intermediateReads.stream().map(RoundRead::observation).toList(),
+            Json.getMapper().valueToTree(draw)),
+        degraded,
+        unplannedFaults,
+        intermediateReads);
   }
 
-  /** {@code read} is null if the read failed. */
+  RoundReport withRead(LoadObservation end, RoundRead read) {
+    return new RoundReport(
+        completeObservation(end, read.observation()),
+        degraded,
+        unplannedFaults,
+        Stream.concat(reads.stream(), Stream.of(read)).toList());
+  }
+
+  /** Has no effect on a round that has its own read. {@code read} is null if the read failed. */
   public RoundObservation completeObservation(LoadObservation end, @Nullable ReadObservation read) {
-    return copyObservation(observation.promotion(), end, read);
+    return observation.read() != null
+        ? observation
+        : copyObservation(
+            observation.promotion(),
+            end,
+            read,
+            observation.intermediateReads(),
+            observation.draw());
   }
 
   private RoundObservation copyObservation(
       @Nullable LoadObservation promotion,
       @Nullable LoadObservation end,
-      @Nullable ReadObservation read) {
+      @Nullable ReadObservation read,
+      List<ReadObservation> intermediateReads,
+      @Nullable JsonNode draw) {
     return new RoundObservation(
         observation.steps(),
         observation.completed(),
@@ -36,6 +71,8 @@ public record RoundReport(
         observation.faultStart(),
         promotion,
         end,
-        read);
+        read,
+        intermediateReads,
+        draw);
   }
 }

@@ -68,7 +68,13 @@ public final class ProcessPorts {
                 WorkerApi.class,
                 RpcClient.create(WorkerApi.class, dialer, worker, group).getProxy()),
         thread.confineReplies(
-            RecordingPort.class, new StoredRecording(plan, agents, ledger, stagingDirectory)),
+            RecordingPort.class,
+            new StoredRecording(
+                plan,
+                agents,
+                ledger,
+                new RowStream(plan, dialer, group.next(), controllerId),
+                stagingDirectory)),
         new AgentProgress(
             agents.apply(plan.getProcess(context.getName()).agent()).getApi(),
             plan.attemptId(),

@@ -8,6 +8,7 @@ import org.lossmeter.control.AgentApi;
 import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.control.BoundStep;
 import org.lossmeter.controller.port.AgentPort;
+import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.observation.StepEffect;
 
 /** An agent's RPC interface, bound to one attempt. */
@@ -53,6 +54,21 @@ final class RemoteAgent implements AgentPort {
   @Override
   public CompletableFuture<Void> runHook(String hook, Map<String, String> variables) {
     return agent.runHook(attemptId, hook, variables);
+  }
+
+  @Override
+  public CompletableFuture<String> takeCursor(String primary, String previousCursor) {
+    return agent.takeCursor(attemptId, primary, previousCursor);
+  }
+
+  @Override
+  public CompletableFuture<Void> recordRoundLoss(LossBounds loss) {
+    return agent.recordRoundLoss(attemptId, loss);
+  }
+
+  @Override
+  public CompletableFuture<Void> restoreNode(String node, String primary, String cursor) {
+    return agent.restoreNode(attemptId, node, primary, cursor);
   }
 
   @Override

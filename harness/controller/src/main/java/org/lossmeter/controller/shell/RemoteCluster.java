@@ -38,6 +38,11 @@ final class RemoteCluster implements ClusterPort {
   }
 
   @Override
+  public CompletableFuture<Void> restoreReplication(String primary) {
+    return BlockingTasks.runAsync(() -> observer.restoreReplication(primary));
+  }
+
+  @Override
   public CompletableFuture<NodeStatus> getStatus(String node) {
     return BlockingTasks.callAsync(() -> observer.getStatus(node));
   }

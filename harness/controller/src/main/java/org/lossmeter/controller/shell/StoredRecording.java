@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -13,10 +15,13 @@ import org.lossmeter.common.Event;
 import org.lossmeter.common.Polling;
 import org.lossmeter.control.AgentClient;
 import org.lossmeter.control.FinalRows;
+import org.lossmeter.controller.port.ReadRequest;
 import org.lossmeter.controller.port.RecordingPort;
+import org.lossmeter.controller.port.StoredRows;
 import org.lossmeter.ledger.LedgerSession;
 import org.lossmeter.load.StreamReplay;
 import org.lossmeter.process.BlockingTasks;
+import org.lossmeter.recording.ReadRows;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RecordingWriter;
 import org.lossmeter.recording.SealEvidence;
@@ -28,7 +33,7 @@ import org.lossmeter.settings.Role;
  * Builds a recording from the ledger and the final read, and makes it durable on a majority of the
  * attempt's ledger machines. Calls come from one thread; futures complete on any.
  */
-public final class StoredRecording implements RecordingPort {
+final class StoredRecording implements RecordingPort {
   private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(2);
   private static final long RETRY_INTERVAL_MILLIS = 100;
   private static final long COMMIT_TIMEOUT_SECONDS = 60;
@@ -41,15 +46,18 @@ public final class StoredRecording implements RecordingPort {
   private final List<AgentClient> ledgerMachines;
   private final LedgerSession ledger;
   private final Path stagingDirectory;
+  private final RowStream rowStream;
+  private CheckpointReplay checkpointReplay;
   private CompletableFuture<StreamReplay> latestReplay =
       CompletableFuture.completedFuture(new StreamReplay());
   private CompletableFuture<FinalRows> latestRead =
       CompletableFuture.failedFuture(new IllegalStateException("readRows was not called"));
 
-  public StoredRecording(
+  StoredRecording(
       AttemptPlan plan,
       Function<Endpoint, AgentClient> agents,
       LedgerSession ledger,
+      RowStream rowStream,
       Path stagingDirectory) {
     this.plan = plan;
     this.agents = agents;
@@ -60,15 +68,20 @@ public final class StoredRecording implements RecordingPort {
             .map(agents)
             .toList();
     this.ledger = ledger;
+    this.rowStream = rowStream;
+    this.checkpointReplay = new CheckpointReplay(ledger);
     this.stagingDirectory = stagingDirectory;
   }
 
   @Override
   public CompletableFuture<Void> replayStreams(SealEvidence seal) {
+    // Frees the outcomes so far. The recording uses only entries that match the seal's digests.
+    checkpointReplay = new CheckpointReplay(ledger);
     StreamReplay replay = new StreamReplay();
     CompletableFuture<Void> reads =
         CompletableFuture.allOf(
             seal.streams().stream()
+                .filter(stream -> !stream.name().startsWith(RowStream.NAME_PREFIX))
                 .map(
                     stream ->
                         ledger.readStream(
@@ -85,8 +98,21 @@ public final class StoredRecording implements RecordingPort {
   }
 
   @Override
+  public CompletableFuture<StoredRows> storeNewRows(ReadRequest request) {
+    CheckpointReplay replay = checkpointReplay;
+    return agents
+        .apply(plan.getProcess(request.node()).agent())
+        .readNewRows(plan.attemptId(), request.node(), request.cursor())
+        .thenCompose(
+            rows ->
+                BlockingTasks.callAsync(
+                    () -> rowStream.appendRows(rows, replay.countLoss(request, rows))))
+        .thenCompose(Function.identity());
+  }
+
+  @Override
   public CompletableFuture<String> stageRecording(
-      TrialRecord trial, List<Event> events, boolean includeRows) {
+      TrialRecord trial, List<Event> events, boolean includeRows, Map<String, StoredRows> reads) {
     CompletableFuture<StreamReplay> replay = latestReplay;
     CompletableFuture<FinalRows> read = latestRead;
     return BlockingTasks.callAsync(
@@ -97,7 +123,12 @@ public final class StoredRecording implements RecordingPort {
                   ? assembleRecording(trial, events, sealed, read.join())
                   : Recording.createInvalid(
                       trial, events, sealed.buildOutcomes(), sealed.buildMarkers());
-          String checksums = RecordingWriter.writeFiles(recording, stagingDirectory);
+          Map<String, ReadRows> rowsByRead = new TreeMap<>();
+          for (Map.Entry<String, StoredRows> stored : reads.entrySet()) {
+            rowsByRead.put(stored.getKey(), RowStream.loadRows(ledger, stored.getValue()));
+          }
+          String checksums =
+              RecordingWriter.writeFiles(recording.withReads(rowsByRead), stagingDirectory);
           retryUntilMajority(
               "staging the recording",
               agent -> agent.stageRecording(plan.attemptId(), stagingDirectory, checksums));

@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ import org.lossmeter.coordinator.fleet.Fleet;
 import org.lossmeter.coordinator.fleet.Replies;
 import org.lossmeter.coordinator.placement.Placement;
 import org.lossmeter.recording.Invalidity;
+import org.lossmeter.recording.LossBounds;
 import org.lossmeter.rpc.RpcException;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.TrialSettings;
@@ -83,6 +85,17 @@ public final class AttemptAgents {
     return callApi(agents, STATUS_TIMEOUT, api -> api.getAttempt(attemptId));
   }
 
+  /** Adds the loss that the controller published for its rounds to {@code invalidity}. */
+  Invalidity addRoundLoss(Invalidity invalidity) {
+    LossBounds loss =
+        pollStatuses().values().values().stream()
+            .map(AttemptStatus::roundLoss)
+            .reduce(
+                Objects.requireNonNullElse(invalidity.roundLoss(), LossBounds.ZERO),
+                LossBounds::mergeMaximum);
+    return loss.upper() == 0 ? invalidity : invalidity.withRoundLoss(loss);
+  }
+
   /** Returns the result of {@link AgentApi#awaitChange}, or null if the call failed. */
   @Nullable Long awaitChange(Endpoint agent, long knownChangeCount) {
     return callApi(
@@ -94,7 +107,7 @@ public final class AttemptAgents {
   /** Leaves {@code invalidity} with the agents, for a later coordinator that adopts the attempt. */
   Replies<Void> publishAbort(Invalidity invalidity) {
     AttemptProgress progress =
-        new AttemptProgress(Phase.ABORTED, 0, 0, 0, 0, "", null, invalidity, null);
+        new AttemptProgress(Phase.ABORTED, 0, 0, 0, 0, "", null, invalidity, null, 0);
     return callApi(agents, STATUS_TIMEOUT, api -> api.publishProgress(attemptId, progress));
   }
 

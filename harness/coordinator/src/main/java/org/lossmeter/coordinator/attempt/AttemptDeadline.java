@@ -34,6 +34,7 @@ final class AttemptDeadline {
   private final TrialSettings settings;
   private Duration loadDuration;
   private long sentCount;
+  private int round = 1;
 
   AttemptDeadline(TrialSettings settings) {
     this.settings = settings;
@@ -50,6 +51,14 @@ final class AttemptDeadline {
       loadDuration = Collections.max(List.of(loadDuration, elapsed));
     }
     sentCount = newSentCount;
+  }
+
+  /** The load runs until the last round, so each further round gets the time of a whole fault. */
+  void recordRound(int newRound, Duration elapsed) {
+    if (newRound > round) {
+      round = newRound;
+      loadDuration = Collections.max(List.of(loadDuration, elapsed));
+    }
   }
 
   /** Allows half the load's duration for replica catch-up and the final read. */

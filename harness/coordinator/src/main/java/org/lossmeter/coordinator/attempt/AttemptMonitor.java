@@ -75,6 +75,7 @@ final class AttemptMonitor {
       if (progress != null) {
         listener.accept(progress);
         deadline.recordProgress(progress.sent(), Duration.ofMillis(state.getElapsedMillis()));
+        deadline.recordRound(progress.round(), Duration.ofMillis(state.getElapsedMillis()));
         if (progress.abort() != null) {
           return progress.abort();
         }

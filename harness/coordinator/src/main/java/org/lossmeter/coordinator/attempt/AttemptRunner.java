@@ -211,7 +211,9 @@ public final class AttemptRunner {
         boolean beforeFault =
             state.getPhase() != Phase.DONE && !recordingUnfetched && isStoppedBeforeFault();
         info.writeInvalidRecording(
-            directory, beforeFault ? invalidity.markBeforeFault() : invalidity, events);
+            directory,
+            beforeFault ? invalidity.markBeforeFault() : agents.addRoundLoss(invalidity),
+            events);
       }
       logFailures(agents.fetchLogs(directory.resolve(TrialFiles.LOGS)), "Fetching logs");
       Path recordingDirectory = directory.resolve(TrialFiles.RECORDING);

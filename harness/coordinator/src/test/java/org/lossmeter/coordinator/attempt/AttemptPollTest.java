@@ -17,6 +17,7 @@ import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.control.Phase;
 import org.lossmeter.control.ProcessFailure;
 import org.lossmeter.recording.Invalidity;
+import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessPlan;
@@ -101,7 +102,8 @@ class AttemptPollTest {
   }
 
   private static AttemptStatus createStatus(boolean faultBegan, List<ProcessFailure> failures) {
-    return new AttemptStatus(true, null, List.of(), null, Set.of(), 0, 0, faultBegan, failures);
+    return new AttemptStatus(
+        true, null, List.of(), null, Set.of(), 0, 0, faultBegan, failures, LossBounds.ZERO);
   }
 
   private static AttemptPlan createPlan() {

@@ -83,6 +83,11 @@ public final class ControllerSession implements Participant {
     return reader.readStream(stream, consumer);
   }
 
+  public CompletableFuture<Void> readCommitted(
+      String stream, long firstIndex, long endIndex, Consumer<byte[]> consumer) {
+    return reader.readCommitted(stream, firstIndex, endIndex, consumer);
+  }
+
   @Override
   public long getTickIntervalNanos() {
     return TICK_INTERVAL_NANOS;

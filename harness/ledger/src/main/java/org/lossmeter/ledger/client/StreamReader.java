@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.ledger.protocol.Membership;
 import org.lossmeter.ledger.protocol.Message.Entries;
 import org.lossmeter.ledger.protocol.Message.Fetch;
@@ -15,7 +16,7 @@ import org.lossmeter.ledger.protocol.Network;
 import org.lossmeter.ledger.protocol.StreamPrefix;
 import org.lossmeter.recording.SealedStream;
 
-/** Reads sealed streams, a few at a time, each from any node that has its entries. */
+/** Reads streams, a few at a time, each from any node that has its entries. */
 final class StreamReader {
   private static final int MAX_ACTIVE_READS = 4;
   private static final int TIMEOUT_TICKS = 2;
@@ -30,7 +31,12 @@ final class StreamReader {
   private int lastAssignedNodeIndex;
 
   private static final class Read {
-    final SealedStream stream;
+    final String stream;
+    final long endIndex;
+
+    /** Null unless the whole stream is read after the seal. */
+    final @Nullable SealedStream sealed;
+
     final Consumer<byte[]> consumer;
     final CompletableFuture<Void> result = new CompletableFuture<>();
     long nextIndex;
@@ -38,8 +44,16 @@ final class StreamReader {
     int nodeIndex;
     int idleTicks;
 
-    Read(SealedStream stream, Consumer<byte[]> consumer) {
+    Read(
+        String stream,
+        long firstIndex,
+        long endIndex,
+        @Nullable SealedStream sealed,
+        Consumer<byte[]> consumer) {
       this.stream = stream;
+      this.nextIndex = firstIndex;
+      this.endIndex = endIndex;
+      this.sealed = sealed;
       this.consumer = consumer;
     }
   }
@@ -50,7 +64,15 @@ final class StreamReader {
   }
 
   CompletableFuture<Void> readStream(SealedStream stream, Consumer<byte[]> consumer) {
-    Read read = new Read(stream, consumer);
+    return enqueueRead(new Read(stream.name(), 0, stream.entryCount(), stream, consumer));
+  }
+
+  CompletableFuture<Void> readCommitted(
+      String stream, long firstIndex, long endIndex, Consumer<byte[]> consumer) {
+    return enqueueRead(new Read(stream, firstIndex, endIndex, null, consumer));
+  }
+
+  private CompletableFuture<Void> enqueueRead(Read read) {
     queuedReads.add(read);
     startReads();
     return read.result;
@@ -72,7 +94,7 @@ final class StreamReader {
 
   void handleEntries(int nodeIndex, Entries reply) {
     for (Read read : List.copyOf(activeReads)) {
-      if (!read.stream.name().equals(reply.stream()) || read.nextIndex != reply.firstIndex()) {
+      if (!read.stream.equals(reply.stream()) || read.nextIndex != reply.firstIndex()) {
         continue;
       }
       if (!reply.entries().isEmpty()) {
@@ -100,16 +122,16 @@ final class StreamReader {
 
   private void advanceRead(Read read, List<byte[]> entries) {
     // A node outside the seal's majority may hold uncommitted entries past the sealed length.
-    int sealedCount = (int) Math.min(entries.size(), read.stream.entryCount() - read.nextIndex);
-    read.nextIndex += sealedCount;
+    int consumedCount = (int) Math.min(entries.size(), read.endIndex - read.nextIndex);
+    read.nextIndex += consumedCount;
     read.idleTicks = 0;
-    boolean complete = read.nextIndex == read.stream.entryCount();
+    boolean complete = read.nextIndex == read.endIndex;
     if (!complete) {
       // The node reads the next segment while this one is consumed.
       sendFetch(read);
     }
     try {
-      for (byte[] entry : entries.subList(0, sealedCount)) {
+      for (byte[] entry : entries.subList(0, consumedCount)) {
         read.digest = StreamPrefix.extendDigest(read.digest, ByteBuffer.wrap(entry));
         read.consumer.accept(entry);
       }
@@ -126,10 +148,10 @@ final class StreamReader {
 
   private static void checkDigest(Read read) {
     SealedStream actual =
-        new StreamPrefix(read.stream.name(), read.nextIndex, read.digest).toSealedStream();
-    if (!actual.equals(read.stream)) {
+        new StreamPrefix(read.stream, read.nextIndex, read.digest).toSealedStream();
+    if (read.sealed != null && !actual.equals(read.sealed)) {
       throw new IllegalStateException(
-          "Digest mismatch: read " + actual + ", sealed " + read.stream);
+          "Digest mismatch: read " + actual + ", sealed " + read.sealed);
     }
   }
 
@@ -150,6 +172,6 @@ final class StreamReader {
   }
 
   private void sendFetch(Read read) {
-    network.send(read.nodeIndex, new Fetch(read.stream.name(), read.nextIndex));
+    network.send(read.nodeIndex, new Fetch(read.stream, read.nextIndex));
   }
 }

@@ -8,8 +8,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.Outcome;
 
@@ -28,14 +31,31 @@ public final class ClientJournal {
   private final Deque<Reservation> uncommittedReservations = new ArrayDeque<>();
   private final Map<String, long[]> beforeByStep = new HashMap<>();
   private final Set<String> markedSteps = new HashSet<>();
+  private final Deque<PendingCheckpoint> checkpoints = new ArrayDeque<>();
   private long committedEntryCount;
 
   private record Reservation(long entryIndex, Client client, long throughSequence) {}
+
+  private static final class PendingCheckpoint {
+    final long[] sequences;
+    final LongConsumer listener;
+
+    /**
+     * The entries that hold the outcomes up to {@code sequences}, once all of those are flushed.
+     */
+    long entryCount = Long.MAX_VALUE;
+
+    PendingCheckpoint(long[] sequences, LongConsumer listener) {
+      this.sequences = sequences;
+      this.listener = listener;
+    }
+  }
 
   private static final class Client {
     final int id;
     long windowSize;
     long sentThrough;
+    long resolvedThrough;
     long reservedThrough;
     long committedThrough;
     String node = "";
@@ -88,6 +108,7 @@ public final class ClientJournal {
       client.runOutcome = outcome;
     }
     client.runLength++;
+    client.resolvedThrough++;
     markChanged(client);
   }
 
@@ -99,7 +120,7 @@ public final class ClientJournal {
   public void markBefore(String step, int[] queuedCounts) {
     long[] before = new long[clients.length];
     Arrays.setAll(before, index -> clients[index].sentThrough - queuedCounts[index]);
-    if (markedSteps.add(step) || step.equals(Marker.WINDOW_STEP)) {
+    if (markedSteps.add(step) || step.endsWith(Marker.WINDOW_STEP)) {
       beforeByStep.put(step, before);
     }
   }
@@ -111,6 +132,22 @@ public final class ClientJournal {
       writer.writeMarker(
           new Marker(clients[index].id, step, before[index], clients[index].sentThrough));
     }
+  }
+
+  /**
+   * Marks each client's last issued number as {@code name}. {@code listener} gets an entry count
+   * once the marker and the outcomes up to it are committed within it. Returns false if {@code
+   * name} was marked before.
+   */
+  public boolean startCheckpoint(String name, LongConsumer listener) {
+    if (markedSteps.contains(name)) {
+      return false;
+    }
+    markBefore(name, new int[clients.length]);
+    checkpoints.add(
+        new PendingCheckpoint(Objects.requireNonNull(beforeByStep.get(name)), listener));
+    markAfter(name);
+    return true;
   }
 
   /**
@@ -130,6 +167,17 @@ public final class ClientJournal {
     }
     changedClients.clear();
     writer.flushEntries();
+    for (PendingCheckpoint checkpoint : checkpoints) {
+      if (checkpoint.entryCount == Long.MAX_VALUE
+          && IntStream.range(0, clients.length)
+              .allMatch(index -> clients[index].resolvedThrough >= checkpoint.sequences[index])) {
+        checkpoint.entryCount = writer.getEntryCount();
+      }
+    }
+    while (!checkpoints.isEmpty() && checkpoints.element().entryCount <= committedEntryCount) {
+      PendingCheckpoint checkpoint = checkpoints.remove();
+      checkpoint.listener.accept(checkpoint.entryCount);
+    }
   }
 
   /** Releases every unsent number, once all writes are resolved. None is issued afterwards. */

@@ -1,7 +1,11 @@
 package org.lossmeter.load.stream;
 
-import java.util.HashSet;
-import java.util.Set;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Outcomes;
@@ -10,7 +14,10 @@ import org.lossmeter.recording.Outcomes;
 final class ClientReplay {
   private final int clientId;
   private final Outcomes outcomes;
-  private final Set<String> markedSteps = new HashSet<>();
+
+  /** By the index of the step in the worker's stream. */
+  private final List<@Nullable Marker> markers = new ArrayList<>();
+
   private Outcome openRunOutcome = Outcome.ACKNOWLEDGED;
   private long openRunFirstSequence = 1;
   private String node = "";
@@ -45,12 +52,38 @@ final class ClientReplay {
     resolvedThrough = requireReserved(Math.addExact(resolvedThrough, count));
   }
 
-  Marker createMarker(String step, long before, long after) {
-    if (!markedSteps.add(step) && !step.equals(Marker.WINDOW_STEP)) {
+  /** A repeated window marker replaces the earlier one. */
+  void addMarker(int stepIndex, String step, long before, long after) {
+    if (findMarker(stepIndex) != null && !step.endsWith(Marker.WINDOW_STEP)) {
       throw createFailure("has two markers for step " + step);
     }
     markedThrough = Math.max(markedThrough, requireReserved(after));
-    return new Marker(clientId, step, before, after);
+    while (markers.size() <= stepIndex) {
+      markers.add(null);
+    }
+    markers.set(stepIndex, new Marker(clientId, step, before, after));
+  }
+
+  Stream<Marker> streamMarkers() {
+    return markers.stream().filter(Objects::nonNull);
+  }
+
+  /**
+   * Adds the writes between two markers to {@code interval}, and exports their outcomes. Without
+   * the first marker, the interval starts at the client's first write.
+   */
+  void exportInterval(int startStepIndex, int endStepIndex, IdentitySet interval) {
+    Marker start = findMarker(startStepIndex);
+    Marker end = findMarker(endStepIndex);
+    long firstSequence = start == null ? 1 : start.before() + 1;
+    if (end != null && firstSequence <= end.before()) {
+      closeRun();
+      interval.add(clientId, firstSequence, end.before());
+    }
+  }
+
+  private @Nullable Marker findMarker(int stepIndex) {
+    return stepIndex >= 0 && stepIndex < markers.size() ? markers.get(stepIndex) : null;
   }
 
   /** Applies the worker's own release, which follows the outcomes of all writes that it sent. */

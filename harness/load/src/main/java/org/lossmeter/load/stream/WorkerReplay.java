@@ -1,12 +1,15 @@
 package org.lossmeter.load.stream;
 
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Outcomes;
@@ -19,9 +22,8 @@ public final class WorkerReplay {
   private final Int2ObjectHashMap<ClientReplay> clients = new Int2ObjectHashMap<>();
   private final Map<Integer, Long> markByClientId = new TreeMap<>();
   private final Outcomes recordedOutcomes = new Outcomes();
-  private final Map<MarkerKey, Marker> markers = new LinkedHashMap<>();
-
-  private record MarkerKey(int clientId, String step) {}
+  private final List<String> steps = new ArrayList<>();
+  private final Map<String, Integer> indexByStep = new HashMap<>();
 
   private boolean completed;
 
@@ -39,9 +41,11 @@ public final class WorkerReplay {
         case RESERVE -> client.addReservation(reader.readNumber());
         case RELEASE -> client.releaseAfterDrain(reader.readNumber());
         case NODE -> client.setNode(reader.readText());
-        case MARKER ->
-            addMarker(
-                client.createMarker(reader.readText(), reader.readNumber(), reader.readNumber()));
+        case MARKER -> {
+          int stepIndex = registerStep(reader.readText());
+          client.addMarker(
+              stepIndex, steps.get(stepIndex), reader.readNumber(), reader.readNumber());
+        }
       }
     }
   }
@@ -85,12 +89,32 @@ public final class WorkerReplay {
   }
 
   public synchronized List<Marker> getMarkers() {
-    return List.copyOf(markers.values());
+    return clients.values().stream().flatMap(ClientReplay::streamMarkers).toList();
   }
 
-  /** A repeated marker replaces the earlier one. */
-  private void addMarker(Marker marker) {
-    markers.put(new MarkerKey(marker.clientId(), marker.step()), marker);
+  /**
+   * Returns the writes with {@code outcome} after the marker {@code startStep}, up to {@code
+   * endStep}.
+   */
+  public synchronized IdentitySet selectWrites(
+      Outcome outcome, @Nullable String startStep, String endStep) {
+    IdentitySet interval = new IdentitySet();
+    int startStepIndex = indexByStep.getOrDefault(startStep, -1);
+    int endStepIndex = indexByStep.getOrDefault(endStep, -1);
+    clients
+        .values()
+        .forEach(client -> client.exportInterval(startStepIndex, endStepIndex, interval));
+    return recordedOutcomes.getIdentitiesByNode(outcome).values().stream()
+        .map(interval::intersect)
+        .reduce(new IdentitySet(), IdentitySet::union);
+  }
+
+  private int registerStep(String step) {
+    int stepIndex = indexByStep.computeIfAbsent(step, unused -> steps.size());
+    if (stepIndex == steps.size()) {
+      steps.add(step);
+    }
+    return stepIndex;
   }
 
   private ClientReplay getClient(int clientId) {

@@ -10,11 +10,13 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.WriteClient;
 import org.lossmeter.ledger.LedgerWriter;
+import org.lossmeter.load.Checkpoint;
 import org.lossmeter.load.RateSchedule;
 import org.lossmeter.load.SlotCounters;
 import org.lossmeter.load.WorkerApi;
 import org.lossmeter.load.WorkerStatus;
 import org.lossmeter.load.stream.ClientJournal;
+import org.lossmeter.load.stream.StreamNames;
 import org.lossmeter.process.ProcessContext;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.settings.AttemptPlan;
@@ -31,6 +33,7 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
   private final long originNanos;
   private final int clientCount;
   private final int incarnation;
+  private final String streamName;
   private final TimeoutClock timeoutClock;
   private final long batchIntervalMicros;
   private final LedgerStream ledger;
@@ -63,6 +66,7 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
     int workerNumber = plan.getProcess(configuration.name()).number();
     ClientAssignment assignment = new ClientAssignment(load, workerNumber);
     this.incarnation = configuration.incarnation();
+    this.streamName = StreamNames.formatWorkerStream(configuration);
     this.timeoutClock = new TimeoutClock(TimeUnit.MICROSECONDS.convert(load.timeout()));
     this.batchIntervalMicros =
         TimeUnit.MICROSECONDS.convert(plan.settings().ledger().batchInterval());
@@ -187,6 +191,18 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
       journal.markAfter(step);
     }
     return CompletableFuture.completedFuture(createStatus());
+  }
+
+  @Override
+  public CompletableFuture<Checkpoint> takeCheckpoint(String name) {
+    CompletableFuture<Checkpoint> result = new CompletableFuture<>();
+    if (released
+        || !journal.startCheckpoint(
+            name, entryCount -> result.complete(new Checkpoint(streamName, entryCount)))) {
+      result.completeExceptionally(
+          new IOException(streamName + " has stopped, or already has the marker " + name));
+    }
+    return result;
   }
 
   @Override

@@ -16,6 +16,7 @@ import org.lossmeter.control.ProcessStatus;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.port.AgentPort;
 import org.lossmeter.controller.port.ProgressPort;
+import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.settings.Role;
 import org.lossmeter.storage.MemoryStorage;
@@ -29,6 +30,7 @@ final class SimulatedAgent implements AgentPort, ProgressPort {
   private final List<Event> events = new ArrayList<>();
   private AttemptProgress progress;
   private boolean faultBegan;
+  private LossBounds roundLoss = LossBounds.ZERO;
 
   SimulatedAgent(TrialEnvironment environment, Endpoint endpoint) {
     this.environment = environment;
@@ -42,7 +44,8 @@ final class SimulatedAgent implements AgentPort, ProgressPort {
   public CompletableFuture<AttemptStatus> getAttempt() {
     List<ProcessStatus> statuses = processes.stream().map(SupervisedProcess::getStatus).toList();
     return CompletableFuture.completedFuture(
-        new AttemptStatus(true, progress, statuses, null, Set.of(), 0, 0, faultBegan, List.of()));
+        new AttemptStatus(
+            true, progress, statuses, null, Set.of(), 0, 0, faultBegan, List.of(), roundLoss));
   }
 
   @Override
@@ -89,6 +92,27 @@ final class SimulatedAgent implements AgentPort, ProgressPort {
   @Override
   public CompletableFuture<Void> runHook(String hook, Map<String, String> variables) {
     return CompletableFuture.failedFuture(new IOException("hook " + hook + " is not configured"));
+  }
+
+  @Override
+  public CompletableFuture<String> takeCursor(String primary, String previousCursor) {
+    return CompletableFuture.completedFuture(
+        Integer.toString(environment.ledger().getIssueOrder().size()));
+  }
+
+  @Override
+  public CompletableFuture<Void> recordRoundLoss(LossBounds loss) {
+    roundLoss = roundLoss.mergeMaximum(loss);
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public CompletableFuture<Void> restoreNode(String node, String primary, String cursor) {
+    SupervisedProcess process = environment.processes().get(node);
+    if (!process.getProcess().isAlive()) {
+      process.launchProcess();
+    }
+    return CompletableFuture.completedFuture(null);
   }
 
   @Override

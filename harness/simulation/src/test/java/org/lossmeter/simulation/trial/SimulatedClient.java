@@ -53,6 +53,11 @@ final class SimulatedClient {
     return connection != null;
   }
 
+  boolean isResolvedThrough(int sequence) {
+    return pendingWrites.stream()
+        .allMatch(write -> Identities.getSequence(write.writeId()) > sequence);
+  }
+
   int getPendingCount() {
     return pendingWrites.size();
   }

@@ -46,6 +46,11 @@ final class SimulatedClusterPort implements ClusterPort {
   }
 
   @Override
+  public CompletableFuture<Void> restoreReplication(String primary) {
+    return confirmReplication(primary);
+  }
+
+  @Override
   public CompletableFuture<NodeStatus> getStatus(String node) {
     return requestReport(node).thenApply(NodeReports::convertToStatus);
   }

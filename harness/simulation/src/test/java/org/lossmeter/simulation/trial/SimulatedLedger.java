@@ -22,12 +22,19 @@ final class SimulatedLedger implements LedgerPort {
   private final Map<String, byte[]> decisions = new HashMap<>();
   private final Map<Integer, Entry> entryByWriteId = new TreeMap<>();
   private final List<Marker> markers = new ArrayList<>();
+  private final List<Integer> issueOrder = new ArrayList<>();
   private boolean sealed;
 
   /** Returns false after the seal, when the write must not be sent. */
   boolean reserveWrite(int writeId) {
     recordOutcome(writeId, Outcome.UNCOVERED, "");
+    issueOrder.add(writeId);
     return !sealed;
+  }
+
+  /** Returns the write IDs in the order of their sends. A cursor is an index into them. */
+  List<Integer> getIssueOrder() {
+    return issueOrder;
   }
 
   void recordOutcome(int writeId, Outcome outcome, String node) {

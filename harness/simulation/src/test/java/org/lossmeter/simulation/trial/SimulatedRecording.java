@@ -3,13 +3,22 @@ package org.lossmeter.simulation.trial;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.lossmeter.common.Event;
+import org.lossmeter.controller.port.ReadRequest;
 import org.lossmeter.controller.port.RecordingPort;
+import org.lossmeter.controller.port.StoredRows;
 import org.lossmeter.database.replication.DatabaseNode;
+import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.Outcomes;
+import org.lossmeter.recording.ReadRows;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RowScan;
 import org.lossmeter.recording.SealEvidence;
@@ -25,8 +34,8 @@ final class SimulatedRecording implements RecordingPort {
   private final List<Recording> stagedRecordings = new ArrayList<>();
   private Outcomes outcomes;
   private List<Marker> markers;
-  private RowScan state;
-  private RowScan log;
+  private final List<ReadRows> storedRows = new ArrayList<>();
+  private ReadRows finalRows;
   private Recording committed;
 
   SimulatedRecording(TrialEnvironment environment) {
@@ -47,29 +56,66 @@ final class SimulatedRecording implements RecordingPort {
 
   @Override
   public CompletableFuture<Boolean> readRows(String node) {
+    return scanNode(
+        node,
+        Set.of(),
+        rows -> {
+          finalRows = rows;
+          return true;
+        });
+  }
+
+  /**
+   * Skips every row that the cursor allows it to skip, unless the seed makes the cursor invalid.
+   */
+  @Override
+  public CompletableFuture<StoredRows> storeNewRows(ReadRequest request) {
+    boolean complete = request.cursor().isEmpty() || environment.getSimulator().drawBoolean(0.1);
+    int skippedCount = complete ? 0 : Integer.parseInt(request.cursor());
+    return scanNode(
+        request.node(),
+        Set.copyOf(environment.ledger().getIssueOrder().subList(0, skippedCount)),
+        rows -> {
+          storedRows.add(rows);
+          return new StoredRows(
+              "rows", storedRows.size() - 1, storedRows.size(), complete, LossBounds.ZERO);
+        });
+  }
+
+  private <T> CompletableFuture<T> scanNode(
+      String node, Set<Integer> skippedIds, Function<ReadRows, T> consumer) {
     DatabaseNode database = environment.cluster().getNode(node).getDatabase();
     if (database == null) {
       return CompletableFuture.failedFuture(new IOException(node + " is not running"));
     }
+    Function<Collection<Integer>, RowScan> scanner =
+        ids -> Identities.createScan(ids.stream().filter(id -> !skippedIds.contains(id)).toList());
     try {
-      state = Identities.createScan(WriteIds.readStateIds(database));
-      log = Identities.createScan(WriteIds.readLog(database));
+      T value =
+          consumer.apply(
+              new ReadRows(
+                  scanner.apply(WriteIds.readStateIds(database)),
+                  scanner.apply(WriteIds.readLog(database))));
+      CompletableFuture<T> reply = new CompletableFuture<>();
+      Simulator simulator = environment.getSimulator();
+      simulator.scheduleTask(simulator.drawNanos(MAX_READ_MILLIS), () -> reply.complete(value));
+      return reply;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    CompletableFuture<Boolean> logReadable = new CompletableFuture<>();
-    Simulator simulator = environment.getSimulator();
-    simulator.scheduleTask(simulator.drawNanos(MAX_READ_MILLIS), () -> logReadable.complete(true));
-    return logReadable;
   }
 
   @Override
   public CompletableFuture<String> stageRecording(
-      TrialRecord trial, List<Event> events, boolean includeRows) {
-    stagedRecordings.add(
+      TrialRecord trial, List<Event> events, boolean includeRows, Map<String, StoredRows> reads) {
+    Recording recording =
         includeRows
-            ? new Recording(trial, events, outcomes, markers, state, log)
-            : Recording.createInvalid(trial, events, outcomes, markers));
+            ? new Recording(trial, events, outcomes, markers, finalRows.state(), finalRows.log())
+            : Recording.createInvalid(trial, events, outcomes, markers);
+    Map<String, ReadRows> rowsByRead = new TreeMap<>();
+    reads.forEach(
+        (name, stored) -> rowsByRead.put(name, storedRows.get((int) stored.firstIndex())));
+    stagedRecordings.add(recording.withReads(rowsByRead));
     return CompletableFuture.completedFuture(Integer.toString(stagedRecordings.size() - 1));
   }
 

@@ -1,14 +1,20 @@
 package org.lossmeter.simulation.trial;
 
+import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import org.lossmeter.load.Checkpoint;
 import org.lossmeter.load.RateSchedule;
 import org.lossmeter.load.SlotCounters;
 import org.lossmeter.load.WorkerApi;
@@ -38,6 +44,8 @@ final class SimulatedWorker implements WorkerApi {
   private final Map<Outcome, Long> outcomeCounts = new EnumMap<>(Outcome.class);
   private final CompletableFuture<WorkerStatus> drained = new CompletableFuture<>();
   private final Map<String, CompletableFuture<Void>> nextAckByNode = new TreeMap<>();
+  private final Set<String> checkpointNames = new HashSet<>();
+  private final Queue<PendingCheckpoint> checkpoints = new ArrayDeque<>();
   private WorkerStatus.State state = WorkerStatus.State.CONNECTING;
   private RateSchedule schedule = RateSchedule.UNCHANGED;
   private long originNanos;
@@ -46,6 +54,8 @@ final class SimulatedWorker implements WorkerApi {
   private int sentCount;
   private long skippedCount;
   private long droppedCount;
+
+  private record PendingCheckpoint(int sequence, CompletableFuture<Checkpoint> result) {}
 
   SimulatedWorker(TrialEnvironment environment, ProcessPlan plan, int incarnation) {
     this.incarnation = incarnation;
@@ -107,6 +117,18 @@ final class SimulatedWorker implements WorkerApi {
   }
 
   @Override
+  public CompletableFuture<Checkpoint> takeCheckpoint(String name) {
+    if (!checkpointNames.add(name)) {
+      return CompletableFuture.failedFuture(new IOException(name + " was marked before"));
+    }
+    Marker marker = new Marker(clientId, name, sentCount, sentCount);
+    unsentEntries.add(() -> ledger.recordMarker(marker));
+    PendingCheckpoint checkpoint = new PendingCheckpoint(sentCount, new CompletableFuture<>());
+    checkpoints.add(checkpoint);
+    return checkpoint.result();
+  }
+
+  @Override
   public CompletableFuture<WorkerStatus> stopLoad() {
     sendDueWrites();
     state = WorkerStatus.State.STOPPED;
@@ -130,6 +152,16 @@ final class SimulatedWorker implements WorkerApi {
     sendDueWrites();
     if (state == WorkerStatus.State.STOPPED && client.getPendingCount() == 0) {
       unsentEntries.add(() -> process.runTask(() -> drained.complete(createStatus())));
+    }
+    while (!checkpoints.isEmpty() && client.isResolvedThrough(checkpoints.element().sequence())) {
+      PendingCheckpoint checkpoint = checkpoints.remove();
+      unsentEntries.add(
+          () ->
+              process.runTask(
+                  () ->
+                      checkpoint
+                          .result()
+                          .complete(new Checkpoint("client-" + clientId, checkpoint.sequence()))));
     }
     if (!unsentEntries.isEmpty()) {
       List<Runnable> batch = List.copyOf(unsentEntries);

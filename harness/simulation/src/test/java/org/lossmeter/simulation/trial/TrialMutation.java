@@ -94,7 +94,8 @@ enum TrialMutation {
         recording.outcomes(),
         recording.markers(),
         recording.state(),
-        recording.log());
+        recording.log(),
+        recording.reads());
   }
 
   Verdict alterVerdict(TrialResult result) {

@@ -107,7 +107,7 @@ final class SimulatedController {
     agents
         .apply(getAgent())
         .publishProgress(
-            plan.attemptId(), new AttemptProgress(phase, 0, 0, 0, 0, "", null, abort, null))
+            plan.attemptId(), new AttemptProgress(phase, 0, 0, 0, 0, "", null, abort, null, 0))
         .join();
   }
 

@@ -1,0 +1,140 @@
+package org.lossmeter.controller.cluster;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.adapter.NodeStatus;
+import org.lossmeter.common.Failures;
+import org.lossmeter.controller.TrialContext;
+import org.lossmeter.recording.Invalidity;
+import org.lossmeter.recording.Reason;
+import org.lossmeter.recording.observation.ReadObservation;
+import org.lossmeter.recording.observation.RoleObservation;
+
+/**
+ * Reads the node that clients would now use: the only writable one, whatever its term. A read that
+ * a restart or an election overlaps is repeated.
+ */
+public final class PrimaryRead<T> {
+  private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(10);
+
+  private final TrialContext context;
+  private final RoleMonitor monitor;
+  private final SettleCondition settleCondition;
+  private final Function<String, CompletableFuture<T>> reader;
+
+  /** Has either {@code read} and the reader's {@code value}, or {@code failure}. */
+  public record Result<T>(
+      @Nullable ReadObservation read, @Nullable T value, @Nullable Invalidity failure) {
+    static <T> Result<T> ofFailure(Reason reason, String detail) {
+      return new Result<>(null, null, new Invalidity(reason, detail));
+    }
+  }
+
+  /** {@code reader} reads the node with the given name. */
+  public PrimaryRead(
+      TrialContext context,
+      SettleCondition settleCondition,
+      Function<String, CompletableFuture<T>> reader) {
+    this.context = context;
+    this.monitor = context.monitor();
+    this.settleCondition = settleCondition;
+    this.reader = reader;
+  }
+
+  /**
+   * Returns the first uninterrupted read. Failures are retried for {@code failover.deadline} after
+   * the first.
+   */
+  public CompletableFuture<Result<T>> readPrimary() {
+    return attemptRead()
+        .exceptionallyCompose(
+            failure ->
+                context
+                    .timers()
+                    .callWithRetries(
+                        "the read", context.getFailoverSettings().deadline(), this::attemptRead))
+        .exceptionally(
+            failure ->
+                Result.ofFailure(Reason.FINAL_READ_FAILED, Failures.describeFailure(failure)));
+  }
+
+  /** A cluster that does not settle is still read, so that its loss is counted. */
+  private CompletableFuture<Result<T>> attemptRead() {
+    return monitor
+        .probeReachableNodes()
+        .thenCompose(unused -> settleCondition.awaitSettled())
+        .thenCompose(
+            settled ->
+                monitor.waitUntil(
+                    context.getFailoverSettings().settleTime(),
+                    () -> monitor.listPrimaries().size() == 1))
+        .thenCompose(
+            found -> {
+              List<RoleObservation> primaries = monitor.listPrimaries();
+              return primaries.size() == 1
+                  ? readNode(primaries.get(0))
+                  : CompletableFuture.completedFuture(describeUnreadableCluster(primaries));
+            });
+  }
+
+  private Result<T> describeUnreadableCluster(List<RoleObservation> primaries) {
+    return primaries.isEmpty()
+        ? Result.ofFailure(
+            Reason.NO_PRIMARY,
+            "there is no primary among the reachable nodes " + listReachableNodes())
+        : Result.ofFailure(
+            Reason.MULTIPLE_PRIMARIES,
+            "the failover tool left the primaries "
+                + primaries.stream().map(RoleObservation::node).toList());
+  }
+
+  /** Reads once, and fails unless {@code primary} was the only promotion throughout. */
+  public CompletableFuture<Result<T>> readNode(RoleObservation primary) {
+    String node = primary.node();
+    boolean settled = settleCondition.findPrimary().isPresent();
+    long startMillis = context.clock().getMillis();
+    return reader
+        .apply(node)
+        .exceptionallyCompose(
+            failure ->
+                CompletableFuture.failedFuture(
+                    new IOException(
+                        "reading " + node + " failed: " + Failures.describeFailure(failure),
+                        failure)))
+        .thenCompose(
+            value ->
+                confirmRead(primary, startMillis, settled)
+                    .thenApply(read -> new Result<>(read, value, null)));
+  }
+
+  /** A node that the read has kept busy may need a second request to reply. */
+  private CompletableFuture<ReadObservation> confirmRead(
+      RoleObservation primary, long startMillis, boolean wasSettled) {
+    return monitor
+        .probeReachableNodes()
+        .thenCompose(
+            unused -> monitor.waitUntil(REPLY_TIMEOUT, () -> !monitor.listPrimaries().isEmpty()))
+        .thenCompose(
+            unused -> {
+              long endMillis = context.clock().getMillis();
+              boolean uninterrupted =
+                  monitor.listPrimaries().equals(List.of(primary))
+                      && monitor.getHistory().listPromotions(startMillis, endMillis).isEmpty()
+                      && (!wasSettled || settleCondition.findPrimary().isPresent());
+              return uninterrupted
+                  ? CompletableFuture.completedFuture(
+                      new ReadObservation(primary.node(), startMillis, endMillis))
+                  : CompletableFuture.failedFuture(
+                      new IOException(
+                          "a restart or an election overlapped the read of " + primary.node()));
+            });
+  }
+
+  private List<String> listReachableNodes() {
+    return monitor.listStatuses().stream().map(NodeStatus::node).toList();
+  }
+}

@@ -1,0 +1,93 @@
+package org.lossmeter.controller.round;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.lossmeter.adapter.PermanentSetupException;
+import org.lossmeter.controller.TrialContext;
+import org.lossmeter.controller.async.Futures;
+import org.lossmeter.controller.async.Timers;
+import org.lossmeter.controller.fault.StepInjector;
+import org.lossmeter.recording.observation.ReadObservation;
+import org.lossmeter.recording.observation.RoleObservation;
+import org.lossmeter.recording.observation.RoundObservation;
+import org.lossmeter.settings.ProcessPlan;
+import org.lossmeter.settings.Role;
+
+/**
+ * Returns the cluster to its state at set-up, under the primary that a finished round read.
+ * Idempotent.
+ */
+final class ClusterRestore {
+  private static final Duration BASE_TIMEOUT = Duration.ofMinutes(2);
+
+  /** A rebuild copies all data, so the timeout grows by this fraction of the load so far. */
+  private static final int LOAD_TIME_DIVISOR = 5;
+
+  private final TrialContext context;
+  private final String idPrefix;
+  private final List<String> targets;
+  private final ReadObservation read;
+  private final String cursor;
+  private final Duration timeout;
+
+  /**
+   * {@code observationCount} role observations were saved by {@code millis}, when the restore
+   * ended.
+   */
+  record Result(String primary, long millis, int observationCount) {}
+
+  ClusterRestore(TrialContext context, int roundNumber, RoundObservation round, String cursor) {
+    this.context = context;
+    this.idPrefix = RoundPlan.formatIdPrefix(roundNumber);
+    this.targets =
+        round.steps().stream().flatMap(step -> step.targets().stream()).distinct().toList();
+    this.read = Objects.requireNonNull(round.read());
+    this.cursor = cursor;
+    this.timeout = BASE_TIMEOUT.plusMillis(context.clock().getMillis() / LOAD_TIME_DIVISOR);
+  }
+
+  /** Completes once every other node is a replica that has caught up. */
+  CompletableFuture<Result> restoreCluster() {
+    Timers timers = context.timers();
+    return timers
+        .callWithRetries("the restore", timeout, () -> timers.awaitReply(attemptRestore(), timeout))
+        .thenCompose(unused -> context.monitor().probeAllNodes())
+        .thenCompose(unused -> checkPrimary())
+        .thenCompose(unused -> context.monitor().saveObservations())
+        .thenApply(
+            observationCount ->
+                new Result(read.node(), context.clock().getMillis(), observationCount));
+  }
+
+  private CompletableFuture<Void> attemptRestore() {
+    String primary = read.node();
+    return checkPrimary()
+        .thenCompose(unused -> new StepInjector(context).prepareRestore(idPrefix, targets))
+        .thenCompose(
+            unused ->
+                Futures.awaitAll(
+                    context.plan().getProcesses(Role.DATABASE).stream()
+                        .map(ProcessPlan::name)
+                        .filter(node -> !node.equals(primary))
+                        .map(this::restoreNode)))
+        .thenCompose(unused -> context.cluster().restoreReplication(primary))
+        .thenCompose(unused -> context.cluster().confirmReplication(primary));
+  }
+
+  private CompletableFuture<Void> restoreNode(String node) {
+    return context.agents().getHost(node).restoreNode(node, read.node(), cursor);
+  }
+
+  /** A failover after the read belongs to no round, so only the final read may follow it. */
+  private CompletableFuture<Void> checkPrimary() {
+    List<RoleObservation> promotions =
+        context.monitor().getHistory().listPromotions(read.endMillis(), Long.MAX_VALUE);
+    return promotions.isEmpty()
+        ? Futures.createCompleted()
+        : CompletableFuture.failedFuture(
+            new PermanentSetupException(
+                promotions.get(0).node() + " became writable after the read of " + read.node()));
+  }
+}

@@ -1,0 +1,224 @@
+package org.lossmeter.controller.round;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.Failures;
+import org.lossmeter.controller.TrialContext;
+import org.lossmeter.controller.fault.HarnessFaults;
+import org.lossmeter.controller.log.LogKey;
+import org.lossmeter.controller.port.RecordingPort;
+import org.lossmeter.recording.observation.UnplannedFault;
+import org.lossmeter.settings.RoundSchedule;
+
+/**
+ * Runs the {@code fault.count} rounds under one load. Each but the last is read, decided in the
+ * ledger, and only then restored, because a node that rejoins can bring writes back.
+ */
+public final class RoundSequence {
+  private final TrialContext context;
+  private final HarnessFaults harnessFaults;
+  private final RoundReader reader;
+  private final Round firstRound;
+
+  /** The rounds that have their own read. */
+  private final List<RoundReport> finishedRounds = new ArrayList<>();
+
+  /** The start of the next round; null while the last finished round is not restored. */
+  private ClusterRestore.@Nullable Result restored;
+
+  /**
+   * How the rounds ended.
+   *
+   * @param unreadRound the round that the final read serves, if any
+   * @param earlyEnd why fewer than {@code fault.count} rounds ran
+   */
+  public record End(@Nullable RoundReport unreadRound, @Nullable String earlyEnd) {}
+
+  /** Adopts the rounds of earlier controllers. {@code primary} is the one at set-up. */
+  public RoundSequence(
+      TrialContext context, RecordingPort recording, String primary, HarnessFaults harnessFaults) {
+    this.context = context;
+    this.harnessFaults = harnessFaults;
+    this.reader = new RoundReader(context, recording);
+    this.firstRound = createRound(1, primary);
+    restored = new ClusterRestore.Result(primary, 0, 0);
+    for (Optional<RoundReport> report = context.log().findRecovered(getResultKey());
+        report.isPresent();
+        report = context.log().findRecovered(getResultKey())) {
+      addFinishedRound(report.get());
+      restored = context.log().findRecovered(getRestoreKey()).orElse(null);
+    }
+  }
+
+  /** Returns whether this controller or an earlier one may have injected a step. */
+  public boolean hasFaultBegun() {
+    return !finishedRounds.isEmpty() || firstRound.hasFaultBegun();
+  }
+
+  public List<RoundReport> listRounds(End end) {
+    return Stream.concat(finishedRounds.stream(), Stream.ofNullable(end.unreadRound())).toList();
+  }
+
+  /**
+   * Runs the remaining rounds, until the final read can follow.
+   *
+   * @param originMillis the time from which the offsets of {@code schedule} count
+   * @param loadEnd called after the last round's fault; completes when the load may stop
+   */
+  public CompletableFuture<End> runRounds(
+      RoundSchedule schedule, long originMillis, Supplier<CompletableFuture<?>> loadEnd) {
+    ClusterRestore.Result start = restored;
+    CompletableFuture<Optional<End>> stage =
+        start == null ? restoreCluster() : runRound(start, schedule, originMillis, loadEnd);
+    return stage.thenCompose(
+        end ->
+            end.map(CompletableFuture::completedFuture)
+                .orElseGet(() -> runRounds(schedule, originMillis, loadEnd)));
+  }
+
+  private CompletableFuture<Optional<End>> runRound(
+      ClusterRestore.Result start,
+      RoundSchedule schedule,
+      long originMillis,
+      Supplier<CompletableFuture<?>> loadEnd) {
+    int number = finishedRounds.size() + 1;
+    int count = schedule.settings().fault().count();
+    context.monitor().startRound(start.observationCount());
+    context.progress().setRound(number, count);
+    context.progress().setActivity("writing to " + start.primary());
+    Round round = number == 1 ? firstRound : createRound(number, start.primary());
+    long earliestMillis =
+        number == 1 ? 0 : start.millis() + schedule.computeSteadyTime().toMillis();
+    long dueMillis =
+        Math.max(earliestMillis, originMillis + schedule.computeOffset(number).toMillis());
+    return round
+        .runFault(Math.max(originMillis, start.millis()), dueMillis)
+        .thenCompose(
+            report -> {
+              if (report.degraded()) {
+                context.progress().setActivity("degraded before the fault");
+                return CompletableFuture.completedFuture(
+                    Optional.of(
+                        number == 1
+                            ? new End(report, null)
+                            : new End(null, describeDegradation(number, report))));
+              }
+              return number == count
+                  ? loadEnd
+                      .get()
+                      .thenCompose(unused -> round.awaitSettled(report))
+                      .thenApply(settled -> Optional.of(new End(settled, null)))
+                  : round.awaitSettled(report).thenCompose(this::readPrimary);
+            });
+  }
+
+  private CompletableFuture<Optional<End>> readPrimary(RoundReport report) {
+    context.progress().setActivity("reading the new rows");
+    CompletableFuture<RoundReport> read =
+        context
+            .workers()
+            .observeLoad()
+            .thenCompose(
+                end ->
+                    reader
+                        .readSettledPrimary(
+                            Round.createSettleCondition(context, report.observation()))
+                        .thenApply(rows -> report.withRead(end, rows)))
+            .thenCompose(
+                result -> context.monitor().saveObservations().thenApply(unused -> result));
+    return decideOrEnd(
+        read,
+        getResultKey(),
+        this::addFinishedRound,
+        report,
+        "the read of round " + (finishedRounds.size() + 1));
+  }
+
+  private CompletableFuture<Optional<End>> restoreCluster() {
+    int number = finishedRounds.size();
+    if (context.log().isNearlyFull()) {
+      return CompletableFuture.completedFuture(
+          Optional.of(
+              new End(
+                  null, "the ledger's decisions reached their size limit after round " + number)));
+    }
+    context.progress().setRound(number, context.plan().settings().fault().count());
+    context.progress().setActivity("restoring the cluster");
+    ClusterRestore restore =
+        new ClusterRestore(
+            context,
+            number,
+            finishedRounds.get(number - 1).observation(),
+            reader.getPreviousCursor());
+    return decideOrEnd(
+        restore.restoreCluster(),
+        getRestoreKey(),
+        result -> restored = result,
+        null,
+        "the restore after round " + number);
+  }
+
+  /** A failure of {@code task} ends the rounds. A failure of the decision ends the attempt. */
+  private <T> CompletableFuture<Optional<End>> decideOrEnd(
+      CompletableFuture<T> task,
+      LogKey<T> key,
+      Consumer<T> listener,
+      @Nullable RoundReport unreadRound,
+      String description) {
+    return task.handle(
+            (value, failure) ->
+                failure == null
+                    ? context
+                        .log()
+                        .decideValue(key, value)
+                        .thenAccept(listener)
+                        .thenApply(unused -> Optional.<End>empty())
+                    : CompletableFuture.completedFuture(
+                        Optional.of(
+                            new End(
+                                unreadRound,
+                                description + " failed: " + Failures.describeFailure(failure)))))
+        .thenCompose(Function.identity());
+  }
+
+  private static String describeDegradation(int number, RoundReport report) {
+    return "the cluster was degraded before round "
+        + number
+        + ": "
+        + report.unplannedFaults().stream()
+            .map(UnplannedFault::describeFault)
+            .findFirst()
+            .orElse("a node was promoted without a fault step");
+  }
+
+  private void addFinishedRound(RoundReport report) {
+    finishedRounds.add(report);
+    reader.finishRound(report.reads());
+    restored = null;
+  }
+
+  private Round createRound(int number, String primary) {
+    return new Round(
+        context,
+        RoundPlan.create(context.plan().settings(), number, primary),
+        harnessFaults,
+        reader);
+  }
+
+  private LogKey<RoundReport> getResultKey() {
+    return new LogKey<>(
+        RoundPlan.formatIdPrefix(finishedRounds.size() + 1) + "result", RoundReport.class);
+  }
+
+  private LogKey<ClusterRestore.Result> getRestoreKey() {
+    return new LogKey<>(
+        RoundPlan.formatIdPrefix(finishedRounds.size()) + "restored", ClusterRestore.Result.class);
+  }
+}

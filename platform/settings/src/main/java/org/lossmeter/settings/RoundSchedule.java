@@ -1,0 +1,70 @@
+package org.lossmeter.settings;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/** When the rounds of a trial are due, as offsets from the start of its load. */
+public record RoundSchedule(TrialSettings settings) {
+  private static final long MIN_STEADY_MILLIS = 1_000;
+  private static final long MAX_STEADY_MILLIS = 5_000;
+
+  /** A round is delayed by up to this fraction of the interval between rounds. */
+  private static final int JITTER_DIVISOR = 10;
+
+  private static final Duration READ_AND_RESTORE_ESTIMATE = Duration.ofSeconds(2);
+  private static final int ESTIMATE_DRAW_COUNT = 16;
+
+  /**
+   * Spreads the rounds evenly from {@code fault.at} to the end of the load. {@code round} counts
+   * from 1. A round begins later if its predecessor has not ended.
+   */
+  public Duration computeOffset(int round) {
+    FaultSettings fault = settings.fault();
+    if (round == 1 && (fault.count() == 1 || fault.at() != null)) {
+      return settings.computeFaultOffset();
+    }
+    Duration first = Objects.requireNonNullElse(fault.at(), computeSteadyTime());
+    long intervalMillis =
+        Math.max(0, settings.load().computeDuration().minus(first).toMillis() / fault.count());
+    long jitterMillis =
+        new SplittableRandom(settings.seed() ^ ((long) round << Integer.SIZE))
+            .nextLong(intervalMillis / JITTER_DIVISOR + 1);
+    return first.plusMillis((round - 1) * intervalMillis + jitterMillis);
+  }
+
+  /** Returns the shortest load between a restore and the next round's first step. */
+  public Duration computeSteadyTime() {
+    long intervalMillis = settings.load().computeDuration().toMillis() / settings.fault().count();
+    return Duration.ofMillis(
+        Math.max(MIN_STEADY_MILLIS, Math.min(MAX_STEADY_MILLIS, intervalMillis)));
+  }
+
+  /** Returns how long the load probably runs. It does not depend on the seed. */
+  public Duration estimateLoadDuration() {
+    Duration configured = settings.load().computeDuration();
+    int count = settings.fault().count();
+    return count == 1
+        ? configured
+        : Collections.max(List.of(configured, estimateRoundDuration().multipliedBy(count)));
+  }
+
+  private Duration estimateRoundDuration() {
+    FailoverSettings failover = settings.failover();
+    Duration waits =
+        IntStream.rangeClosed(1, ESTIMATE_DRAW_COUNT)
+            .boxed()
+            .flatMap(round -> RoundDraw.drawRound(settings.withSeed(0), round).steps().stream())
+            .filter(step -> step.action() == Action.WAIT && step.until() == null)
+            .map(step -> Objects.requireNonNullElse(step.duration(), Duration.ZERO))
+            .reduce(Duration.ZERO, Duration::plus);
+    return computeSteadyTime()
+        .plus(waits.dividedBy(ESTIMATE_DRAW_COUNT))
+        .plus(failover.detectionTimeout())
+        .plus(failover.settleTime())
+        .plus(READ_AND_RESTORE_ESTIMATE);
+  }
+}
