@@ -1,4 +1,4 @@
-# All three nodes lose power, and only the replicas return.
+# All nodes lose power, and only the replicas return.
 - {name: fault, action: power-cut, target: databases}
 - {name: restart, action: restart, target: replicas}
 # Under safe settings the built-in database gives restarted nodes no vote, and waits for the primary.

@@ -203,6 +203,29 @@ class LinkProxyTest {
   }
 
   @Test
+  void limitedLinkDeliversEveryByteNoFasterThanItsBandwidth() throws IOException {
+    links
+        .addRule(
+            new LinkRule(
+                "fault",
+                Set.of(TARGET),
+                Set.of(DIALER),
+                LinkRule.Kind.LIMIT,
+                Duration.ZERO,
+                10_000))
+        .join();
+    String text = "0123456".repeat(500);
+    long startNanos = System.nanoTime();
+
+    sendText(sockets.get(TARGET), text);
+
+    assertReceives(sockets.get(DIALER), text);
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThan(Duration.ofMillis(330));
+    assertThat(links.getAffectedCount("fault").join()).isEqualTo(text.length());
+  }
+
+  @Test
   void stallDefersNewConnection() throws IOException {
     links.addRule(createRule(LinkRule.Kind.STALL, TARGET, DIALER)).join();
     try (Socket client = connectTo(proxy.getPort())) {

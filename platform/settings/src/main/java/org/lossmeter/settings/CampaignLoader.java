@@ -148,14 +148,18 @@ public final class CampaignLoader {
     return settings;
   }
 
-  /** An entry is a preset's name, {@code all}, or a mapping of {@code fault.*} settings. */
+  /**
+   * An entry is a preset's name, {@code all}, {@code extended}, or a mapping of {@code fault.*}
+   * settings.
+   */
   private static List<SettingsLayer> readFaults(Value faults) {
     return faults.asList(MAX_FAULTS, Function.identity()).stream()
         .flatMap(
             fault -> {
-              if (fault.isWord("all")) {
-                return readFaults(
-                    YamlFile.parseText("faults", "presets", FaultReader.PRESETS.toString()))
+              if (fault.isWord("all") || fault.isWord("extended")) {
+                List<String> group =
+                    fault.isWord("all") ? FaultReader.PRESETS : FaultReader.EXTENDED_PRESETS;
+                return readFaults(YamlFile.parseText("faults", "presets", group.toString()))
                     .stream();
               }
               return Stream.of(SettingsLayer.of(fault.isMapping() ? "fault" : "fault.type", fault));

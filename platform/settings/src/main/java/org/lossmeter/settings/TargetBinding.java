@@ -18,6 +18,9 @@ public final class TargetBinding {
 
   private final List<FaultStep> possibleSteps;
 
+  /** The replicas by their number, then the primary. */
+  private final List<String> nodeOrder = new ArrayList<>();
+
   private final Map<String, List<String>> namesBySelector = new LinkedHashMap<>();
   private final Map<String, Role> roles = new LinkedHashMap<>();
 
@@ -45,11 +48,14 @@ public final class TargetBinding {
     SplittableRandom random = new SplittableRandom(targetSeed).split();
     List<String> unnumbered = new ArrayList<>(replicas);
     for (int number = 1; number <= replicas.size(); number++) {
-      namesBySelector.put(
-          "replica-" + number, List.of(unnumbered.remove(random.nextInt(unnumbered.size()))));
+      String replica = unnumbered.remove(random.nextInt(unnumbered.size()));
+      nodeOrder.add(replica);
+      namesBySelector.put("replica-" + number, List.of(replica));
     }
+    nodeOrder.add(primary);
     namesBySelector.put("primary", List.of(primary));
-    setCurrentRoles(primary, replicas);
+    // Until a fault runs, any other node stands for the former primary.
+    setCurrentRoles(primary, replicas, replicas.subList(0, 1));
     namesBySelector.put("replicas", replicas);
     namesBySelector.put("databases", listNames(Role.DATABASE));
     namesBySelector.put(
@@ -74,8 +80,11 @@ public final class TargetBinding {
     namesBySelector.put("all", List.copyOf(roles.keySet()));
   }
 
-  /** Updates the selectors that follow a promotion. */
-  public void setCurrentRoles(String primary, List<String> replicas) {
+  /** Updates the selectors that follow a promotion. {@code formerPrimary} is empty before one. */
+  public void setCurrentRoles(String primary, List<String> replicas, List<String> formerPrimary) {
+    namesBySelector.put("former-primary", formerPrimary);
+    namesBySelector.put(
+        "current-replica", nodeOrder.stream().filter(replicas::contains).limit(1).toList());
     namesBySelector.put("current-primary", List.of(primary));
     namesBySelector.put("current-replicas", replicas);
   }

@@ -46,8 +46,8 @@ public final class FaultRun {
   }
 
   /**
-   * Binds the targets of all steps to the roles under {@code primary}. {@code idPrefix} is unique
-   * in the attempt.
+   * {@code primary} is the primary before the first step. {@code idPrefix} is unique in the
+   * attempt.
    */
   public FaultRun(
       TrialContext context, String idPrefix, RoundDraw draw, String primary, StepWrapper wrapper) {
@@ -86,19 +86,25 @@ public final class FaultRun {
 
   /** Completes once the ledger holds the intent to inject the first step. */
   public CompletableFuture<?> saveFirstIntent() {
-    return saveIntent(steps.get(leadingStepCount));
+    StepRun first = steps.get(leadingStepCount);
+    bindRemainingSteps(first);
+    return first.saveIntent();
   }
 
-  private CompletableFuture<?> saveIntent(StepRun step) {
+  /** The targets of a step are final once its intent is saved. */
+  private void bindRemainingSteps(StepRun step) {
+    if (step.hasBegun()) {
+      return;
+    }
     String primary = triggers.getCurrentPrimary();
     binding.setCurrentRoles(
         primary,
         context.monitor().listStatuses().stream()
             .filter(status -> !status.primary() && !status.node().equals(primary))
             .map(NodeStatus::node)
-            .toList());
+            .toList(),
+        triggers.listFormerPrimary());
     steps.subList(steps.indexOf(step), steps.size()).forEach(StepRun::bindTargets);
-    return step.saveIntent();
   }
 
   public long getFirstInjectionMillis() {
@@ -227,6 +233,7 @@ public final class FaultRun {
     }
     // Acks recur within milliseconds, so only the injection itself follows that trigger.
     return awaitTrigger(step, TriggerWatch.hasRoleTrigger(step.getStep()))
+        .thenRun(() -> bindRemainingSteps(step))
         .thenCompose(
             unused -> step.injectsFault() ? prepareInjection(step) : Futures.createCompleted())
         .thenCompose(
@@ -257,7 +264,7 @@ public final class FaultRun {
                     .timers()
                     .awaitReply(
                         CompletableFuture.allOf(
-                            step.hasBegun() ? Futures.createCompleted() : saveIntent(step),
+                            step.hasBegun() ? Futures.createCompleted() : step.saveIntent(),
                             context.monitor().probeReachableNodes()),
                         PREPARATION_TIMEOUT)
                     .exceptionally(failure -> null));

@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapter.Position;
@@ -25,6 +26,7 @@ final class TriggerWatch {
   private final TrialContext context;
   private final RoleMonitor monitor;
   private final String firstPrimary;
+  private final long creationMillis;
 
   /** A promotion until this time fires no trigger: it preceded the failure, or has fired one. */
   private long originMillis;
@@ -37,7 +39,8 @@ final class TriggerWatch {
     this.context = context;
     this.monitor = context.monitor();
     this.firstPrimary = firstPrimary;
-    this.originMillis = context.clock().getMillis();
+    this.creationMillis = context.clock().getMillis();
+    this.originMillis = creationMillis;
   }
 
   static boolean hasRoleTrigger(FaultStep step) {
@@ -47,7 +50,19 @@ final class TriggerWatch {
   /** Returns the node that was promoted last, even if it has failed since. */
   String getCurrentPrimary() {
     List<String> primaries = listPrimaries();
-    return primaries.isEmpty() ? firstPrimary : primaries.get(primaries.size() - 1);
+    return primaries.get(primaries.size() - 1);
+  }
+
+  /**
+   * Returns the predecessor of the current primary, or nothing before this fault's first promotion.
+   */
+  List<String> listFormerPrimary() {
+    String primary = getCurrentPrimary();
+    return listPrimaries().stream()
+        .filter(node -> !node.equals(primary))
+        .reduce((earlier, later) -> later)
+        .stream()
+        .toList();
   }
 
   void recordInjection(BoundStep bound, long startMillis) {
@@ -143,11 +158,7 @@ final class TriggerWatch {
     String primary = getCurrentPrimary();
     List<String> returning =
         restartedNodes.isEmpty()
-            ? listPrimaries().stream()
-                .filter(node -> !node.equals(primary))
-                .reduce((earlier, later) -> later)
-                .stream()
-                .toList()
+            ? listFormerPrimary()
             : restartedNodes.stream().filter(node -> !node.equals(primary)).toList();
     List<NodeStatus> rejoined =
         monitor.listStatuses().stream()
@@ -158,8 +169,10 @@ final class TriggerWatch {
   }
 
   private List<String> listPrimaries() {
-    return monitor.getHistory().listPromotions(Long.MIN_VALUE, Long.MAX_VALUE).stream()
-        .map(RoleObservation::node)
+    return Stream.concat(
+            Stream.of(firstPrimary),
+            monitor.getHistory().listPromotions(creationMillis, Long.MAX_VALUE).stream()
+                .map(RoleObservation::node))
         .toList();
   }
 }

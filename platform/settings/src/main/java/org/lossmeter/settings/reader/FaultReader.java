@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -25,7 +26,6 @@ import org.lossmeter.settings.ReplicationSettings;
 import org.lossmeter.settings.TrialSettings;
 import org.lossmeter.settings.yaml.Section;
 import org.lossmeter.settings.yaml.Value;
-import org.lossmeter.settings.yaml.YamlFile;
 
 /** Reads {@code fault.*} and {@code harness_faults}. */
 public final class FaultReader {
@@ -44,6 +44,17 @@ public final class FaultReader {
           "double-failure",
           "cluster-power-cut");
 
+  public static final List<String> EXTENDED_PRESETS =
+      List.of(
+          "switchover",
+          "graceful-shutdown",
+          "replica-disconnect",
+          "stale-replica-first",
+          "empty-disk-restart",
+          "rolling-restart",
+          "flapping-link",
+          "damaged-log-tail");
+
   private static final String NO_FAULT = "none";
 
   private static final List<String> PRESET_PARAMETERS =
@@ -53,7 +64,7 @@ public final class FaultReader {
 
   private final List<SourcedStep> sourcedSteps = new ArrayList<>();
   private final Set<Requirement> metRequirements;
-  private final Map<String, String> derivedDurations;
+  private final PresetVariables variables;
   private final Map<Value, Duration> offsets = new LinkedHashMap<>();
   private final List<Value> concurrentHarnessFaults = new ArrayList<>();
 
@@ -62,7 +73,7 @@ public final class FaultReader {
       ReplicationSettings replication,
       FailoverSettings failover,
       LoadSettings load) {
-    this.derivedDurations = PresetTemplate.deriveDurations(database, replication, failover);
+    this.variables = new PresetVariables(database, replication, failover, load);
     this.metRequirements =
         Arrays.stream(Requirement.values())
             .filter(requirement -> requirement.isMet(database, replication, failover))
@@ -97,7 +108,8 @@ public final class FaultReader {
             .orElse(null);
     return new FaultSettings(
         label,
-        readSchedule(label, section),
+        readSchedule(
+            label, Objects.requireNonNullElse(varied, count > 1 || replayRound != null), section),
         direction,
         duration,
         offset,
@@ -107,9 +119,9 @@ public final class FaultReader {
         replayRound);
   }
 
-  private FaultSchedule readSchedule(String label, Section section) {
+  private FaultSchedule readSchedule(String label, boolean varied, Section section) {
     Optional<Value> steps = section.findValue("fault.steps");
-    if (!label.equals(NO_FAULT) && !PRESETS.contains(label)) {
+    if (!label.equals(NO_FAULT) && !isPreset(label)) {
       Value customSteps =
           steps.orElseThrow(
               () ->
@@ -119,6 +131,8 @@ public final class FaultReader {
                       .createMismatch(
                           "one of "
                               + String.join(", ", PRESETS)
+                              + ", "
+                              + String.join(", ", EXTENDED_PRESETS)
                               + ", none, or any name together with fault.steps"));
       readParameters(label, name -> false, section);
       FaultSchedule schedule = readSteps(customSteps);
@@ -128,7 +142,7 @@ public final class FaultReader {
       }
       return schedule;
     }
-    FaultSchedule presetSteps = readPreset(label, section);
+    FaultSchedule presetSteps = readPreset(label, varied, section);
     // The resolved settings in a recording state both the preset and its steps.
     if (steps.isPresent()
         && !new ScheduleReader(metRequirements).readSchedule(steps.get()).equals(presetSteps)) {
@@ -150,7 +164,18 @@ public final class FaultReader {
    * Returns the default of {@code fault.requires_failover}: false if the primary may return first.
    */
   static boolean requiresFailover(String faultType) {
-    return !Set.of("crash-restart", "double-failure", "cluster-power-cut").contains(faultType);
+    return !Set.of(
+            "crash-restart",
+            "double-failure",
+            "cluster-power-cut",
+            "stale-replica-first",
+            "rolling-restart",
+            "damaged-log-tail")
+        .contains(faultType);
+  }
+
+  static boolean isPreset(String faultType) {
+    return PRESETS.contains(faultType) || EXTENDED_PRESETS.contains(faultType);
   }
 
   HarnessFault readHarnessFault(Value value) {
@@ -199,17 +224,15 @@ public final class FaultReader {
     return offset;
   }
 
-  private FaultSchedule readPreset(String preset, Section section) {
+  private FaultSchedule readPreset(String preset, boolean varied, Section section) {
     if (preset.equals(NO_FAULT)) {
       readParameters(preset, name -> false, section);
       return FaultSchedule.of(Json.getMapper().createArrayNode());
     }
     PresetTemplate template = new PresetTemplate(preset);
-    Map<String, String> variables = readParameters(preset, template::usesVariable, section);
-    variables.putAll(derivedDurations);
     return readSteps(
-        YamlFile.parseText(
-            "fault.steps", "preset " + preset, template.substituteVariables(variables)));
+        template.createSteps(
+            varied, readParameters(preset, template::usesVariable, section), variables));
   }
 
   /** Returns the parameters that are set, and refuses any that the fault does not use. */

@@ -67,8 +67,7 @@ public final class OverrideFormatter {
             values.put(group, node);
           }
         });
-    if (FaultReader.PRESETS.contains(settings.fault().type())
-        || settings.fault().steps().isEmpty()) {
+    if (FaultReader.isPreset(settings.fault().type()) || settings.fault().steps().isEmpty()) {
       values.remove("fault.steps");
     }
     if (values.remove("load.auto_rate") != null) {

@@ -1,0 +1,96 @@
+package org.lossmeter.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.lossmeter.recording.observation.StepObservation;
+
+class TriggersTest {
+  private static final String KILL = "{name: fault, action: signal, signal: kill, target: primary}";
+
+  @Test
+  void ackTriggerWaitsForTheNextAckAndItsOffset() {
+    FakeTrial trial =
+        createTrial(
+            "{action: link-delay, target: primary, peers: replicas, delay: 1s, duration: 1s}",
+            "{action: wait, duration: 1s}",
+            "{name: fault, action: signal, signal: kill, target: primary, trigger: ack, offset: 7ms}");
+    trial.runAt(10_505, () -> trial.worker.capacity = 0);
+    trial.runAt(11_995, () -> trial.worker.capacity = 1_000);
+
+    trial.runToRecording();
+
+    assertThat(trial.agent.appliedMillis).containsEntry("fault", 12_007L);
+  }
+
+  @Test
+  void secondFaultHitsTheElectionAndThirdTheNewPrimary() {
+    FakeTrial trial =
+        createTrial(
+            KILL,
+            "{name: second, action: signal, signal: stop, target: replica-1, duration: 10ms, trigger: election}",
+            "{name: third, action: signal, signal: kill, target: current-primary, trigger: promotion, offset: 50ms}",
+            "{action: restart, targets: ['targets-of:third', former-primary]}");
+    trial.runAt(13_025, () -> trial.cluster.setReplica("database-2", 2, null));
+    trial.electAt(14_025, "database-3", 2);
+
+    List<StepObservation> steps = trial.runRound().steps();
+
+    assertThat(trial.agent.appliedMillis.get("second")).isBetween(13_025L, 13_050L);
+    assertThat(trial.agent.appliedMillis.get("third")).isBetween(14_075L, 14_100L);
+    assertThat(steps.get(2).targets()).containsExactly("database-3");
+    assertThat(steps.get(3).targets()).containsExactly("database-3", "database-1");
+  }
+
+  @Test
+  void rejoinTriggerWaitsForTheFormerPrimary() {
+    FakeTrial trial =
+        createTrial(
+            KILL,
+            "{name: second, action: signal, signal: kill, target: former-primary, trigger: rejoin}");
+    trial.electAt(13_000, "database-3", 2);
+    trial.runAt(15_000, () -> trial.cluster.setReplica("database-1", 1, null));
+    trial.runAt(16_025, () -> trial.cluster.setReplica("database-1", 2, "database-3"));
+
+    assertThat(trial.runRound().steps().get(1).targets()).containsExactly("database-1");
+    assertThat(trial.agent.appliedMillis.get("second")).isBetween(16_025L, 16_050L);
+  }
+
+  @Test
+  void onePromotionFiresOneTriggerAndTheOtherStepIsUnconfirmed() {
+    FakeTrial trial =
+        createTrial(
+            KILL, "{action: heal, trigger: promotion}", "{action: heal, trigger: promotion}");
+    trial.electAt(13_000, "database-3", 2);
+
+    assertThat(trial.runRound().steps())
+        .extracting(StepObservation::status)
+        .containsExactly(
+            StepObservation.Status.APPLIED,
+            StepObservation.Status.APPLIED,
+            StepObservation.Status.UNCONFIRMED);
+  }
+
+  @Test
+  void burstsAddTheirWritesAndThenEnd() {
+    FakeTrial trial =
+        createTrial(
+            "{action: load-burst, factor: 3, duration: 500ms}",
+            "{action: wait, duration: 1s}",
+            "{action: load-burst, factor: 2, duration: 400ms}",
+            KILL);
+    trial.electAt(14_000, "database-3", 2);
+
+    List<StepObservation> steps = trial.runRound().steps();
+
+    assertThat(steps.get(0).effects().get(0).count()).isBetween(950L, 1_000L);
+    assertThat(steps.get(2).effects().get(0).count()).isBetween(370L, 400L);
+    var total = trial.getObservations().totalLoad();
+    assertThat(total.scheduled() - total.millis()).isEqualTo(1_400);
+  }
+
+  private static FakeTrial createTrial(String... steps) {
+    return new FakeTrial("fault.steps=" + List.of(steps));
+  }
+}

@@ -1,0 +1,3 @@
+# The primary gets SIGTERM.
+- {name: fault, action: signal, signal: term, target: primary}
+- {name: promotion, action: wait, until: promotion}

@@ -1,0 +1,6 @@
+- {action: apply-stall, target: "${leading_replica}", duration: "${detection:1}..${apply_stall}"}
+- {action: wait, duration: 400ms..1s}
+- {action: link-delay, target: primary, peers: [${lagging_replicas}], direction: outbound, delay: 100ms..400ms}
+- *lag
+- {<<: *on-ack, name: fault, action: signal, signal: kill, target: primary}
+- *failover

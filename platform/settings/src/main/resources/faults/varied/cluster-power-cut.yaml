@@ -1,0 +1,13 @@
+- *slow-disks
+- *lag
+- {<<: *on-ack, name: fault, action: power-cut, target: databases}
+- {action: heal}
+- one_of:
+    - {weight: 2, steps: {action: restart, target: replicas}}
+    - name: one-replica-returns-first
+      requires: several-replicas
+      steps:
+        - {action: restart, target: replica-1}
+        - {action: wait, duration: "${detection:0.4..2}"}
+        - {action: restart, targets: [${other_replicas}]}
+- *primary-return

@@ -1,0 +1,16 @@
+- *slow-disks
+- *lag
+- one_of:
+    - steps:
+        - {<<: *on-ack, name: fault, action: power-cut, target: primary}
+        - one_of:
+            - {steps: &torn-tail {action: wipe, wipe: torn-tail, bytes: "${log_tail_bytes}", target: primary}}
+            - {name: corrupt-tail, steps: &corrupt-tail {action: wipe, wipe: corrupt-tail, bytes: 1..4096, target: primary}}
+    - name: damaged-replica
+      steps:
+        - {<<: *on-ack, name: fault, action: power-cut, target: databases}
+        - one_of:
+            - {steps: {<<: *torn-tail, target: replica-1}}
+            - {name: corrupt-tail, steps: {<<: *corrupt-tail, target: replica-1}}
+- {action: heal}
+- {action: restart, target: "targets-of:fault"}

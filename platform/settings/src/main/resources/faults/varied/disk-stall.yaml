@@ -1,0 +1,13 @@
+- one_of:
+    - weight: 4
+    - name: brief-disk-stall
+      requires: [builtin-database, fsync-before-ack]
+      steps: [{action: disk-stall, target: primary}, *recovery]
+- one_of:
+    - weight: 2 # A live primary goes on sending, so only an outage leaves its replicas behind.
+      steps:
+        - *lag
+        - <<: [*on-ack, &fault {name: fault, action: disk-stall, target: current-primary}]
+    - {<<: *after-outage, weight: 8, steps: [*outage, *fault]}
+    - {<<: *after-switchover, weight: 1, steps: [*new-primary, {<<: [*on-ack, *fault]}]}
+- *deposal

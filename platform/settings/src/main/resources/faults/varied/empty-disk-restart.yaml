@@ -1,0 +1,13 @@
+- *disturbance
+- one_of:
+    - <<: *after-lag
+      steps:
+        - *slow-disks
+        - *lag
+        - <<: [*on-ack, &fault {name: fault, action: signal, signal: kill, target: current-primary}]
+    - {<<: *after-outage, steps: [*outage, *fault]}
+    - {<<: *after-switchover, steps: [*new-primary, {<<: [*on-ack, *fault]}]}
+- {action: heal}
+- {action: wipe, target: "targets-of:fault"}
+- {action: wait, duration: "${detection:0.01..1.4}"}
+- {action: restart, target: "targets-of:fault"}

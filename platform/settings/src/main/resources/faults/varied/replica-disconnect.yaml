@@ -1,0 +1,5 @@
+- *lag
+- {action: link-reset, target: primary, peers: replicas}
+- *hold
+- {name: fault, action: signal, signal: kill, target: primary}
+- *failover

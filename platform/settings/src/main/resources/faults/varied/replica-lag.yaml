@@ -1,0 +1,13 @@
+- *disturbance
+- *slow-disks
+- {<<: *slow-link, name: lag, delay: "${fault.duration:-${client_timeout:0.04..1.4}}"}
+- one_of:
+    - weight: 1
+    - {name: uneven-lag, weight: 2, steps: {<<: *slow-link, peers: replica-1}}
+    - {name: congested-link, steps: *congested-link}
+    - {name: lag-past-fallback-timeout, weight: 4, steps: {<<: *slow-link, delay: "${past_fallback}"}}
+- {action: wait, duration: "${fault.duration}"}
+- *hold
+- *burst
+- {name: fault, action: signal, signal: kill, target: primary}
+- *failover

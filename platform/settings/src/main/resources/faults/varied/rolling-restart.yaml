@@ -1,0 +1,6 @@
+- [{action: signal, signal: term, target: "${each_replica}"}, {action: restart, target: "${each_replica}"}, {action: wait, duration: "${detection:0.1..0.5}", trigger: caught-up}]
+- *lag
+- {<<: *on-ack, name: fault, action: signal, signal: term, target: primary}
+- {action: wait, duration: "${detection:0.01..1.4}"}
+- {action: heal}
+- {action: restart, target: primary}

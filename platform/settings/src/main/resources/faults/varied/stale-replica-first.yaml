@@ -1,0 +1,8 @@
+- {action: signal, signal: kill, target: replica-1}
+- *hold
+- *burst
+- {name: fault, action: signal, signal: kill, targets: [primary, ${other_replicas:-}]}
+- {action: restart, target: replica-1}
+- {action: wait, duration: "${detection:0.4..2}"}
+- {action: restart, targets: [${other_replicas}]}
+- *primary-return

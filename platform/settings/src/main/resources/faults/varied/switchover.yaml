@@ -1,0 +1,7 @@
+- *slow-disks
+- one_of:
+    - {<<: *after-lag, steps: [*lag, {<<: [*on-ack, &fault {name: fault, action: switchover}]}]}
+    - {<<: *after-outage, steps: [*outage, *fault]}
+    - {name: slow-election, weight: 2, steps: [*slow-election, *fault]}
+- {action: heal, trigger: promotion}
+- *rejoin-fault
