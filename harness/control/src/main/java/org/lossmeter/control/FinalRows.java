@@ -50,6 +50,7 @@ public record FinalRows(
       log.writeTo(output);
       output.writeBoolean(logReadable);
       output.writeBoolean(logPurged);
+      output.writeBoolean(complete);
     }
   }
 
