@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.lossmeter.settings.Action;
@@ -83,6 +84,21 @@ class DiskFaultTest extends AgentFixture {
 
     wipeDisk(WipeMode.EMPTY);
     assertThat(log.getParent()).isEmptyDirectory();
+  }
+
+  @Test
+  void wipeDamagesOnlyTheTailOfTheLog() throws IOException {
+    applyFault("kill", KILL);
+    byte[] expected = Files.readAllBytes(log);
+    FaultStep wipe = replaceField(FaultStep.of(Action.WIPE), "bytes", 10);
+
+    applyFault("tear", replaceField(wipe, "wipe", WipeMode.TORN_TAIL));
+    expected = Arrays.copyOf(expected, expected.length - 10);
+    assertThat(log).hasBinaryContent(expected);
+
+    applyFault("corrupt", replaceField(wipe, "wipe", WipeMode.CORRUPT_TAIL));
+    expected[expected.length - 10] = (byte) ~expected[expected.length - 10];
+    assertThat(log).hasBinaryContent(expected);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package org.lossmeter.agent;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.lossmeter.adapter.AdapterContext;
@@ -38,6 +39,11 @@ public final class FakeAdapter implements DatabaseAdapter, NodeLauncher {
   /** Like a freeze of a filesystem to which the server does not write. */
   @Override
   public void setDiskStalled(ProcessConfiguration node, boolean stalled) {}
+
+  @Override
+  public Path findLogFile(ProcessConfiguration node) {
+    return Path.of(node.dataDirectory(), AppenderMain.LOG_FILE);
+  }
 
   @Override
   public NodeLauncher createNodeLauncher() {

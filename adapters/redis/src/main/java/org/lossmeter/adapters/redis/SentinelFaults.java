@@ -26,7 +26,7 @@ final class SentinelFaults {
     boolean primaryFailed = false;
     Duration failureDuration = Duration.ZERO;
     for (FaultStep step : settings.fault().steps()) {
-      if (failureDuration.compareTo(detectionTimeout) >= 0
+      if ((settings.fault().count() > 1 || failureDuration.compareTo(detectionTimeout) >= 0)
           && affectsLink(binding, step, database, database)) {
         throw new UsageException(
             "step "
