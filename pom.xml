@@ -23,6 +23,7 @@
     <module>adapters/support</module>
     <module>adapters/test-kit</module>
     <module>checker/recording</module>
+    <module>checker/result</module>
     <module>checker/rules</module>
     <module>harness/agent</module>
     <module>harness/cli</module>
@@ -123,6 +124,11 @@
       <dependency>
         <groupId>org.lossmeter</groupId>
         <artifactId>lossmeter-recording</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.lossmeter</groupId>
+        <artifactId>lossmeter-result</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -18,6 +18,11 @@
   <dependencies>
     <dependency>
       <groupId>org.lossmeter</groupId>
+      <artifactId>lossmeter-controller</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.lossmeter</groupId>
       <artifactId>lossmeter-settings</artifactId>
     </dependency>
     <dependency>

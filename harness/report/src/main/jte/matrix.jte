@@ -1,4 +1,4 @@
-@import org.lossmeter.rules.campaign.CampaignRow
+@import org.lossmeter.result.CampaignRow
 @import org.lossmeter.report.view.ProfileView
 @import org.lossmeter.report.html.CampaignPage
 @import org.lossmeter.report.view.Phrases

@@ -1,5 +1,5 @@
 @import org.lossmeter.common.Numbers
-@import org.lossmeter.rules.trial.TrialResult
+@import org.lossmeter.result.TrialResult
 @import org.lossmeter.report.html.TrialDetail
 @param TrialDetail detail
 !{TrialResult result = detail.view().result();}

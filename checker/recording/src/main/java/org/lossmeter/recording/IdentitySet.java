@@ -2,12 +2,14 @@ package org.lossmeter.recording;
 
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,12 @@ public final class IdentitySet {
     RangeSet ranges = getRanges(clientId);
     ranges.add(first, last);
     rangesByClient.putIfAbsent(clientId, ranges);
+  }
+
+  public void addRanges(IdentitySet other) {
+    other
+        .streamRanges()
+        .forEach(range -> add(range.clientId(), range.firstSequence(), range.lastSequence()));
   }
 
   /** Adds the members of {@code other}, and shares its range set for each client that is new. */
@@ -88,21 +96,68 @@ public final class IdentitySet {
     }
   }
 
+  /**
+   * Merges pairwise, so that each range is copied only a logarithmic number of times. The result
+   * may be an element of {@code sets}.
+   */
+  public static IdentitySet unionAll(List<IdentitySet> sets) {
+    int middle = sets.size() / 2;
+    return middle == 0
+        ? sets.stream().findFirst().orElseGet(IdentitySet::new)
+        : unionAll(sets.subList(0, middle)).union(unionAll(sets.subList(middle, sets.size())));
+  }
+
   public IdentitySet union(IdentitySet other) {
-    return combineWith(other, RangeSet::union);
+    Set<Integer> clientIds = new TreeSet<>(rangesByClient.keySet());
+    clientIds.addAll(other.rangesByClient.keySet());
+    return combineWith(other, clientIds, RangeSet::union);
   }
 
   public IdentitySet intersect(IdentitySet other) {
-    return combineWith(other, RangeSet::intersect);
+    return combineWith(
+        other, other.isEmpty() ? Set.of() : rangesByClient.keySet(), RangeSet::intersect);
   }
 
   public IdentitySet subtract(IdentitySet other) {
-    return combineWith(other, RangeSet::subtract);
+    return combineWith(other, rangesByClient.keySet(), RangeSet::subtract);
   }
 
-  private IdentitySet combineWith(IdentitySet other, BinaryOperator<RangeSet> operation) {
-    Set<Integer> clientIds = new TreeSet<>(rangesByClient.keySet());
-    clientIds.addAll(other.rangesByClient.keySet());
+  /**
+   * Splits this set in one pass into {@code prefixes.size() + 1} parts. Each client's part ends at
+   * its largest member in the prefix of that index, and the last part holds the remainder. Callers
+   * must not modify the parts.
+   */
+  public List<IdentitySet> splitAt(List<IdentitySet> prefixes) {
+    if (prefixes.isEmpty()) {
+      return List.of(this);
+    }
+    List<IdentitySet> parts =
+        Stream.generate(IdentitySet::new).limit(prefixes.size() + 1L).toList();
+    rangesByClient.forEach(
+        (clientId, ranges) -> {
+          IntToLongFunction findEnd =
+              index ->
+                  index == prefixes.size()
+                      ? RangeSet.MAX_VALUE
+                      : prefixes.get(index).getRanges(clientId).getMaximum();
+          int index = 0;
+          long end = findEnd.applyAsLong(index);
+          for (Iterator<RangeSet.Range> iterator = ranges.streamRanges().iterator();
+              iterator.hasNext(); ) {
+            RangeSet.Range range = iterator.next();
+            for (long first = range.first(); first <= range.last(); first = end + 1) {
+              while (end < first) {
+                end = findEnd.applyAsLong(++index);
+              }
+              parts.get(index).add(clientId, first, Math.min(range.last(), end));
+            }
+          }
+        });
+    return parts;
+  }
+
+  private IdentitySet combineWith(
+      IdentitySet other, Set<Integer> clientIds, BinaryOperator<RangeSet> operation) {
     IdentitySet result = new IdentitySet();
     for (int clientId : clientIds) {
       RangeSet ranges = operation.apply(getRanges(clientId), other.getRanges(clientId));

@@ -43,6 +43,19 @@ public record Invalidity(
     this(reason, detail, null, false, null);
   }
 
+  /** Describes a seal that is missing, or whose quorum gap is too long. */
+  public static Invalidity describeLostMajority(@Nullable SealEvidence seal) {
+    return new Invalidity(
+        Reason.LEDGER_MAJORITY_LOST,
+        seal == null
+            ? "the recording has no evidence that a majority sealed the ledger"
+            : String.format(
+                Locale.ROOT,
+                "no ledger majority was in contact for %d ms; ledger.quorum_timeout is %d ms",
+                seal.longestQuorumGapMillis(),
+                seal.quorumTimeoutMillis()));
+  }
+
   public Invalidity withCause(Cause newCause) {
     return new Invalidity(reason, detail, newCause, beforeFault, roundLoss);
   }

@@ -2,10 +2,11 @@ package org.lossmeter.recording;
 
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
+import java.util.function.Function;
 import org.lossmeter.common.Event;
 
 /**
@@ -66,11 +67,16 @@ public record Recording(
   }
 
   /**
-   * Returns the marker of the reference step by client ID; the earliest, if a client has several.
+   * Returns a lookup from a marker's name to its markers by client ID. Only a window can be marked
+   * again, and then its latest marker applies.
    */
-  public Map<Integer, Marker> indexReferenceMarkers() {
-    return markers.stream()
-        .filter(marker -> marker.step().equals(Marker.REFERENCE_STEP))
-        .collect(Collectors.toMap(Marker::clientId, marker -> marker, (earlier, later) -> earlier));
+  public Function<String, Map<Integer, Marker>> indexMarkers() {
+    Map<String, Map<Integer, Marker>> markersByName = new HashMap<>();
+    for (Marker marker : markers) {
+      markersByName
+          .computeIfAbsent(marker.step(), name -> new HashMap<>())
+          .put(marker.clientId(), marker);
+    }
+    return name -> markersByName.getOrDefault(name, Map.of());
   }
 }

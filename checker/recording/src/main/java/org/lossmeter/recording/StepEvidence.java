@@ -1,6 +1,7 @@
 package org.lossmeter.recording;
 
 import java.util.List;
+import org.lossmeter.recording.observation.StepObservation;
 
 /**
  * The observed effect of one fault step.
@@ -11,5 +12,29 @@ public record StepEvidence(
     String step, String action, List<String> targets, boolean effective, String detail) {
   public StepEvidence {
     targets = List.copyOf(targets);
+  }
+
+  public static StepEvidence of(StepObservation step, boolean effective, String detail) {
+    return new StepEvidence(step.name(), step.action(), step.targets(), effective, detail);
+  }
+
+  /** Describes a step that had {@code count} effects, and none on {@code missed}. */
+  public static StepEvidence of(
+      StepObservation step, boolean effective, long count, List<String> missed) {
+    String unit =
+        switch (step.action()) {
+          case "switchover" -> "promotions";
+          case "load-burst" -> "extra writes offered";
+          case "external" -> "targets with an observed change";
+          case "link-stall", "link-delay", "link-limit" -> "bytes held";
+          case "link-reset" -> "connections reset";
+          case "disk-stall", "disk-delay", "disk-full" -> "disk operations affected";
+          case "apply-stall" -> "nodes with an unapplied backlog";
+          default -> "processes affected";
+        };
+    return of(
+        step,
+        effective,
+        unit + ": " + count + (missed.isEmpty() ? "" : ", none for " + String.join(", ", missed)));
   }
 }

@@ -47,44 +47,13 @@ public record TrialRecord(
     placement = Map.copyOf(placement);
   }
 
-  /** Creates a record without observations. */
-  public TrialRecord(
-      int formatVersion,
-      String buildVersion,
-      String attemptId,
-      Map<String, String> labels,
-      String fault,
-      long seed,
-      JsonNode settings,
-      Map<String, String> placement,
-      @Nullable Invalidity invalidity,
-      @Nullable SealEvidence seal,
-      @Nullable FaultEvidence faultEvidence,
-      @Nullable FailoverEvidence failover,
-      @Nullable LoadEvidence load,
-      boolean logReadable) {
-    this(
-        formatVersion,
-        buildVersion,
-        attemptId,
-        labels,
-        fault,
-        seed,
-        settings,
-        placement,
-        invalidity,
-        seal,
-        faultEvidence,
-        failover,
-        load,
-        logReadable,
-        null,
-        null);
-  }
-
   /** Format 1 holds no observations. */
   public boolean hasFormat1() {
     return formatVersion == FIRST_FORMAT_VERSION;
+  }
+
+  public int countPlannedRounds() {
+    return settings.at("/fault/count").asInt(1);
   }
 
   public TrialRecord markLogPurged() {

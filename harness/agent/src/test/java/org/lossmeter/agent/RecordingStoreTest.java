@@ -99,7 +99,9 @@ class RecordingStoreTest extends AgentFixture {
             null,
             null,
             null,
-            false);
+            false,
+            null,
+            null);
     Path source = Files.createTempDirectory(directory, "recording");
     String checksums =
         RecordingWriter.writeFiles(Recording.createInvalid(trial, List.of()), source);

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.lossmeter.coordinator.RunOptions;
 import org.lossmeter.coordinator.TrialRun;
 import org.lossmeter.report.TrialText;
-import org.lossmeter.rules.trial.TrialResult;
+import org.lossmeter.result.TrialResult;
 import org.lossmeter.settings.SettingsLoader;
 import org.lossmeter.settings.TrialSettings;
 import picocli.CommandLine.Command;

@@ -1,6 +1,6 @@
 package org.lossmeter.cli;
 
-import org.lossmeter.rules.trial.Verdict;
+import org.lossmeter.result.Verdict;
 
 /** The process exit code of each verdict. */
 public final class VerdictExitCode {

@@ -7,7 +7,7 @@ import java.util.concurrent.Callable;
 import org.lossmeter.common.Numbers;
 import org.lossmeter.report.CampaignFiles;
 import org.lossmeter.report.Verification;
-import org.lossmeter.rules.trial.Verdict;
+import org.lossmeter.result.Verdict;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Parameters;

@@ -5,13 +5,14 @@ import java.io.Writer;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.recording.DamagedRecordingException;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RecordingReader;
 import org.lossmeter.report.TrialFiles;
 import org.lossmeter.report.WriteListing;
-import org.lossmeter.rules.trial.Verdict;
+import org.lossmeter.result.Verdict;
 import org.lossmeter.rules.trial.VerdictRules;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -34,6 +35,12 @@ final class WritesCommand implements Callable<Integer> {
           "lost, indeterminate, present, or log_only: the indeterminate writes that are in the log.")
   WriteListing.Selection selection;
 
+  @Option(
+      names = "--round",
+      paramLabel = "N",
+      description = "Lists only the writes of round N, counted from 1.")
+  @Nullable Integer round;
+
   @Override
   public Integer call() throws IOException {
     Recording recording;
@@ -47,7 +54,7 @@ final class WritesCommand implements Callable<Integer> {
       return reportInvalidity(invalidity.get());
     }
     try (Writer output = StandardOutput.openWriter()) {
-      WriteListing.writeCsv(recording, selection, output);
+      WriteListing.writeCsv(recording, selection, round, output);
     }
     return ExitCode.OK;
   }

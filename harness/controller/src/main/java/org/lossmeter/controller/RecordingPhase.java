@@ -29,7 +29,6 @@ import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.observation.Observations;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.StepObservation;
-import org.lossmeter.rules.trial.EvidenceSummaries;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.TrialSettings;
@@ -149,7 +148,9 @@ final class RecordingPhase {
             null,
             null,
             null,
-            finalRead.logReadable()),
+            finalRead.logReadable(),
+            null,
+            null),
         observations);
   }
 

@@ -9,12 +9,14 @@ import org.lossmeter.recording.file.Manifest;
 import org.lossmeter.report.campaign.AutoRate;
 import org.lossmeter.report.campaign.CalibrationCheck;
 import org.lossmeter.report.campaign.RecordedSettings;
-import org.lossmeter.rules.campaign.AttemptEvidence;
-import org.lossmeter.rules.campaign.AttemptSummary;
-import org.lossmeter.rules.campaign.CalibrationOutcome;
-import org.lossmeter.rules.campaign.WindowSummary;
+import org.lossmeter.result.AttemptEvidence;
+import org.lossmeter.result.AttemptSummary;
+import org.lossmeter.result.CalibrationOutcome;
+import org.lossmeter.result.TrialResult;
+import org.lossmeter.result.WindowSummary;
+import org.lossmeter.rules.campaign.AttemptRules;
 import org.lossmeter.rules.trial.Classification;
-import org.lossmeter.rules.trial.TrialResult;
+import org.lossmeter.rules.trial.Rounds;
 
 /** Reads what a campaign keeps of an attempt from the attempt's directory. */
 public final class AttemptReader {
@@ -58,7 +60,7 @@ public final class AttemptReader {
     if (result.counts() != null && RecordedSettings.isCalibration(trial.settings())) {
       calibration =
           CalibrationCheck.compareIdentities(
-              new Classification(RecordingReader.read(recordingDirectory)),
+              new Classification(new Rounds(RecordingReader.read(recordingDirectory))),
               CalibrationCheck.readPlanted(attemptDirectory.resolve(TrialFiles.LOGS)));
     }
     return new AttemptSummary(
@@ -77,7 +79,7 @@ public final class AttemptReader {
             .min(WindowSummary.WORST_FIRST)
             .orElse(null),
         calibration,
-        AttemptEvidence.of(trial, result.reasons(), AutoRate.findMeasuredRate(trial)));
+        AttemptRules.assessAttempt(result, AutoRate.findMeasuredRate(trial)));
   }
 
   static String relativizePath(Path base, Path path) {

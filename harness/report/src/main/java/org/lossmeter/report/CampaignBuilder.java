@@ -9,9 +9,9 @@ import java.util.Map;
 import org.lossmeter.common.BuildInfo;
 import org.lossmeter.common.Json;
 import org.lossmeter.report.campaign.RecordedSettings;
-import org.lossmeter.rules.campaign.AttemptSummary;
-import org.lossmeter.rules.campaign.Expectation;
-import org.lossmeter.rules.campaign.TrialSummary;
+import org.lossmeter.result.AttemptSummary;
+import org.lossmeter.result.Expectation;
+import org.lossmeter.result.TrialSummary;
 import org.lossmeter.settings.TrialSettings;
 
 /** Collects a campaign's planned trials and finished attempts. Thread-safe; performs no I/O. */

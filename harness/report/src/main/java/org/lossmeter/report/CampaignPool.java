@@ -11,9 +11,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.lossmeter.report.campaign.CampaignChanges;
-import org.lossmeter.rules.campaign.AttemptSummary;
+import org.lossmeter.result.AttemptSummary;
+import org.lossmeter.result.TrialSummary;
 import org.lossmeter.rules.campaign.Pooling;
-import org.lossmeter.rules.campaign.TrialSummary;
 
 /**
  * Collects campaigns for one report. A campaign may be added twice, or as both a partial and a

@@ -8,13 +8,14 @@ import org.lossmeter.report.campaign.Findings;
 import org.lossmeter.report.campaign.Headline;
 import org.lossmeter.report.campaign.Warnings;
 import org.lossmeter.report.view.ProfileView;
-import org.lossmeter.rules.campaign.CampaignRow;
+import org.lossmeter.result.CampaignRow;
+import org.lossmeter.result.CampaignTotals;
+import org.lossmeter.result.ProfileSummary;
+import org.lossmeter.result.TrialSummary;
+import org.lossmeter.result.Verdict;
 import org.lossmeter.rules.campaign.CampaignRules;
-import org.lossmeter.rules.campaign.CampaignTotals;
 import org.lossmeter.rules.campaign.ConfidenceBound;
-import org.lossmeter.rules.campaign.ProfileSummary;
-import org.lossmeter.rules.campaign.TrialSummary;
-import org.lossmeter.rules.trial.Verdict;
+import org.lossmeter.rules.campaign.RowRules;
 
 /**
  * The content of {@code campaign.json}, or the pooled result of several campaigns. Everything else
@@ -75,7 +76,7 @@ public record CampaignResult(
     List<ProfileView> tested =
         views.stream().filter(view -> view.getProfile().isUnderTest()).toList();
     Verdict verdict = CampaignRules.decideVerdict(profiles);
-    CampaignTotals totals = CampaignTotals.of(trials);
+    CampaignTotals totals = RowRules.sumTrials(trials);
     return new CampaignResult(
         FORMAT_VERSION,
         tested.stream().map(ProfileAnswer::of).toList(),

@@ -1,6 +1,6 @@
 package org.lossmeter.report;
 
-import org.lossmeter.rules.trial.Verdict;
+import org.lossmeter.result.Verdict;
 
 /**
  * One fact that keeps a campaign from zero loss.

@@ -12,14 +12,17 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Json;
 import org.lossmeter.report.view.Phrases;
-import org.lossmeter.rules.campaign.AttemptEvidence;
-import org.lossmeter.rules.campaign.AttemptSummary;
-import org.lossmeter.rules.campaign.CampaignRow;
-import org.lossmeter.rules.campaign.CampaignTotals;
+import org.lossmeter.result.AttemptEvidence;
+import org.lossmeter.result.AttemptSummary;
+import org.lossmeter.result.CampaignRow;
+import org.lossmeter.result.CampaignTotals;
+import org.lossmeter.result.Counts;
+import org.lossmeter.result.RoundTally;
+import org.lossmeter.result.TrialResult;
+import org.lossmeter.result.TrialSummary;
+import org.lossmeter.result.Verdict;
+import org.lossmeter.rules.campaign.AttemptRules;
 import org.lossmeter.rules.campaign.ConfidenceBound;
-import org.lossmeter.rules.campaign.TrialSummary;
-import org.lossmeter.rules.trial.Counts;
-import org.lossmeter.rules.trial.Verdict;
 
 /** Migrates a {@code campaign.json} of format 1, whose entries lack an attempt's evidence. */
 final class Format1Campaign {
@@ -65,12 +68,27 @@ final class Format1Campaign {
   private static CampaignResult parsePublished(JsonNode document) {
     ObjectNode completed = document.deepCopy();
     completed.put("target_bound", ConfidenceBound.DEFAULT_TARGET);
-    JsonNode evidence = Json.getMapper().valueToTree(AttemptEvidence.NONE);
+
     for (JsonNode trial : completed.path("trials")) {
       setProperty(trial, "campaign_id", document.requiredAt("/campaigns/0/campaign_id"));
-      trial.path("attempts").forEach(attempt -> setProperty(attempt, "evidence", evidence));
+      trial
+          .path("attempts")
+          .forEach(attempt -> setProperty(attempt, "evidence", createEvidence(attempt)));
     }
     return Json.getMapper().convertValue(completed, CampaignResult.class);
+  }
+
+  /** Format 1 has one round, whose verdict and reasons are the attempt's. */
+  private static JsonNode createEvidence(JsonNode attempt) {
+    ObjectNode round = Json.getMapper().createObjectNode();
+    round.set("verdict", attempt.required("verdict"));
+    round.set("reasons", attempt.required("reasons"));
+    round.set("loss_bounds", attempt.get("loss_bounds"));
+    RoundTally rounds =
+        AttemptRules.tallyRounds(
+            1, List.of(Json.getMapper().convertValue(round, TrialResult.Round.class)));
+    ObjectNode evidence = Json.getMapper().valueToTree(AttemptEvidence.NONE);
+    return evidence.set("rounds", Json.getMapper().valueToTree(rounds));
   }
 
   private static void setProperty(JsonNode parent, String name, JsonNode value) {

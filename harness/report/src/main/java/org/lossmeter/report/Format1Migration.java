@@ -20,13 +20,15 @@ import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.Recording;
-import org.lossmeter.rules.trial.Anomaly;
+import org.lossmeter.result.Anomaly;
+import org.lossmeter.result.Counts;
+import org.lossmeter.result.LossWindow;
+import org.lossmeter.result.TrialResult;
+import org.lossmeter.result.WriteClass;
 import org.lossmeter.rules.trial.AnomalyFinder;
 import org.lossmeter.rules.trial.Classification;
-import org.lossmeter.rules.trial.Counts;
-import org.lossmeter.rules.trial.LossWindow;
-import org.lossmeter.rules.trial.TrialResult;
-import org.lossmeter.rules.trial.WriteClass;
+import org.lossmeter.rules.trial.Rounds;
+import org.lossmeter.rules.trial.VerdictRules;
 
 /**
  * Relates the results that were published with a format 1 recording to its current result. Format 1
@@ -104,10 +106,10 @@ public final class Format1Migration {
             .filter(reason -> reason != Reason.UNCOVERED_ABSENT || uncoveredAbsent)
             .toList());
     document.put("fault", result.fault());
-    IdentitySet lost = new Classification(recording).getIdentities(WriteClass.LOST);
+    IdentitySet lost = new Classification(new Rounds(recording)).getIdentities(WriteClass.LOST);
     if (counts != null) {
       document.set("counts", convertCounts(counts));
-      document.putPOJO("loss_bounds", counts.computeLossBounds());
+      document.putPOJO("loss_bounds", VerdictRules.computeLossBounds(counts));
     }
     return document
         .putPOJO("lost_by_node", result.lostByNode())
@@ -133,7 +135,7 @@ public final class Format1Migration {
 
   private static JsonNode convertWindow(LossWindow window, IdentitySet lost) {
     return convertToTree(window)
-        .remove(List.of("omitted"))
+        .remove(List.of("round", "omitted"))
         .putPOJO(
             "ranges",
             lost.getRanges(window.clientId())
@@ -143,7 +145,9 @@ public final class Format1Migration {
   }
 
   private static List<Object> convertAnomalies(Recording recording, TrialResult result) {
-    Map<Anomaly.Kind, IdentitySet> identitiesByKind = AnomalyFinder.findIdentities(recording);
+    Rounds rounds = new Rounds(recording);
+    Map<Anomaly.Kind, IdentitySet> identitiesByKind =
+        new AnomalyFinder(rounds, new Classification(rounds)).getIdentities();
     identitiesByKind.put(
         Anomaly.Kind.REJECTED_PRESENT,
         recording

@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.report.view.ProfileView;
-import org.lossmeter.rules.campaign.Answer;
-import org.lossmeter.rules.campaign.ProfileSummary;
+import org.lossmeter.result.Answer;
+import org.lossmeter.result.ProfileSummary;
 
 /**
  * Whether zero loss can be promised for one profile under test, and for what exactly.

@@ -9,8 +9,9 @@ import org.lossmeter.common.Numbers;
 import org.lossmeter.common.Sha256;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.RecordingReader;
-import org.lossmeter.rules.trial.Counts;
-import org.lossmeter.rules.trial.TrialResult;
+import org.lossmeter.result.Counts;
+import org.lossmeter.result.TrialResult;
+import org.lossmeter.rules.trial.VerdictRules;
 
 /** Compares one {@code result.json} with the result that its recording gives. */
 final class ResultCheck {
@@ -43,8 +44,9 @@ final class ResultCheck {
         || counts.countLogOnly() == 0) {
       return Optional.empty();
     }
-    LossBounds published = Format1Migration.computePublishedCounts(counts).computeLossBounds();
-    LossBounds corrected = counts.computeLossBounds();
+    LossBounds published =
+        VerdictRules.computeLossBounds(Format1Migration.computePublishedCounts(counts));
+    LossBounds corrected = VerdictRules.computeLossBounds(counts);
     return Optional.of(
         String.format(
             Locale.ROOT,

@@ -5,8 +5,8 @@ import java.nio.file.Path;
 import org.lossmeter.recording.DamagedRecordingException;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RecordingReader;
+import org.lossmeter.result.TrialResult;
 import org.lossmeter.rules.trial.Reconciler;
-import org.lossmeter.rules.trial.TrialResult;
 
 /** Computes a trial's result from the files of its recording. */
 public final class TrialAnalyzer {

@@ -6,7 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.lossmeter.common.DurableFiles;
 import org.lossmeter.report.html.HtmlRenderer;
-import org.lossmeter.rules.trial.TrialResult;
+import org.lossmeter.result.TrialResult;
 
 /** Writes the result files of a trial directory. */
 public final class TrialReport {

@@ -4,7 +4,7 @@ import java.util.List;
 import org.lossmeter.common.Numbers;
 import org.lossmeter.report.format.TextBuilder;
 import org.lossmeter.report.view.TrialView;
-import org.lossmeter.rules.trial.TrialResult;
+import org.lossmeter.result.TrialResult;
 
 /**
  * A trial's summary for the terminal. It leads with the verdict, the loss bounds and the loss

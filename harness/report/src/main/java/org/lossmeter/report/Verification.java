@@ -1,6 +1,7 @@
 package org.lossmeter.report;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -8,12 +9,16 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import org.lossmeter.recording.file.Manifest;
 import org.lossmeter.report.campaign.RecordedSettings;
-import org.lossmeter.rules.campaign.AttemptSummary;
-import org.lossmeter.rules.campaign.TrialSummary;
-import org.lossmeter.rules.trial.TrialResult;
+import org.lossmeter.result.AttemptSummary;
+import org.lossmeter.result.TrialResult;
+import org.lossmeter.result.TrialSummary;
 
 /**
  * The outcome of checking published results against their recordings.
@@ -26,6 +31,8 @@ public record Verification(int recordingCount, List<String> problems, List<Strin
 
   /** Deep enough for {@code trials/TRIAL/ATTEMPT/recording/SHA256SUMS}. */
   private static final int MAX_MANIFEST_DEPTH = 4;
+
+  private static final long HEAP_BYTES_PER_THREAD = 512L << 20;
 
   /** Checks a trial's recording, and that it reproduces {@code result.json} byte for byte. */
   public static Verification verifyTrial(Path trialDirectory) throws IOException {
@@ -49,21 +56,15 @@ public record Verification(int recordingCount, List<String> problems, List<Strin
     List<String> corrections = new ArrayList<>();
     Set<Path> listedDirectories = new HashSet<>();
     Set<String> attemptIds = new HashSet<>();
-    for (TrialSummary trial : campaign.trials()) {
-      for (AttemptSummary attempt : trial.attempts()) {
-        listedDirectories.add(campaignDirectory.resolve(attempt.directory()).normalize());
-        if (attempt.attemptId() != null && !attemptIds.add(attempt.attemptId())) {
-          problems.add(
-              attempt.directory() + ": attempt " + attempt.attemptId() + " is listed twice");
-        }
-        TrialResult result =
-            TrialAnalyzer.analyze(
-                campaignDirectory.resolve(attempt.directory()).resolve(TrialFiles.RECORDING));
-        ResultCheck.describeCorrection(result)
-            .ifPresent(correction -> corrections.add(attempt.directory() + ": " + correction));
-        checkAttempt(campaignDirectory, trial, attempt, result)
-            .ifPresent(problem -> problems.add(attempt.directory() + ": " + problem));
+    for (AttemptSummary attempt : TrialSummary.listAttempts(campaign.trials())) {
+      listedDirectories.add(campaignDirectory.resolve(attempt.directory()).normalize());
+      if (attempt.attemptId() != null && !attemptIds.add(attempt.attemptId())) {
+        problems.add(attempt.directory() + ": attempt " + attempt.attemptId() + " is listed twice");
       }
+    }
+    for (Verification attempt : verifyAttempts(campaignDirectory, campaign)) {
+      problems.addAll(attempt.problems());
+      corrections.addAll(attempt.corrections());
     }
     campaign
         .settings()
@@ -83,6 +84,50 @@ public record Verification(int recordingCount, List<String> problems, List<Strin
       }
     }
     return new Verification(listedDirectories.size(), problems, corrections);
+  }
+
+  /** Verifies the attempts in parallel, on as many threads as the cores and the heap allow. */
+  private static List<Verification> verifyAttempts(Path campaignDirectory, CampaignResult campaign)
+      throws IOException {
+    Runtime runtime = Runtime.getRuntime();
+    long threadCount =
+        Math.min(runtime.availableProcessors(), runtime.maxMemory() / HEAP_BYTES_PER_THREAD);
+    ExecutorService executor = Executors.newFixedThreadPool((int) Math.max(1, threadCount));
+    try {
+      List<CompletableFuture<Verification>> results = new ArrayList<>();
+      for (TrialSummary trial : campaign.trials()) {
+        for (AttemptSummary attempt : trial.attempts()) {
+          results.add(
+              CompletableFuture.supplyAsync(
+                  () -> verifyAttempt(campaignDirectory, trial, attempt), executor));
+        }
+      }
+      return results.stream().map(CompletableFuture::join).toList();
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof UncheckedIOException cause) {
+        throw cause.getCause();
+      }
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    } finally {
+      executor.shutdownNow();
+    }
+  }
+
+  private static Verification verifyAttempt(
+      Path campaignDirectory, TrialSummary trial, AttemptSummary attempt) {
+    try {
+      TrialResult result =
+          TrialAnalyzer.analyze(
+              campaignDirectory.resolve(attempt.directory()).resolve(TrialFiles.RECORDING));
+      String prefix = attempt.directory() + ": ";
+      return new Verification(
+          1,
+          checkAttempt(campaignDirectory, trial, attempt, result).map(prefix::concat).stream()
+              .toList(),
+          ResultCheck.describeCorrection(result).map(prefix::concat).stream().toList());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static Optional<String> checkAttempt(

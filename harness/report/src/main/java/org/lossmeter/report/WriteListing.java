@@ -2,14 +2,19 @@ package org.lossmeter.report;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.apache.commons.csv.CSVFormat;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.UsageException;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.OutcomeRange;
 import org.lossmeter.recording.Recording;
+import org.lossmeter.result.WriteClass;
 import org.lossmeter.rules.trial.Classification;
-import org.lossmeter.rules.trial.WriteClass;
+import org.lossmeter.rules.trial.Rounds;
 
 /** Lists writes as CSV, one line per write. */
 public final class WriteListing {
@@ -23,22 +28,25 @@ public final class WriteListing {
     LOG_ONLY
   }
 
-  private final StringBuilder chunk = new StringBuilder("client_id,sequence,offset,outcome,node\n");
-  private final Map<Integer, Marker> markers;
+  private final StringBuilder chunk = new StringBuilder("client_id,sequence,offset,outcome,node");
   private final Appendable output;
 
-  private WriteListing(Map<Integer, Marker> markers, Appendable output) {
-    this.markers = markers;
+  private WriteListing(Appendable output) {
     this.output = output;
   }
 
   /**
-   * Streams the writes in order of client ID and sequence number. The offset is empty for a client
-   * without a reference marker. The caller checks that the trial is valid.
+   * Streams the writes in order of round, client ID and sequence number. The offset is empty for a
+   * client without a reference marker in that round. A trial with several rounds has the further
+   * column {@code round}. The caller checks that the trial is valid.
+   *
+   * @param onlyRound the number of the round to list, or null for all
    */
-  public static void writeCsv(Recording recording, Selection selection, Appendable output)
+  public static void writeCsv(
+      Recording recording, Selection selection, @Nullable Integer onlyRound, Appendable output)
       throws IOException {
-    Classification classification = new Classification(recording);
+    Rounds rounds = new Rounds(recording);
+    Classification classification = new Classification(rounds);
     IdentitySet identities =
         switch (selection) {
           case LOST -> classification.getIdentities(WriteClass.LOST);
@@ -46,19 +54,36 @@ public final class WriteListing {
           case PRESENT -> classification.getIdentities(WriteClass.PRESENT);
           case LOG_ONLY -> classification.getLogOnly();
         };
-    WriteListing listing = new WriteListing(recording.indexReferenceMarkers(), output);
+    List<IdentitySet> parts = rounds.splitByRound(identities);
+    if (onlyRound != null && (onlyRound < 1 || onlyRound > parts.size())) {
+      throw new UsageException("--round is " + onlyRound + "; expected 1 to " + parts.size());
+    }
+    Function<String, Map<Integer, Marker>> markersByName = recording.indexMarkers();
+    WriteListing listing = new WriteListing(output);
+    listing.chunk.append(parts.size() == 1 ? "\n" : ",round\n");
     try {
-      recording.outcomes().streamRanges(identities).forEachOrdered(listing::appendRange);
+      for (int number = 1; number <= parts.size(); number++) {
+        if (onlyRound == null || onlyRound == number) {
+          Map<Integer, Marker> markers =
+              markersByName.apply(Marker.qualifyStep(number, Marker.REFERENCE_STEP));
+          String lineEnd = parts.size() == 1 ? "\n" : "," + number + "\n";
+          recording
+              .outcomes()
+              .streamRanges(parts.get(number - 1))
+              .forEachOrdered(
+                  range -> listing.appendRange(range, markers.get(range.clientId()), lineEnd));
+        }
+      }
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
     output.append(listing.chunk);
   }
 
-  private void appendRange(OutcomeRange range) {
-    Marker marker = markers.get(range.clientId());
+  private void appendRange(OutcomeRange range, @Nullable Marker marker, String lineEnd) {
     // Only these columns can need quoting, and a range of millions of writes shares them.
-    String suffix = "," + CSVFormat.DEFAULT.format(range.outcome().getLabel(), range.node()) + "\n";
+    String suffix =
+        "," + CSVFormat.DEFAULT.format(range.outcome().getLabel(), range.node()) + lineEnd;
     for (long sequence = range.firstSequence(); sequence <= range.lastSequence(); sequence++) {
       chunk.append(range.clientId()).append(',').append(sequence).append(',');
       if (marker != null) {

@@ -2,7 +2,7 @@ package org.lossmeter.report;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.lossmeter.report.SyntheticAttempt.CLEAN;
-import static org.lossmeter.rules.campaign.Expectation.ZERO_LOSS;
+import static org.lossmeter.result.Expectation.ZERO_LOSS;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.lossmeter.rules.trial.Verdict;
+import org.lossmeter.result.Verdict;
 
 class CampaignPoolTest {
   @TempDir Path directory;

@@ -18,11 +18,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.report.view.Phrases;
-import org.lossmeter.rules.campaign.CalibrationOutcome;
-import org.lossmeter.rules.campaign.CampaignRow;
+import org.lossmeter.result.CalibrationOutcome;
+import org.lossmeter.result.CampaignRow;
+import org.lossmeter.result.Expectation;
+import org.lossmeter.result.Verdict;
 import org.lossmeter.rules.campaign.ConfidenceBound;
-import org.lossmeter.rules.campaign.Expectation;
-import org.lossmeter.rules.trial.Verdict;
 
 class CampaignVerdictTest {
   private SyntheticCampaign campaign;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.report.campaign.EvidenceForecast;
 import org.lossmeter.report.view.Phrases;
 import org.lossmeter.rules.campaign.ConfidenceBound;
 
@@ -37,7 +38,7 @@ class ConfidenceBoundTest {
     "0,0,0.00001,299572"
   })
   void countsFailoversNeeded(int lossCount, int failovers, double target, long expected) {
-    assertThat(ConfidenceBound.countFailoversNeeded(lossCount, failovers, target))
+    assertThat(EvidenceForecast.countFailoversNeeded(lossCount, failovers, target))
         .isEqualTo(expected);
   }
 }

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.common.Json;
-import org.lossmeter.rules.campaign.Expectation;
+import org.lossmeter.result.Expectation;
 
 class HtmlReportTest {
   @TempDir Path directory;

@@ -2,7 +2,7 @@ package org.lossmeter.report;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.lossmeter.report.SyntheticAttempt.CLEAN;
-import static org.lossmeter.rules.campaign.Expectation.ZERO_LOSS;
+import static org.lossmeter.result.Expectation.ZERO_LOSS;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -20,8 +20,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.common.Json;
 import org.lossmeter.report.campaign.RecordedSettings;
-import org.lossmeter.rules.campaign.Answer;
-import org.lossmeter.rules.campaign.Expectation;
+import org.lossmeter.result.Answer;
+import org.lossmeter.result.Expectation;
 
 class ProfileAnswerTest {
   /** The bound that one clean trial gives. */

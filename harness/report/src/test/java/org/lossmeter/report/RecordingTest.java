@@ -33,9 +33,9 @@ import org.lossmeter.recording.RecordingReader;
 import org.lossmeter.recording.RecordingWriter;
 import org.lossmeter.recording.RowScan;
 import org.lossmeter.recording.file.Manifest;
+import org.lossmeter.result.TrialResult;
+import org.lossmeter.result.Verdict;
 import org.lossmeter.rules.trial.RecordingBuilder;
-import org.lossmeter.rules.trial.TrialResult;
-import org.lossmeter.rules.trial.Verdict;
 
 class RecordingTest {
   @TempDir Path directory;
@@ -106,7 +106,7 @@ class RecordingTest {
   @CsvSource({"tr-TR,Asia/Kathmandu", "de-DE,America/St_Johns", "ar-EG-u-nu-arab,Pacific/Apia"})
   void producesIdenticalBytesInAnyLocaleAndTimeZone(String languageTag, String zoneId)
       throws IOException {
-    byte[] expected = Json.toIndentedBytes(builder.reconcile());
+    byte[] expected = Json.toIndentedBytes(TrialAnalyzer.analyze(builder.build()));
     Locale originalLocale = Locale.getDefault();
     TimeZone originalZone = TimeZone.getDefault();
     try {
@@ -175,7 +175,16 @@ class RecordingTest {
     assertThat(result.counts()).isNull();
     assertThat(result.rounds())
         .containsExactly(
-            new TrialResult.Round(Verdict.INVALID, List.of(Reason.FINAL_READ_FAILED), null));
+            new TrialResult.Round(
+                1,
+                Verdict.INVALID,
+                List.of(Reason.FINAL_READ_FAILED),
+                result.reasonDetails(),
+                null,
+                null,
+                null,
+                null,
+                Map.of()));
   }
 
   @Test

@@ -16,7 +16,7 @@ import org.jsoup.nodes.Document;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.lossmeter.rules.campaign.Expectation;
+import org.lossmeter.result.Expectation;
 import org.xml.sax.InputSource;
 
 class ReportFormatTest {

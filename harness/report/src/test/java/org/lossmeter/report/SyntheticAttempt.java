@@ -7,6 +7,7 @@ import java.util.Random;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.EventKinds;
 import org.lossmeter.common.Json;
+import org.lossmeter.controller.EvidenceSummaries;
 import org.lossmeter.recording.FailoverEvidence;
 import org.lossmeter.recording.FaultEvidence;
 import org.lossmeter.recording.IdentitySet;
@@ -22,7 +23,6 @@ import org.lossmeter.recording.SealEvidence;
 import org.lossmeter.recording.StepEvidence;
 import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.observation.ServerObservation;
-import org.lossmeter.rules.trial.EvidenceSummaries;
 import org.lossmeter.settings.TrialSettings;
 
 /** Kinds of synthetic attempt. Client {@code n} has the rate of Zipf rank {@code n}. */
@@ -139,6 +139,8 @@ enum SyntheticAttempt {
         fault,
         new FailoverEvidence("database-1", 1, "database-3", 2, true),
         new LoadEvidence(9, 100, 100, 0, 0),
-        true);
+        true,
+        null,
+        null);
   }
 }

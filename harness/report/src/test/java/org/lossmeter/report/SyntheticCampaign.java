@@ -17,8 +17,8 @@ import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RecordingWriter;
 import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.report.campaign.AutoRate;
-import org.lossmeter.rules.campaign.Expectation;
-import org.lossmeter.rules.trial.TrialResult;
+import org.lossmeter.result.Expectation;
+import org.lossmeter.result.TrialResult;
 import org.lossmeter.settings.SettingsLoader;
 import org.lossmeter.settings.TrialSettings;
 

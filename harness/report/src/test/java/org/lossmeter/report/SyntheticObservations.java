@@ -2,6 +2,7 @@ package org.lossmeter.report;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.NodeRole;
@@ -41,6 +42,10 @@ final class SyntheticObservations {
             createLoad(34_000, newPrimary),
             createLoad(60_000, newPrimary),
             new ReadObservation(newPrimary, 60_000, 61_000));
+    List<ServerObservation> servers =
+        Stream.of("database-1", "database-3")
+            .map(node -> new ServerObservation(node, server.version(), server.settings()))
+            .toList();
     long sentCount = kind == SyntheticAttempt.SHORTFALL ? 55_000 : 60_000;
     return new Observations(
         List.of(
@@ -52,8 +57,8 @@ final class SyntheticObservations {
         kind == SyntheticAttempt.UNPLANNED_LOSS
             ? List.of(new UnplannedFault(UnplannedFault.Kind.EXITED, "database-3", ""))
             : List.of(),
-        List.of(server),
-        List.of(server),
+        servers,
+        servers,
         /* rateMeasured= */ false,
         new LoadObservation(60_000, 60_000, sentCount, 0, 0, 0, Map.of()));
   }

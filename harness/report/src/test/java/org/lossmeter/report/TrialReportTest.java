@@ -11,13 +11,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.controller.EvidenceSummaries;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.Observations;
 import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.report.html.HtmlRenderer;
-import org.lossmeter.rules.trial.EvidenceSummaries;
-import org.lossmeter.rules.trial.TrialResult;
+import org.lossmeter.result.TrialResult;
 import org.lossmeter.settings.SettingsLoader;
 
 class TrialReportTest {
@@ -27,7 +27,8 @@ class TrialReportTest {
   void statesServerVersionAndNoCaveatForCleanFailover() throws IOException {
     for (String report : renderReports(createRecording(SyntheticAttempt.CLEAN, "kill-9"))) {
       assertThat(report)
-          .contains("Server versions: 9.6.0 (database-1)", "sent 60,000 of 60,000", "(exact)")
+          .contains(
+              "Server versions: 9.6.0 (database-1, database-3)", "sent 60,000 of 60,000", "(exact)")
           .doesNotContain("Caveats", "load.rate: auto");
     }
   }

@@ -14,7 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.common.UsageException;
-import org.lossmeter.rules.campaign.Expectation;
+import org.lossmeter.result.Expectation;
 
 class VerificationTest {
   private SyntheticCampaign campaign;

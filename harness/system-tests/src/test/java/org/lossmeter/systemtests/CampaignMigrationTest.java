@@ -16,8 +16,8 @@ import org.lossmeter.report.CampaignPool;
 import org.lossmeter.report.CampaignResult;
 import org.lossmeter.report.ProfileAnswer;
 import org.lossmeter.report.Verification;
-import org.lossmeter.rules.campaign.Answer;
-import org.lossmeter.rules.campaign.CampaignRow;
+import org.lossmeter.result.Answer;
+import org.lossmeter.result.CampaignRow;
 
 /** Checks the conclusions and totals of the recorded format 1 campaign. */
 class CampaignMigrationTest {

@@ -14,7 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.common.Json;
 import org.lossmeter.report.Verification;
-import org.lossmeter.rules.trial.Counts;
+import org.lossmeter.result.Counts;
 
 /**
  * Opens a real campaign that version 0.1.0 recorded from the fixture's {@code campaign.yaml}: a

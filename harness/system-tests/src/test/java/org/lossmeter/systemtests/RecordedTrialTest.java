@@ -23,9 +23,9 @@ import org.lossmeter.report.AttemptReader;
 import org.lossmeter.report.CampaignFiles;
 import org.lossmeter.report.CampaignInfo;
 import org.lossmeter.report.CampaignResult;
-import org.lossmeter.rules.campaign.AttemptSummary;
-import org.lossmeter.rules.campaign.Expectation;
-import org.lossmeter.rules.campaign.TrialSummary;
+import org.lossmeter.result.AttemptSummary;
+import org.lossmeter.result.Expectation;
+import org.lossmeter.result.TrialSummary;
 
 /**
  * Runs the offline commands on a format-1 recording of a real trial: async replication,

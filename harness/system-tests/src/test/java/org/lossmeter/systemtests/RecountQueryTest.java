@@ -28,7 +28,8 @@ import org.lossmeter.recording.RowScan;
 import org.lossmeter.recording.SealEvidence;
 import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.report.TrialAnalyzer;
-import org.lossmeter.rules.trial.Counts;
+import org.lossmeter.result.Counts;
+import org.lossmeter.rules.trial.VerdictRules;
 
 /** Runs the documented DuckDB query, which shares no code with the reconciler. */
 class RecountQueryTest {
@@ -69,7 +70,9 @@ class RecountQueryTest {
             null,
             null,
             null,
-            logReadable);
+            logReadable,
+            null,
+            null);
     Recording recording =
         new Recording(
             trial,
@@ -114,7 +117,7 @@ class RecountQueryTest {
                 List.of(
                     counts.uncoveredPresent(), counts.uncoveredAbsent(), counts.uncoveredLogOnly()),
                 "bounds",
-                List.of(counts.lost(), counts.computeLossBounds().upper())));
+                List.of(counts.lost(), VerdictRules.computeLossBounds(counts).upper())));
   }
 
   /** Returns the present, absent and log-only writes by outcome, and the loss bounds. */

@@ -35,6 +35,10 @@ public record LoadObservation(
     return Math.max(0, scheduled - countOffered());
   }
 
+  public long countAcknowledged() {
+    return acknowledgedByNode.values().stream().mapToLong(Long::longValue).sum();
+  }
+
   public long countAcknowledgedBy(String node) {
     return acknowledgedByNode.getOrDefault(node, 0L);
   }

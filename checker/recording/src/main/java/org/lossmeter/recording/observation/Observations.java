@@ -27,6 +27,18 @@ public record Observations(
     boolean rateMeasured,
     LoadObservation totalLoad,
     @Nullable String earlyEnd) {
+  public static final Observations NONE =
+      new Observations(
+          List.of(),
+          List.of(),
+          List.of(),
+          List.of(),
+          List.of(),
+          List.of(),
+          false,
+          LoadObservation.ZERO,
+          null);
+
   public Observations {
     roles = List.copyOf(roles);
     rounds = List.copyOf(rounds);
@@ -57,6 +69,11 @@ public record Observations(
         rateMeasured,
         totalLoad,
         null);
+  }
+
+  /** {@code number} counts from 1. An attempt without rounds has {@link RoundObservation#NONE}. */
+  public RoundObservation getRound(int number) {
+    return rounds.isEmpty() ? RoundObservation.NONE : rounds.get(number - 1);
   }
 
   /** Returns whether a step of the fault may have reached the system under test. */

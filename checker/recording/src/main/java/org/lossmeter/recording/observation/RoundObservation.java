@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.recording.Marker;
 
 /**
  * One injection of the trial's fault, up to the read that follows it. A null value was not
@@ -33,6 +34,10 @@ public record RoundObservation(
     @Nullable ReadObservation read,
     List<ReadObservation> intermediateReads,
     @Nullable JsonNode draw) {
+  /** The round of an attempt that ended before its fault was due. */
+  public static final RoundObservation NONE =
+      new RoundObservation(List.of(), true, null, null, null, null, null, null, List.of(), null);
+
   public RoundObservation {
     steps = List.copyOf(steps);
     intermediateReads = List.copyOf(intermediateReads);
@@ -59,6 +64,26 @@ public record RoundObservation(
         read,
         List.of(),
         null);
+  }
+
+  /** Returns the acks of {@code node} between the promotion and the read; 0 if unobserved. */
+  public long countAcksAfterPromotion(String node) {
+    return promotion == null || end == null
+        ? 0
+        : end.countAcknowledgedBy(node) - promotion.countAcknowledgedBy(node);
+  }
+
+  /** Returns the end of the round's read. A round without one has no end. */
+  public long findEndMillis() {
+    return read == null ? Long.MAX_VALUE : read.endMillis();
+  }
+
+  /** Returns the step {@link Marker#REFERENCE_STEP}, or else the first injection. */
+  public Optional<StepObservation> findReferenceStep() {
+    return steps.stream()
+        .filter(step -> step.name().equals(Marker.REFERENCE_STEP))
+        .findFirst()
+        .or(this::findFirstInjection);
   }
 
   public Optional<StepObservation> findFirstInjection() {

@@ -46,6 +46,33 @@ public record StepObservation(
     effects = List.copyOf(effects);
   }
 
+  /** Returns the sum of the effects on {@code target} and its links. */
+  public long countEffects(String target) {
+    return effects.stream()
+        .filter(effect -> effect.target().equals(target))
+        .mapToLong(StepEffect::count)
+        .sum();
+  }
+
+  /** Returns the sum of the effects on the links of {@code target}. */
+  public long countTraffic(String target) {
+    return effects.stream()
+        .filter(effect -> effect.target().equals(target) && effect.peer() != null)
+        .mapToLong(StepEffect::count)
+        .sum();
+  }
+
+  /** Returns whether the two processes had a connection under the step's rule. */
+  public boolean hasConnection(String target, String peer) {
+    return effects.stream()
+        .anyMatch(effect -> effect.target().equals(target) && peer.equals(effect.peer()));
+  }
+
+  /** Returns whether {@code process} was reported as not running during a link step. */
+  public boolean wasDown(String process) {
+    return effects.contains(StepEffect.ofProcess(process, 0));
+  }
+
   /** Returns false for a step that cannot disturb a running process. */
   public boolean injectsFault() {
     return status != Status.SKIPPED && injectsFault(action);

@@ -2,7 +2,13 @@ package org.lossmeter.rules.campaign;
 
 import java.util.Collections;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import org.lossmeter.result.Answer;
+import org.lossmeter.result.CampaignRow;
+import org.lossmeter.result.Objection;
+import org.lossmeter.result.Objection.Kind;
+import org.lossmeter.result.ProfileSummary;
+import org.lossmeter.result.TrialSummary;
 
 /**
  * Answers whether zero loss can be promised for each profile under test.
@@ -11,18 +17,22 @@ import org.jspecify.annotations.Nullable;
  * @param targetBound the highest loss probability bound that a yes allows, for each fault
  */
 public record AnswerRules(List<ProfileSummary> profiles, double targetBound) {
+  /** The objections that no further attempt can remove. */
+  private static final Set<Kind> PERMANENT =
+      Set.of(Kind.LOSS, Kind.UNRESOLVED_ATTEMPTS, Kind.CALIBRATION_FAILED);
 
   public Answer decideAnswer(ProfileSummary profile) {
-    if (profile.listAttempts().stream().anyMatch(AttemptSummary::hasMissingAck)) {
+    if (profile.listAttempts().stream().anyMatch(AttemptRules::hasMissingAck)) {
       return Answer.NO;
     }
     boolean boundsMet =
         profile.rows().stream()
             .map(CampaignRow::lossProbabilityBound)
             .allMatch(bound -> bound != null && bound <= targetBound);
-    return boundsMet && !profile.hasLegacyFormat() && listObjections(profile).isEmpty()
-        ? Answer.YES
-        : Answer.NOT_YET;
+    boolean observed = !profile.hasLegacyFormat() && profile.servers() != null;
+    boolean proven =
+        boundsMet && observed && canReachYes(profile) && listObjections(profile).isEmpty();
+    return proven ? Answer.YES : Answer.NOT_YET;
   }
 
   /**
@@ -37,37 +47,14 @@ public record AnswerRules(List<ProfileSummary> profiles, double targetBound) {
         .toList();
   }
 
-  /** Returns whether further attempts without loss can make the answer yes. */
+  /**
+   * Returns whether further attempts without loss can give a yes, which needs every server setting.
+   */
   public boolean canReachYes(ProfileSummary profile) {
     return profile.isUnderTest()
-        && listObjections(profile).stream().noneMatch(objection -> objection.kind().isPermanent());
-  }
-
-  /** Returns the further clean trials that {@code row} needs, or null if no number gives a yes. */
-  public @Nullable Long countTrialsNeeded(ProfileSummary profile, CampaignRow row) {
-    if (!canReachYes(profile)) {
-      return null;
-    }
-    int cleanCount = profile.hasLegacyFormat() ? 0 : row.totals().countConclusive();
-    return ConfidenceBound.countFailoversNeeded(0, cleanCount, targetBound);
-  }
-
-  /**
-   * Returns how many more campaigns of the mean size so far hold the trials that each row needs.
-   */
-  public @Nullable Long countNightsNeeded(ProfileSummary profile) {
-    int campaignCount = Pooling.listCampaignIds(profile.trials()).size();
-    long nightCount = 0;
-    for (CampaignRow row : profile.rows()) {
-      Long trialCount = countTrialsNeeded(profile, row);
-      if (trialCount == null) {
-        return null;
-      }
-      int plannedCount = Math.max(1, row.totals().plannedTrials());
-      nightCount =
-          Math.max(nightCount, (trialCount * campaignCount + plannedCount - 1) / plannedCount);
-    }
-    return nightCount;
+        && (profile.servers() == null || profile.servers().listUnknownSettings().isEmpty())
+        && listObjections(profile).stream()
+            .noneMatch(objection -> PERMANENT.contains(objection.kind()));
   }
 
   /** If the servers changed during a campaign, an uncounted attempt may have had either variant. */
@@ -75,6 +62,7 @@ public record AnswerRules(List<ProfileSummary> profiles, double targetBound) {
     return other.name().equals(profile.name())
         && other.totals().uncountedFaults() > 0
         && !Collections.disjoint(
-            Pooling.listCampaignIds(profile.trials()), Pooling.listCampaignIds(other.trials()));
+            TrialSummary.listCampaignIds(profile.trials()),
+            TrialSummary.listCampaignIds(other.trials()));
   }
 }

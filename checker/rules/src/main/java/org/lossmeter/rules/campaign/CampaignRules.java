@@ -1,13 +1,19 @@
 package org.lossmeter.rules.campaign;
 
-import static org.lossmeter.rules.campaign.CampaignTotals.countMatches;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.lossmeter.rules.campaign.Objection.Kind;
-import org.lossmeter.rules.trial.Verdict;
+import org.lossmeter.common.Lists;
+import org.lossmeter.result.AttemptSummary;
+import org.lossmeter.result.CalibrationOutcome;
+import org.lossmeter.result.CampaignTotals;
+import org.lossmeter.result.Expectation;
+import org.lossmeter.result.Objection;
+import org.lossmeter.result.Objection.Kind;
+import org.lossmeter.result.ProfileSummary;
+import org.lossmeter.result.TrialSummary;
+import org.lossmeter.result.Verdict;
 
 /** Decides a campaign's verdict from all its attempts, so that a rerun hides nothing. */
 public final class CampaignRules {
@@ -42,11 +48,13 @@ public final class CampaignRules {
   }
 
   private static List<Objection> checkTrials(List<TrialSummary> trials) {
-    CampaignTotals totals = CampaignTotals.of(trials);
+    CampaignTotals totals = RowRules.sumTrials(trials);
     boolean underTest = trials.get(0).expectation() == Expectation.ZERO_LOSS;
     int failedCount =
-        countMatches(TrialSummary.listAttempts(trials), AttemptSummary::hasFailedCalibration);
-    int unfinishedCount = countMatches(trials, trial -> !trial.hasConclusiveAttempt());
+        Lists.countMatches(TrialSummary.listAttempts(trials), AttemptSummary::hasFailedCalibration);
+    int unfinishedCount =
+        Lists.countMatches(
+            trials, trial -> trial.attempts().stream().noneMatch(AttemptRules::isComplete));
     return Stream.of(
             new Objection(Kind.LOSS, underTest ? totals.countWithLoss() : 0),
             new Objection(Kind.UNRESOLVED_ATTEMPTS, totals.unresolvedAttempts()),
@@ -57,7 +65,7 @@ public final class CampaignRules {
   }
 
   private static boolean hasPlannedLoss(AttemptSummary attempt) {
-    return attempt.verdict() == Verdict.LOSS && !attempt.hasUnplannedLoss();
+    return attempt.verdict() == Verdict.LOSS && !AttemptRules.hasUnplannedLoss(attempt);
   }
 
   private static boolean hasPlantedLoss(AttemptSummary attempt) {

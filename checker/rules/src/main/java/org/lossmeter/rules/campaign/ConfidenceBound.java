@@ -33,22 +33,4 @@ public final class ConfidenceBound {
     // The first rounding keeps an exact value such as 0.95 from being raised by the solver's error.
     return BigDecimal.valueOf(bound).round(new MathContext(10)).round(PRECISION).doubleValue();
   }
-
-  /** Returns how many more failovers without loss bring the bound to {@code target} or below. */
-  public static long countFailoversNeeded(long failoversWithLoss, long failovers, double target) {
-    long high = 1;
-    while (computeUpperBound(failoversWithLoss, failovers + high) > target) {
-      high *= 2;
-    }
-    long low = 0;
-    while (low < high) {
-      long middle = (low + high) >>> 1;
-      if (computeUpperBound(failoversWithLoss, failovers + middle) > target) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
-  }
 }

@@ -10,14 +10,17 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.Lists;
+import org.lossmeter.result.AttemptSummary;
+import org.lossmeter.result.CampaignRow;
+import org.lossmeter.result.ProfileSummary;
+import org.lossmeter.result.ServerSummary;
+import org.lossmeter.result.TrialSummary;
 
 /** Decides which attempts are the same attempt, and which are samples of the same experiment. */
 public final class Pooling {
-  private record PlanKey(
-      String profile, Expectation expectation, String buildVersion, String sharedSettings) {}
 
   /**
    * {@code unplannedSettings} is the attempt's digest if it differs from its trial's. {@code
@@ -31,13 +34,7 @@ public final class Pooling {
 
   /** {@code planned} also holds the trials that ran in the plan's other environments. */
   private record Variant(
-      Environment environment, List<TrialSummary> trials, List<TrialSummary> planned) {
-    String getName() {
-      return trials.get(0).profile();
-    }
-  }
-
-  private record RowKey(String fault, String settingsDigest, boolean unplanned) {}
+      Environment environment, List<TrialSummary> trials, List<TrialSummary> planned) {}
 
   private Pooling() {}
 
@@ -48,11 +45,11 @@ public final class Pooling {
   public static List<TrialSummary> mergeCopies(List<TrialSummary> trials) {
     Comparator<AttemptSummary> byEvidence =
         Comparator.comparing((AttemptSummary attempt) -> attempt.counts() != null)
-            .thenComparing(AttemptSummary::hasMissingAck)
-            .thenComparing(AttemptSummary::isUnresolved);
+            .thenComparing(AttemptRules::hasMissingAck)
+            .thenComparing(AttemptRules::isUnresolved);
     List<TrialSummary> merged = new ArrayList<>();
     for (List<TrialSummary> copies :
-        groupBy(trials, trial -> List.of(trial.campaignId(), trial.trialId())).values()) {
+        Lists.groupBy(trials, trial -> List.of(trial.campaignId(), trial.trialId())).values()) {
       Map<String, AttemptSummary> attemptsById = new LinkedHashMap<>();
       for (AttemptSummary attempt : TrialSummary.listAttempts(copies)) {
         String id = Objects.requireNonNullElse(attempt.attemptId(), attempt.directory());
@@ -71,17 +68,20 @@ public final class Pooling {
    */
   public static List<ProfileSummary> groupProfiles(
       List<TrialSummary> trials, Function<String, String> sharedSettings) {
-    Function<TrialSummary, PlanKey> toPlan =
+    Function<TrialSummary, List<?>> toPlan =
         trial ->
-            new PlanKey(
+            List.of(
                 trial.profile(),
                 trial.expectation(),
                 trial.buildVersion(),
                 sharedSettings.apply(trial.settingsDigest()));
     List<Variant> variants =
-        groupBy(trials, toPlan).values().stream().flatMap(Pooling::splitByEnvironment).toList();
+        Lists.groupBy(trials, toPlan).values().stream()
+            .flatMap(Pooling::splitByEnvironment)
+            .toList();
     List<ProfileSummary> profiles = new ArrayList<>();
-    for (List<Variant> sameName : groupBy(variants, Variant::getName).values()) {
+    for (List<Variant> sameName :
+        Lists.groupBy(variants, variant -> variant.trials().get(0).profile()).values()) {
       for (int index = 0; index < sameName.size(); index++) {
         profiles.add(createProfile(sameName.get(index), sameName.size() == 1 ? null : index + 1));
       }
@@ -95,15 +95,12 @@ public final class Pooling {
     Environment planDefault =
         findEnvironment(planned)
             .orElse(new Environment(planned.get(0).buildVersion(), null, null, null));
-    for (List<TrialSummary> campaign : groupBy(planned, TrialSummary::campaignId).values()) {
+    for (List<TrialSummary> campaign : Lists.groupBy(planned, TrialSummary::campaignId).values()) {
       Environment campaignDefault = findEnvironment(campaign).orElse(planDefault);
       for (TrialSummary trial : campaign) {
         Environment trialDefault = findEnvironment(List.of(trial)).orElse(campaignDefault);
-        splitTrial(
-            trial,
-            trialDefault,
-            attempt -> findEnvironment(trial, attempt).orElse(trialDefault),
-            groups);
+        trial.addToGroups(
+            groups, trialDefault, attempt -> findEnvironment(trial, attempt).orElse(trialDefault));
       }
     }
     return groups.entrySet().stream()
@@ -125,98 +122,42 @@ public final class Pooling {
     String digest = attempt.settingsDigest();
     String unplannedSettings = trial.settingsDigest().equals(digest) ? null : digest;
     boolean unknown = servers != null && !servers.listUnknownSettings().isEmpty();
+    String campaignId = unknown ? trial.campaignId() : null;
     return Optional.of(
-        new Environment(
-            attempt.buildVersion(),
-            servers,
-            unplannedSettings,
-            unknown ? trial.campaignId() : null));
+        new Environment(attempt.buildVersion(), servers, unplannedSettings, campaignId));
   }
 
   /** Every fault that the variant's campaigns planned has a row, even if it has no attempt. */
   private static ProfileSummary createProfile(Variant variant, @Nullable Integer number) {
     List<TrialSummary> trials = variant.trials();
-    Set<String> campaignIds = listCampaignIds(trials);
-    Map<RowKey, List<TrialSummary>> groups = new LinkedHashMap<>();
+    Set<String> campaignIds = TrialSummary.listCampaignIds(trials);
+    Map<RowRules.Key, List<TrialSummary>> groups = new LinkedHashMap<>();
     variant.planned().stream()
         .filter(trial -> campaignIds.contains(trial.campaignId()))
-        .forEach(trial -> groups.putIfAbsent(createRowKey(trial, false), new ArrayList<>()));
+        .forEach(trial -> groups.putIfAbsent(createKey(trial, false), new ArrayList<>()));
     for (TrialSummary trial : trials) {
-      RowKey plannedKey = createRowKey(trial, false);
-      splitTrial(
-          trial, plannedKey, attempt -> createRowKey(trial, attempt.hasUnplannedLoss()), groups);
+      trial.addToGroups(
+          groups,
+          createKey(trial, false),
+          attempt -> createKey(trial, AttemptRules.hasUnplannedLoss(attempt)));
     }
+    TrialSummary first = trials.get(0);
+    String build = variant.environment().buildVersion();
     List<CampaignRow> rows = new ArrayList<>();
-    groups.forEach((key, rowTrials) -> rows.add(createRow(variant, number, key, rowTrials)));
+    groups.forEach((key, group) -> rows.add(RowRules.createRow(first, number, build, key, group)));
     return new ProfileSummary(
-        variant.getName(),
+        first.profile(),
         number,
-        trials.get(0).expectation(),
-        variant.environment().buildVersion(),
+        first.expectation(),
+        build,
         variant.environment().servers(),
         trials,
-        CampaignTotals.of(trials),
+        RowRules.sumTrials(trials),
         rows,
         CampaignRules.checkProfile(trials));
   }
 
-  private static RowKey createRowKey(TrialSummary trial, boolean unplanned) {
-    return new RowKey(trial.fault(), trial.settingsDigest(), unplanned);
-  }
-
-  private static CampaignRow createRow(
-      Variant variant, @Nullable Integer number, RowKey key, List<TrialSummary> trials) {
-    CampaignTotals totals = CampaignTotals.of(trials);
-    List<AttemptSummary> attempts = TrialSummary.listAttempts(trials);
-    Set<Long> seeds =
-        attempts.stream()
-            .filter(attempt -> attempt.verdict().isConclusive())
-            .map(attempt -> attempt.evidence().seed())
-            .collect(Collectors.toSet());
-    int unresolved = totals.unresolvedAttempts();
-    return new CampaignRow(
-        variant.getName(),
-        number,
-        key.fault(),
-        variant.trials().get(0).expectation(),
-        key.settingsDigest(),
-        variant.environment().buildVersion(),
-        key.unplanned(),
-        totals,
-        totals.counts() == null ? null : totals.counts().computeLossBounds(),
-        attempts.stream()
-            .map(AttemptSummary::worstWindow)
-            .filter(Objects::nonNull)
-            .min(WindowSummary.WORST_FIRST)
-            .orElse(null),
-        totals.countConclusive() == 0 || key.unplanned()
-            ? null
-            : ConfidenceBound.computeUpperBound(
-                totals.countWithLoss() + unresolved, totals.countConclusive() + unresolved),
-        totals.countConclusive() - seeds.size());
-  }
-
-  /** Adds {@code trial} to the group of each of its attempts, with only that group's attempts. */
-  private static <K> void splitTrial(
-      TrialSummary trial,
-      K keyWithoutAttempts,
-      Function<AttemptSummary, K> classifier,
-      Map<K, List<TrialSummary>> groups) {
-    Map<K, List<AttemptSummary>> parts =
-        trial.attempts().isEmpty()
-            ? Map.of(keyWithoutAttempts, List.of())
-            : groupBy(trial.attempts(), classifier);
-    parts.forEach(
-        (key, part) ->
-            groups.computeIfAbsent(key, absent -> new ArrayList<>()).add(trial.withAttempts(part)));
-  }
-
-  static Set<String> listCampaignIds(List<TrialSummary> trials) {
-    return trials.stream().map(TrialSummary::campaignId).collect(Collectors.toSet());
-  }
-
-  private static <T, K> Map<K, List<T>> groupBy(List<T> elements, Function<T, K> classifier) {
-    return elements.stream()
-        .collect(Collectors.groupingBy(classifier, LinkedHashMap::new, Collectors.toList()));
+  private static RowRules.Key createKey(TrialSummary trial, boolean unplanned) {
+    return new RowRules.Key(trial.fault(), trial.settingsDigest(), unplanned);
   }
 }

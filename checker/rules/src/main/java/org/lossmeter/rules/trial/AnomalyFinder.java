@@ -1,75 +1,93 @@
 package org.lossmeter.rules.trial;
 
-import java.util.Comparator;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Stream;
-import org.lossmeter.recording.IdentityRange;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Outcome;
-import org.lossmeter.recording.Outcomes;
+import org.lossmeter.recording.ReadRows;
 import org.lossmeter.recording.Recording;
-import org.lossmeter.recording.RowScan;
+import org.lossmeter.result.Anomaly;
+import org.lossmeter.result.Anomaly.Kind;
+import org.lossmeter.result.Deficiency;
+import org.lossmeter.result.Reasons;
+import org.lossmeter.result.WriteClass;
 
-/** Compares the new primary's state and log with each other and with the ledger. */
+/** Compares the reads with each other and with the ledger. */
 public final class AnomalyFinder {
-  private AnomalyFinder() {}
+  private final Map<Kind, IdentitySet> identities = new EnumMap<>(Kind.class);
+  private final List<ReadRows> allRows;
+  private final Map<Kind, long[]> countsByRound = new EnumMap<>(Kind.class);
+  final List<Anomaly> anomalies;
 
-  /** Returns one anomaly for each kind that occurs, in the order of {@link Anomaly.Kind}. */
-  public static List<Anomaly> findAnomalies(Recording recording) {
-    return Stream.concat(
-            findIdentities(recording).entrySet().stream()
-                .map(entry -> createAnomaly(entry.getKey(), entry.getValue())),
-            Stream.of(collectCorruptRows(recording.state(), recording.log())))
-        .filter(anomaly -> anomaly.count() > 0)
-        .sorted(Comparator.comparing(Anomaly::kind))
-        .toList();
-  }
-
-  /** Returns a new map of the identities of each kind but {@link Anomaly.Kind#CORRUPT}. */
-  public static Map<Anomaly.Kind, IdentitySet> findIdentities(Recording recording) {
-    Outcomes outcomes = recording.outcomes();
+  public AnomalyFinder(Rounds rounds, Classification classes) {
+    Recording recording = rounds.recording;
     IdentitySet state = recording.state().valid();
     IdentitySet log = recording.log().valid();
+    ReadRows finalRows = new ReadRows(recording.state(), recording.log());
+    allRows = Stream.concat(recording.reads().values().stream(), Stream.of(finalRows)).toList();
+    IdentitySet anyState = unionRows(rows -> rows.state().valid());
+    IdentitySet anyRow = anyState.union(unionRows(rows -> rows.log().valid()));
     // A commit that waits for a replica is logged, but neither visible nor answered.
     // Format 1 read after a replicated barrier write, when no commit could still be waiting.
     IdentitySet waiting =
         recording.trial().hasFormat1()
             ? new IdentitySet()
-            : outcomes.getIdentities(Outcome.UNANSWERED);
-    Map<Anomaly.Kind, IdentitySet> identities = new EnumMap<>(Anomaly.Kind.class);
-    identities.put(Anomaly.Kind.LOG_ONLY, log.subtract(state).subtract(waiting));
+            : classes.getIdentities(Outcome.UNANSWERED);
+    identities.put(
+        Kind.LOG_ONLY, log.subtract(state).union(classes.getLogOnly()).subtract(waiting));
     if (recording.trial().hasCompleteLog()) {
-      identities.put(Anomaly.Kind.STATE_ONLY, state.subtract(log));
+      identities.put(Kind.STATE_ONLY, state.subtract(log));
     }
     identities.put(
-        Anomaly.Kind.DUPLICATE, recording.state().duplicates().union(recording.log().duplicates()));
-    identities.put(Anomaly.Kind.UNEXPECTED, state.union(log).subtract(outcomes.getIssued()));
+        Kind.DUPLICATE,
+        unionRows(rows -> rows.state().duplicates().union(rows.log().duplicates())));
+    identities.put(Kind.UNEXPECTED, anyRow.subtract(recording.outcomes().getIssued()));
     identities.put(
-        Anomaly.Kind.REJECTED_PRESENT, state.intersect(outcomes.getIdentities(Outcome.REJECTED)));
-    return identities;
+        Kind.REJECTED_PRESENT, anyState.intersect(classes.getIdentities(Outcome.REJECTED)));
+
+    IdentitySet missing = new IdentitySet();
+    IdentitySet returned = new IdentitySet();
+    IdentitySet found = new IdentitySet();
+    IdentitySet disappeared = new IdentitySet();
+    for (Rounds.Read read : rounds.reads) {
+      IdentitySet readState = read.rows().state().valid();
+      IdentitySet absent = read.covered().subtract(readState);
+      returned.addRanges(missing.intersect(readState));
+      disappeared.addRanges(found.intersect(absent));
+      missing.addRanges(absent.subtract(read.rows().log().valid()));
+      if (read.settled()) {
+        found.addRanges(read.covered().intersect(readState));
+      }
+    }
+    identities.put(
+        Kind.REAPPEARED, returned.union(state).intersect(classes.getIdentities(WriteClass.LOST)));
+    identities.put(Kind.DISAPPEARED, disappeared.union(found.subtract(state)));
+    identities.forEach((kind, set) -> countsByRound.put(kind, rounds.countByRound(set).toArray()));
+    anomalies = Anomaly.listAnomalies(identities, allRows);
   }
 
-  private static Anomaly createAnomaly(Anomaly.Kind kind, IdentitySet identities) {
-    List<IdentityRange> listed =
-        identities.streamRanges().limit(TrialResult.MAX_LISTED_RANGES).toList();
-    long omittedRangeCount = identities.getRangeCount() - listed.size();
-    return new Anomaly(
-        kind,
-        identities.getCardinality(),
-        listed,
-        omittedRangeCount == 0 ? null : omittedRangeCount);
+  /** Returns a new map of the identities of each kind but {@link Kind#CORRUPT}. */
+  public Map<Kind, IdentitySet> getIdentities() {
+    return new EnumMap<>(identities);
   }
 
-  private static Anomaly collectCorruptRows(RowScan state, RowScan log) {
-    List<IdentityRange> identities =
-        Stream.concat(state.corruptRows().stream(), log.corruptRows().stream())
-            .sorted()
-            .map(row -> new IdentityRange(row.clientId(), row.sequence(), row.sequence()))
-            .distinct()
-            .toList();
-    return new Anomaly(
-        Anomaly.Kind.CORRUPT, state.corruptRowCount() + log.corruptRowCount(), identities, null);
+  /** A corrupt row may be of any round, and a write may have disappeared in any later round. */
+  void checkRound(int number, Reasons reasons) {
+    for (Anomaly anomaly : anomalies) {
+      long[] counts = countsByRound.get(anomaly.kind());
+      int from = anomaly.kind() == Kind.DISAPPEARED ? 0 : number - 1;
+      long count = counts == null ? anomaly.count() : Arrays.stream(counts, from, number).sum();
+      if (count > 0) {
+        reasons.add(Deficiency.ANOMALY, count, anomaly.kind().getLabel());
+      }
+    }
+  }
+
+  private IdentitySet unionRows(Function<ReadRows, IdentitySet> selector) {
+    return IdentitySet.unionAll(allRows.stream().map(selector).toList());
   }
 }

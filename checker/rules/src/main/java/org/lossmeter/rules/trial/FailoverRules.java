@@ -4,126 +4,88 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Collectors;
 import org.lossmeter.common.Durations;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Marker;
-import org.lossmeter.recording.Outcome;
-import org.lossmeter.recording.RangeSet;
-import org.lossmeter.recording.Reason;
-import org.lossmeter.recording.Recording;
-import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.ReadObservation;
 import org.lossmeter.recording.observation.RoleObservation;
-import org.lossmeter.recording.observation.RoundObservation;
+import org.lossmeter.result.Deficiency;
+import org.lossmeter.result.Reasons;
 
 /** Decides whether the node that a round read is the settled result of a failover. */
-public final class FailoverRules {
-  private FailoverRules() {}
+record FailoverRules(RoundEvidence round, RoleHistory history, Reasons reasons) {
 
-  /** Returns whether the round read the node that was primary at its reference step. */
-  public static boolean isRecovery(RoundObservation round, RoleHistory history) {
-    ReadObservation read = round.read();
-    return read != null
-        && findOldPrimary(round, history)
-            .filter(primary -> primary.node().equals(read.node()))
-            .isPresent();
-  }
-
-  /** A promotion that preceded the reference step is no reaction to it. */
-  static Optional<RoleObservation> findOldPrimary(RoundObservation round, RoleHistory history) {
-    return round.steps().stream()
-        .filter(step -> step.name().equals(Marker.REFERENCE_STEP))
-        .findFirst()
-        .or(round::findFirstInjection)
-        .flatMap(step -> history.findLastPrimary(step.startMillis()));
-  }
-
-  static boolean hasAcknowledgedAfterPromotion(RoundObservation round, String node) {
-    LoadObservation promotion = round.promotion();
-    LoadObservation end = round.end();
-    return promotion != null
-        && end != null
-        && end.countAcknowledgedBy(node) > promotion.countAcknowledgedBy(node);
-  }
-
-  static void checkFailover(
-      Recording recording,
-      RoundObservation round,
-      long faultMillis,
-      RoleHistory history,
-      Map<Reason, String> reasons) {
-    ReadObservation read = round.read();
+  void checkFailover(long faultMillis) {
+    ReadObservation read = round.observed().read();
     if (read == null) {
-      reasons.put(Reason.UNREAD_PRIMARY, "no read followed the fault");
+      reasons.add(Deficiency.NO_READ);
       return;
     }
-    JsonNode settings = recording.trial().settings();
-    if (isRecovery(round, history) && settings.at("/fault/requires_failover").asBoolean(true)) {
-      reasons.put(
-          Reason.NO_FAILOVER, "no other node took over: " + read.node() + " is still primary");
-    } else if (!hasAcknowledgedAfterPromotion(round, read.node())
-        || !recording
-            .outcomes()
-            .getIdentitiesByNode(Outcome.ACKNOWLEDGED)
-            .containsKey(read.node())) {
-      reasons.put(Reason.NO_FAILOVER, read.node() + " was promoted but acknowledged no write");
-    } else if (isRecovery(round, history) && !hasAckAfterLastMarker(recording, read.node())) {
-      reasons.put(
-          Reason.NO_FAILOVER, read.node() + " acknowledged no write that was sent after the fault");
-    }
+    JsonNode settings = round.rounds().recording.trial().settings();
+    checkPromotion(read.node(), settings.at("/fault/requires_failover").asBoolean(true));
     String settleTime = settings.at("/failover/settle_time").textValue();
-    Long effectsEndMillis = round.effectsEndMillis();
-    if (settleTime == null
-        || effectsEndMillis == null
-        || !hasSettled(history, read, effectsEndMillis, Durations.parse(settleTime).toMillis())) {
-      reasons.put(
-          Reason.NOT_SETTLED,
-          read.node()
-              + " was not the only primary, with no election, from failover.settle_time before the read to its end");
+    if (settleTime == null || !hasSettled(read, Durations.parse(settleTime).toMillis())) {
+      reasons.add(Deficiency.UNSETTLED, read.node());
     }
-    List<String> succession = history.listSuccession(faultMillis, read.endMillis());
-    if (Set.copyOf(succession).size() < succession.size()) {
-      reasons.put(
-          Reason.UNREAD_PRIMARY,
-          "a former primary returned before its successor was read; the primaries were "
-              + String.join(", ", succession));
-    } else if (history.mayHidePrimary(
-        faultMillis,
-        read.endMillis(),
-        Durations.parse(settings.at("/failover/detection_timeout").asText("0")).toMillis())) {
-      reasons.put(
-          Reason.UNREAD_PRIMARY,
-          "another primary may have come and gone while no controller observed the cluster");
+    checkReads(read, history.listSuccession(faultMillis, read.endMillis()));
+    String timeout = settings.at("/failover/detection_timeout").asText("0");
+    if (history.mayHidePrimary(
+        faultMillis, read.endMillis(), Durations.parse(timeout).toMillis())) {
+      reasons.add(Deficiency.HIDDEN_PRIMARY);
     }
   }
 
-  /** A late ack of a write from before the fault does not show that {@code node} recovered. */
-  private static boolean hasAckAfterLastMarker(Recording recording, String node) {
-    IdentitySet acknowledged =
-        recording
-            .outcomes()
-            .getIdentitiesByNode(Outcome.ACKNOWLEDGED)
-            .getOrDefault(node, new IdentitySet());
+  private void checkPromotion(String node, boolean requiresFailover) {
+    boolean recovery =
+        history.findOldPrimary(round.observed()).stream().anyMatch(old -> old.node().equals(node));
+    if (recovery && requiresFailover) {
+      reasons.add(Deficiency.SAME_PRIMARY, node);
+    } else if (round.observed().countAcksAfterPromotion(node) <= 0
+        || round.getAcks(node).isEmpty()) {
+      reasons.add(Deficiency.NO_ACK_AFTER_PROMOTION, node);
+    } else if (recovery && !hasAckAfterLastMarker(round.getAcks(node))) {
+      reasons.add(Deficiency.NO_ACK_AFTER_RECOVERY, node);
+    }
+  }
+
+  /** A late ack of a write from before the fault does not show that its node recovered. */
+  private boolean hasAckAfterLastMarker(IdentitySet acks) {
     Map<Integer, Long> lastMarkers =
-        recording.markers().stream()
-            .filter(marker -> !marker.step().equals(Marker.WINDOW_STEP))
+        round.observed().steps().stream()
+            .flatMap(step -> round.getMarkers(step.name()).values().stream())
             .collect(Collectors.toMap(Marker::clientId, Marker::after, Math::max));
     return lastMarkers.entrySet().stream()
-        .anyMatch(
-            marker ->
-                acknowledged
-                    .getRanges(marker.getKey())
-                    .overlaps(marker.getValue() + 1, RangeSet.MAX_VALUE));
+        .anyMatch(marker -> acks.getRanges(marker.getKey()).getMaximum() > marker.getValue());
   }
 
-  private static boolean hasSettled(
-      RoleHistory history, ReadObservation read, long effectsEndMillis, long settleMillis) {
+  private boolean hasSettled(ReadObservation read, long settleMillis) {
+    Long fromMillis = round.observed().effectsEndMillis();
+    if (fromMillis == null) {
+      return false;
+    }
     Optional<RoleObservation> settled =
-        history.findSettledPrimary(effectsEndMillis, read.startMillis(), settleMillis);
+        history.findSettledPrimary(fromMillis, read.startMillis(), settleMillis);
     return settled.filter(primary -> primary.node().equals(read.node())).isPresent()
-        && settled.equals(
-            history.findSettledPrimary(effectsEndMillis, read.endMillis(), settleMillis));
+        && settled.equals(history.findSettledPrimary(fromMillis, read.endMillis(), settleMillis));
+  }
+
+  /** The last primary needs a read, and so does each one after which a former primary returned. */
+  private void checkReads(ReadObservation last, List<String> succession) {
+    List<Rounds.Read> reads =
+        round.rounds().reads.stream().filter(read -> read.round() == round.number()).toList();
+    boolean finalRead =
+        last.name() == null && round.number() == round.rounds().observations.rounds().size();
+    if (!finalRead && reads.stream().noneMatch(Rounds.Read::settled)) {
+      reasons.add(Deficiency.NO_READ);
+    }
+    List<Integer> readIndexes = reads.stream().map(Rounds.Read::successionIndex).toList();
+    for (int index = 0; index < succession.size(); index++) {
+      List<String> later = succession.subList(index + 1, succession.size());
+      if (!readIndexes.contains(index)
+          && succession.stream().limit(index).anyMatch(later::contains)) {
+        reasons.add(Deficiency.UNREAD_SUCCESSOR, String.join(", ", succession));
+      }
+    }
   }
 }

@@ -2,57 +2,21 @@ package org.lossmeter.rules.trial;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
-import org.lossmeter.recording.FaultEvidence;
-import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.StepEvidence;
-import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.recording.observation.StepObservation;
 
-/** Decides whether each fault step affected everything that it was aimed at. */
-final class StepRules {
-  private static final String MANAGER = "failover-manager";
-
-  private final RoleHistory history;
-  private final List<StepObservation> steps;
-
-  StepRules(RoleHistory history, List<StepObservation> steps) {
-    this.history = history;
-    this.steps = steps;
-  }
-
-  static void checkFault(@Nullable FaultEvidence fault, Map<Reason, String> reasons) {
-    if (fault == null) {
-      reasons.put(Reason.FAULT_MISSED, "the recording has no fault evidence");
-      return;
-    }
-    List<String> missedSteps =
-        fault.steps().stream()
-            .filter(step -> !step.effective())
-            .map(step -> "step '" + step.step() + "' had no effect (" + step.detail() + ")")
-            .toList();
-    if (fault.steps().isEmpty()) {
-      reasons.put(Reason.FAULT_MISSED, "no fault step was injected");
-    } else if (!missedSteps.isEmpty()) {
-      reasons.put(Reason.FAULT_MISSED, String.join("; ", missedSteps));
-    }
-    if (!fault.completed()) {
-      reasons.put(Reason.FAULT_INTERRUPTED, "the fault did not reach its last step");
-    }
-    if (!fault.unplannedDatabaseFaults().isEmpty()) {
-      reasons.put(
-          Reason.UNPLANNED_DATABASE_FAULT, String.join("; ", fault.unplannedDatabaseFaults()));
-    }
-  }
-
+/**
+ * Decides whether each step affected everything that it was aimed at.
+ *
+ * @param endMillis the time after which no change is credited to {@code steps}
+ */
+public record StepRules(RoleHistory history, List<StepObservation> steps, long endMillis) {
   static boolean isWorker(String process) {
     return process.startsWith("worker-");
   }
 
-  List<StepEvidence> assessSteps() {
+  public List<StepEvidence> assessSteps() {
     return steps.stream()
         .filter(step -> step.status() != StepObservation.Status.SKIPPED)
         .map(this::assessStep)
@@ -61,48 +25,68 @@ final class StepRules {
 
   private StepEvidence assessStep(StepObservation step) {
     if (step.status() != StepObservation.Status.APPLIED) {
-      return createEvidence(step, false, step.detail());
+      return StepEvidence.of(step, false, step.detail());
     }
     return switch (step.action()) {
-      case "wait", "heal" -> createEvidence(step, true, step.detail());
-      case "switchover" -> assessSwitchover(step);
-      case "external" ->
-          assessTargets(
-              step, "targets with an observed change", target -> hasChanged(step, target) ? 1 : 0);
-      case "load-burst" ->
-          createEvidence(step, "extra writes offered", countEffect(step, "clients"), List.of());
-      case "link-stall", "link-delay", "link-limit" -> assessLinks(step, "bytes held");
-      case "link-reset" -> assessLinks(step, "connections reset");
-      case "disk-stall", "disk-delay", "disk-full" ->
-          assessTargets(step, "disk operations affected", target -> countEffect(step, target));
-      case "apply-stall" ->
-          assessTargets(
-              step, "nodes with an unapplied backlog", target -> countEffect(step, target));
-      default -> assessTargets(step, "processes affected", target -> countEffect(step, target));
+      case "wait", "heal" -> StepEvidence.of(step, true, step.detail());
+      case "switchover" -> assessCount(step, countPromotions(step), List.of());
+      case "load-burst" -> assessCount(step, step.countEffects("clients"), List.of());
+      case "external" -> assessTargets(step, target -> hasChanged(step, target) ? 1 : 0);
+      case "link-stall", "link-delay", "link-limit", "link-reset" -> assessLinks(step);
+      default -> assessTargets(step, step::countEffects);
     };
   }
 
-  private StepEvidence assessSwitchover(StepObservation step) {
-    int promotionCount = history.listPromotions(step.startMillis(), findNextStart(step)).size();
-    return createEvidence(step, "promotions", promotionCount, List.of());
+  private static StepEvidence assessCount(StepObservation step, long count, List<String> missed) {
+    return StepEvidence.of(step, count > 0 && missed.isEmpty(), count, missed);
   }
 
-  private static StepEvidence assessTargets(
-      StepObservation step, String unit, ToLongFunction<String> countByTarget) {
-    return createEvidence(
-        step,
-        unit,
-        step.targets().stream().mapToLong(countByTarget).sum(),
-        step.targets().stream().filter(target -> countByTarget.applyAsLong(target) <= 0).toList());
+  private static StepEvidence assessTargets(StepObservation step, ToLongFunction<String> effects) {
+    List<String> missed =
+        step.targets().stream().filter(target -> effects.applyAsLong(target) <= 0).toList();
+    return assessCount(step, step.targets().stream().mapToLong(effects).sum(), missed);
+  }
+
+  /**
+   * Every link that carries traffic needs a connection under the step's rule, between processes
+   * that ran. One direction of it may be idle, but each of its targets needs some affected traffic.
+   */
+  private StepEvidence assessLinks(StepObservation step) {
+    List<String> missed = new ArrayList<>();
+    for (String target : step.targets()) {
+      List<String> requiredPeers =
+          step.peers().stream()
+              .filter(peer -> sendsTo(step, target, peer) || sendsTo(step, peer, target))
+              .toList();
+      if (step.countTraffic(target) <= 0 && !requiredPeers.isEmpty()) {
+        missed.add(target);
+        continue;
+      }
+      for (String peer : requiredPeers) {
+        if (!step.hasConnection(target, peer) || step.wasDown(target) || step.wasDown(peer)) {
+          missed.add("the link between " + target + " and " + peer);
+        }
+      }
+    }
+    return assessCount(step, step.targets().stream().mapToLong(step::countTraffic).sum(), missed);
+  }
+
+  /** Workers and replicas talk to the primary, and a failover manager to every node. */
+  private boolean sendsTo(StepObservation step, String process, String node) {
+    return process.startsWith("failover-manager")
+        ? history.listNodes().contains(node)
+        : isPrimary(step, node) && (isWorker(process) || history.listNodes().contains(process));
   }
 
   /** The target's state changed before the next step, or it was the primary and got a successor. */
   private boolean hasChanged(StepObservation step, String target) {
-    long untilMillis = findNextStart(step);
-    return countEffect(step, target) > 0
-        || history.hasChanged(target, step.startMillis(), untilMillis)
-        || (isPrimary(step, target)
-            && !history.listPromotions(step.startMillis(), untilMillis).isEmpty());
+    return step.countEffects(target) > 0
+        || history.hasChanged(target, step.startMillis(), findNextStart(step))
+        || (isPrimary(step, target) && countPromotions(step) > 0);
+  }
+
+  private int countPromotions(StepObservation step) {
+    return history.listPromotions(step.startMillis(), findNextStart(step)).size();
   }
 
   private long findNextStart(StepObservation step) {
@@ -111,76 +95,11 @@ final class StepRules {
         .filter(StepObservation::injectsFault)
         .mapToLong(StepObservation::startMillis)
         .findFirst()
-        .orElse(Long.MAX_VALUE);
-  }
-
-  /**
-   * Every link that carries traffic needs a connection under the step's rule, between processes
-   * that ran. One direction of it may be idle, but each of its targets needs some affected traffic.
-   */
-  private StepEvidence assessLinks(StepObservation step, String unit) {
-    List<String> missed = new ArrayList<>();
-    long total = 0;
-    for (String target : step.targets()) {
-      Map<String, Long> countByPeer =
-          step.effects().stream()
-              .filter(effect -> effect.target().equals(target) && effect.peer() != null)
-              .collect(Collectors.toMap(StepEffect::peer, StepEffect::count, Long::sum));
-      long count = countByPeer.values().stream().mapToLong(Long::longValue).sum();
-      List<String> requiredPeers =
-          step.peers().stream()
-              .filter(
-                  peer -> carriesTraffic(step, target, peer) || carriesTraffic(step, peer, target))
-              .toList();
-      if (count <= 0 && !requiredPeers.isEmpty()) {
-        missed.add(target);
-      } else {
-        requiredPeers.stream()
-            .filter(
-                peer ->
-                    !countByPeer.containsKey(peer) || wasDown(step, target) || wasDown(step, peer))
-            .forEach(peer -> missed.add("the link between " + target + " and " + peer));
-      }
-      total += count;
-    }
-    return createEvidence(step, unit, total, missed);
-  }
-
-  /** Workers and replicas talk to the primary, and the failover manager to every node. */
-  private boolean carriesTraffic(StepObservation step, String process, String node) {
-    return process.startsWith(MANAGER)
-        ? history.hasNode(node)
-        : isPrimary(step, node) && (isWorker(process) || history.hasNode(process));
+        .orElse(endMillis);
   }
 
   private boolean isPrimary(StepObservation step, String node) {
-    return history
-        .findLastPrimary(step.startMillis())
-        .filter(primary -> primary.node().equals(node))
-        .isPresent();
-  }
-
-  private static boolean wasDown(StepObservation step, String process) {
-    return step.effects().contains(StepEffect.ofProcess(process, 0));
-  }
-
-  private static long countEffect(StepObservation step, String target) {
-    return step.effects().stream()
-        .filter(effect -> effect.target().equals(target))
-        .mapToLong(StepEffect::count)
-        .sum();
-  }
-
-  private static StepEvidence createEvidence(
-      StepObservation step, String unit, long count, List<String> missed) {
-    return createEvidence(
-        step,
-        count > 0 && missed.isEmpty(),
-        unit + ": " + count + (missed.isEmpty() ? "" : ", none for " + String.join(", ", missed)));
-  }
-
-  private static StepEvidence createEvidence(
-      StepObservation step, boolean effective, String detail) {
-    return new StepEvidence(step.name(), step.action(), step.targets(), effective, detail);
+    return history.findLastPrimary(step.startMillis()).stream()
+        .anyMatch(primary -> primary.node().equals(node));
   }
 }

@@ -13,10 +13,10 @@ import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RowCollector;
 import org.lossmeter.recording.RowScan;
 import org.lossmeter.recording.RowSink;
-import org.lossmeter.rules.trial.LossWindow;
+import org.lossmeter.result.LossWindow;
+import org.lossmeter.result.TrialResult;
 import org.lossmeter.rules.trial.Reconciler;
 import org.lossmeter.rules.trial.RecordingBuilder;
-import org.lossmeter.rules.trial.TrialResult;
 
 /**
  * Times one scan of synthetic rows plus their reconciliation, and checks the lost set by identity.

@@ -7,6 +7,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.lossmeter.common.Json;
@@ -17,6 +20,7 @@ import org.lossmeter.recording.RangeSet;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RowScan;
+import org.lossmeter.recording.SealEvidence;
 import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.NodeRole;
@@ -24,8 +28,10 @@ import org.lossmeter.recording.observation.Observations;
 import org.lossmeter.recording.observation.ReadObservation;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.RoundObservation;
+import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.recording.observation.StepObservation;
+import org.lossmeter.result.TrialResult;
 
 /** Each test removes one piece of evidence from a failover that supports zero loss. */
 class EvidenceRulesTest {
@@ -36,6 +42,7 @@ class EvidenceRulesTest {
   private final List<RoleObservation> roles = new ArrayList<>();
   private final List<StepObservation> steps = new ArrayList<>();
   private final List<StepObservation> harnessSteps = new ArrayList<>();
+  private final List<ServerObservation> servers = new ArrayList<>();
   private long lastAckBeforeFault = 6_000;
   private long stalledCount;
   private long sentAtPromotion = 9_000;
@@ -46,6 +53,8 @@ class EvidenceRulesTest {
 
   @BeforeEach
   void observeFailover() {
+    Stream.of(OLD, NEW, OTHER)
+        .forEach(node -> servers.add(new ServerObservation(node, "1.0", new TreeMap<>())));
     observeRole(0, OLD, NodeRole.PRIMARY, 1);
     observeRole(0, NEW, NodeRole.REPLICA, 1);
     observeRole(0, OTHER, NodeRole.REPLICA, 1);
@@ -57,6 +66,12 @@ class EvidenceRulesTest {
   @Test
   void completeEvidenceGivesNoReason() {
     assertThat(findReasons()).isEmpty();
+  }
+
+  @Test
+  void everyServerMustHaveReportedItsSettings() {
+    servers.remove(2);
+    assertThat(findReasons()).containsOnlyKeys(Reason.UNPLANNED_DATABASE_FAULT);
   }
 
   @Test
@@ -248,24 +263,24 @@ class EvidenceRulesTest {
                     "fault",
                     Map.of("requires_failover", requiresFailover)));
     TrialRecord trial =
-        EvidenceSummaries.addObservations(
-            new TrialRecord(
-                TrialRecord.FORMAT_VERSION,
-                "test",
-                "a1",
-                Map.of(),
-                "custom",
-                1,
-                settings,
-                Map.of(),
-                null,
-                null,
-                null,
-                null,
-                null,
-                false),
+        new TrialRecord(
+            TrialRecord.FORMAT_VERSION,
+            "test",
+            "a1",
+            Map.of(),
+            "custom",
+            1,
+            settings,
+            Map.of(),
+            null,
+            new SealEvidence(1, List.of(), 2_000, 40),
+            null,
+            null,
+            null,
+            false,
+            null,
             new Observations(
-                roles, List.of(round), harnessSteps, List.of(), List.of(), List.of(), false, end));
+                roles, List.of(round), harnessSteps, List.of(), servers, servers, false, end));
     Outcomes outcomes = new Outcomes();
     outcomes.add(1, 1, lastAckBeforeFault, Outcome.ACKNOWLEDGED, OLD);
     outcomes.add(1, acksAfterFault.first(), acksAfterFault.last(), Outcome.ACKNOWLEDGED, readNode);
@@ -273,16 +288,17 @@ class EvidenceRulesTest {
         List.of(
             new Marker(1, Marker.WINDOW_STEP, 1_000, 1_000),
             new Marker(1, steps.get(0).name(), 6_000, 6_001));
-    Map<Reason, String> reasons = new TreeMap<>();
-    EvidenceRules.checkEvidence(
-        new Recording(
-            Json.fromBytes(Json.toBytes(trial), TrialRecord.class),
-            List.of(),
-            outcomes,
-            markers,
-            RowScan.empty(),
-            RowScan.empty()),
-        reasons);
-    return reasons;
+    TrialResult result =
+        Reconciler.reconcile(
+            new Recording(
+                Json.fromBytes(Json.toBytes(trial), TrialRecord.class),
+                List.of(),
+                outcomes,
+                markers,
+                RowScan.of(outcomes.getIssued()),
+                RowScan.empty()));
+    return IntStream.range(0, result.reasons().size())
+        .boxed()
+        .collect(Collectors.toMap(result.reasons()::get, result.reasonDetails()::get));
   }
 }

@@ -23,7 +23,13 @@ import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RowScan;
 import org.lossmeter.recording.TrialRecord;
-import org.lossmeter.rules.trial.LossWindow.LostRange;
+import org.lossmeter.result.Anomaly;
+import org.lossmeter.result.Counts;
+import org.lossmeter.result.LossWindow;
+import org.lossmeter.result.LossWindow.LostRange;
+import org.lossmeter.result.TrialResult;
+import org.lossmeter.result.Verdict;
+import org.lossmeter.result.WriteClass;
 
 class ReconcilerTest {
   private enum Location {
@@ -49,7 +55,7 @@ class ReconcilerTest {
     RecordingBuilder builder = new RecordingBuilder();
     List<ModelWrite> writes = generateWrites(new Random(seed), builder);
 
-    Classification classification = new Classification(builder.build());
+    Classification classification = new Classification(new Rounds(builder.build()));
     TrialResult result = builder.reconcile();
 
     for (ModelWrite write : writes) {
@@ -149,13 +155,15 @@ class ReconcilerTest {
         .containsExactly(
             new LossWindow(
                 1,
+                1,
                 9,
                 100L,
                 103L,
                 3L,
                 List.of(new LostRange(95, 100, -5L, 0L), new LostRange(102, 104, 2L, 4L)),
                 null),
-            new LossWindow(2, 2, null, null, null, List.of(new LostRange(1, 2, null, null)), null));
+            new LossWindow(
+                2, 1, 2, null, null, null, List.of(new LostRange(1, 2, null, null)), null));
   }
 
   @Test

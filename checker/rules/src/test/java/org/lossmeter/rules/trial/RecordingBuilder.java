@@ -24,6 +24,7 @@ import org.lossmeter.recording.SealEvidence;
 import org.lossmeter.recording.SealedStream;
 import org.lossmeter.recording.StepEvidence;
 import org.lossmeter.recording.TrialRecord;
+import org.lossmeter.result.TrialResult;
 
 /**
  * Builds recordings for tests. The default evidence is that of a complete failover under load, in
@@ -86,7 +87,9 @@ public final class RecordingBuilder {
             faultEvidence,
             failover,
             load,
-            logReadable);
+            logReadable,
+            null,
+            null);
     return new Recording(
         trial,
         events,

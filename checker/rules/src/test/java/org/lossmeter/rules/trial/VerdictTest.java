@@ -20,6 +20,8 @@ import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.SealEvidence;
 import org.lossmeter.recording.TrialRecord;
+import org.lossmeter.result.TrialResult;
+import org.lossmeter.result.Verdict;
 
 class VerdictTest {
   private record Defect(Reason reason, Consumer<RecordingBuilder> mutation) {}

@@ -68,7 +68,8 @@ final class TriggerWatch {
   void recordInjection(BoundStep bound, long startMillis) {
     FaultStep step = bound.step();
     if (step.action() == Action.RESTART) {
-      restartedNodes = bound.targets().stream().filter(monitor.getHistory()::hasNode).toList();
+      restartedNodes =
+          bound.targets().stream().filter(monitor.getHistory().listNodes()::contains).toList();
     } else if (step.canCauseFailure() && !hasRoleTrigger(step)) {
       originMillis = startMillis;
     }

@@ -72,7 +72,9 @@ public record AttemptInfo(
             /* faultEvidence= */ null,
             /* failover= */ null,
             /* load= */ null,
-            /* logReadable= */ false);
+            /* logReadable= */ false,
+            null,
+            null);
     Path directory = attemptDirectory.resolve(TrialFiles.RECORDING);
     FileUtils.deleteDirectory(directory.toFile());
     RecordingWriter.commit(

@@ -25,7 +25,7 @@ import org.lossmeter.recording.Reason;
 import org.lossmeter.report.TrialAnalyzer;
 import org.lossmeter.report.TrialFiles;
 import org.lossmeter.report.TrialReport;
-import org.lossmeter.rules.trial.TrialResult;
+import org.lossmeter.result.TrialResult;
 import org.lossmeter.settings.AttachedCluster;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.Role;

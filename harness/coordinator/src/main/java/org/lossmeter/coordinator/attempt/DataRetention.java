@@ -4,8 +4,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.lossmeter.recording.Reason;
-import org.lossmeter.rules.trial.TrialResult;
-import org.lossmeter.rules.trial.Verdict;
+import org.lossmeter.result.TrialResult;
+import org.lossmeter.result.Verdict;
 
 /**
  * Decides which attempts keep their database and ledger files. Each decision to keep is a file in

@@ -9,7 +9,7 @@ import java.util.TreeMap;
 import org.lossmeter.common.BuildInfo;
 import org.lossmeter.common.Json;
 import org.lossmeter.common.Sha256;
-import org.lossmeter.rules.campaign.Expectation;
+import org.lossmeter.result.Expectation;
 import org.lossmeter.settings.CampaignSettings;
 import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.PlannedTrial;

@@ -30,8 +30,8 @@ import org.lossmeter.report.AttemptReader;
 import org.lossmeter.report.TrialAnalyzer;
 import org.lossmeter.report.TrialFiles;
 import org.lossmeter.report.TrialReport;
-import org.lossmeter.rules.campaign.AttemptSummary;
-import org.lossmeter.rules.trial.TrialResult;
+import org.lossmeter.result.AttemptSummary;
+import org.lossmeter.result.TrialResult;
 
 /**
  * Reconciles the queue with the two places that outlive a coordinator: the output directory and the

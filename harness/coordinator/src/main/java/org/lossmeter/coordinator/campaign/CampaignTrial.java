@@ -3,7 +3,7 @@ package org.lossmeter.coordinator.campaign;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.coordinator.placement.ResourceModel;
-import org.lossmeter.rules.campaign.Expectation;
+import org.lossmeter.result.Expectation;
 import org.lossmeter.settings.TrialSettings;
 
 /**

@@ -5,7 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import org.lossmeter.recording.Reason;
-import org.lossmeter.rules.campaign.AttemptSummary;
+import org.lossmeter.result.AttemptSummary;
 
 /**
  * Chooses one rate for each profile with {@code load.rate: auto}: the first that an attempt

@@ -11,7 +11,8 @@ import org.lossmeter.coordinator.campaign.RunningAttempts.Completion;
 import org.lossmeter.report.CampaignFiles;
 import org.lossmeter.report.CampaignResult;
 import org.lossmeter.report.view.Phrases;
-import org.lossmeter.rules.campaign.AttemptSummary;
+import org.lossmeter.result.AttemptSummary;
+import org.lossmeter.rules.trial.VerdictRules;
 
 /** Keeps the terminal and the campaign's files current. Confined to the scheduler's thread. */
 final class ProgressPublisher {
@@ -40,7 +41,7 @@ final class ProgressPublisher {
       details.add(
           "%s lost of %s acknowledged"
               .formatted(
-                  Phrases.formatBounds(summary.counts().computeLossBounds()),
+                  Phrases.formatBounds(VerdictRules.computeLossBounds(summary.counts())),
                   Numbers.formatCount(summary.counts().countAcknowledged())));
     }
     details.addAll(summary.reasonDetails());

@@ -9,8 +9,9 @@ import org.lossmeter.coordinator.attempt.AttemptInfo;
 import org.lossmeter.recording.file.Manifest;
 import org.lossmeter.report.CampaignFiles;
 import org.lossmeter.report.TrialFiles;
-import org.lossmeter.rules.campaign.AttemptSummary;
-import org.lossmeter.rules.campaign.TrialSummary;
+import org.lossmeter.result.AttemptSummary;
+import org.lossmeter.result.TrialSummary;
+import org.lossmeter.rules.campaign.AttemptRules;
 
 /** Refuses to resume a campaign whose rerun of a trial would hide an earlier attempt's result. */
 final class ResumeCheck {
@@ -30,7 +31,9 @@ final class ResumeCheck {
     for (AttemptSummary attempt :
         TrialSummary.listAttempts(CampaignFiles.read(campaignDirectory).trials())) {
       Path directory = campaignDirectory.resolve(attempt.directory());
-      if ((attempt.hasMissingAck() || attempt.isUnresolved() || attempt.hasFailedCalibration())
+      if ((AttemptRules.hasMissingAck(attempt)
+              || AttemptRules.isUnresolved(attempt)
+              || attempt.hasFailedCalibration())
           && !fetchableDigests.contains(String.valueOf(attempt.recordingDigest()))
           && !(hasRecording(directory) && AttemptInfo.readFrom(directory).isPresent())) {
         throw createRefusal(

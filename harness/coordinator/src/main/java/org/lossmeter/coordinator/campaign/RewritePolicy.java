@@ -2,7 +2,8 @@ package org.lossmeter.coordinator.campaign;
 
 import java.util.HashSet;
 import java.util.Set;
-import org.lossmeter.rules.campaign.AttemptSummary;
+import org.lossmeter.result.AttemptSummary;
+import org.lossmeter.rules.campaign.AttemptRules;
 
 /**
  * Decides when {@code campaign.json} is rewritten. Its size grows with the number of trials, so a
@@ -30,8 +31,8 @@ final class RewritePolicy {
         knownOutcomes.add(
             new Outcome(
                 profile,
-                attempt.hasMissingAck(),
-                attempt.isUnresolved(),
+                AttemptRules.hasMissingAck(attempt),
+                AttemptRules.isUnresolved(attempt),
                 attempt.hasFailedCalibration()));
   }
 

@@ -22,9 +22,10 @@ import org.lossmeter.coordinator.attempt.ProgressText;
 import org.lossmeter.coordinator.placement.Placement;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.report.AttemptReader;
-import org.lossmeter.rules.campaign.AttemptSummary;
-import org.lossmeter.rules.campaign.Expectation;
-import org.lossmeter.rules.trial.TrialResult;
+import org.lossmeter.result.AttemptSummary;
+import org.lossmeter.result.Expectation;
+import org.lossmeter.result.TrialResult;
+import org.lossmeter.rules.campaign.AttemptRules;
 import org.lossmeter.settings.AttemptPlan;
 
 /**
@@ -35,7 +36,9 @@ final class RunningAttempts implements AutoCloseable {
   record Completion(AttemptKey key, AttemptSummary summary) {
     /** Returns whether the attempt shows the symptoms of overloaded machines. */
     boolean isDegraded() {
-      return summary.isDegradedBeforeFault() || summary.reasons().contains(Reason.UNDER_LOAD);
+      return AttemptRules.isDegradedBeforeFault(summary)
+          || (summary.reasons().contains(Reason.UNDER_LOAD)
+              && (summary.evidence().rounds().planned() == 1 || !AttemptRules.isComplete(summary)));
     }
   }
 

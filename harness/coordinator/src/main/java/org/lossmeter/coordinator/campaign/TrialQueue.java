@@ -15,7 +15,8 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.report.CampaignBuilder;
 import org.lossmeter.report.CampaignResult;
-import org.lossmeter.rules.campaign.AttemptSummary;
+import org.lossmeter.result.AttemptSummary;
+import org.lossmeter.rules.campaign.AttemptRules;
 
 /**
  * Derives which trials still need an attempt from the attempts that have started and finished. A
@@ -122,8 +123,8 @@ final class TrialQueue {
   private boolean needsAttempt(Collection<AttemptSummary> attempts) {
     long endedCount =
         attempts.stream().filter(attempt -> !attempt.evidence().interrupted()).count();
-    long degradedCount = attempts.stream().filter(AttemptSummary::isDegradedBeforeFault).count();
-    return attempts.stream().noneMatch(attempt -> attempt.verdict().isConclusive())
+    long degradedCount = attempts.stream().filter(AttemptRules::isDegradedBeforeFault).count();
+    return attempts.stream().noneMatch(AttemptRules::isComplete)
         && endedCount - Math.min(degradedCount, MAX_REQUEUE_COUNT) <= maxReruns;
   }
 

@@ -10,8 +10,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.lossmeter.common.Json;
 import org.lossmeter.recording.Reason;
-import org.lossmeter.rules.trial.TrialResult;
-import org.lossmeter.rules.trial.Verdict;
+import org.lossmeter.result.TrialResult;
+import org.lossmeter.result.Verdict;
 
 class DataRetentionTest {
   private static final TrialResult LOSS = createResult(Verdict.LOSS, List.of());

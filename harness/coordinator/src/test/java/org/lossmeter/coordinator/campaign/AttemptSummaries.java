@@ -1,10 +1,11 @@
 package org.lossmeter.coordinator.campaign;
 
 import java.util.List;
-import org.lossmeter.rules.campaign.AttemptEvidence;
-import org.lossmeter.rules.campaign.AttemptSummary;
-import org.lossmeter.rules.trial.Counts;
-import org.lossmeter.rules.trial.Verdict;
+import org.lossmeter.result.AttemptEvidence;
+import org.lossmeter.result.AttemptSummary;
+import org.lossmeter.result.Counts;
+import org.lossmeter.result.Verdict;
+import org.lossmeter.rules.trial.VerdictRules;
 
 /** Summaries of attempts that have no recording. */
 final class AttemptSummaries {
@@ -34,7 +35,7 @@ final class AttemptSummaries {
         List.of(),
         List.of("the attempt was interrupted by a signal"),
         counts,
-        counts == null ? null : counts.computeLossBounds(),
+        counts == null ? null : VerdictRules.computeLossBounds(counts),
         null,
         null,
         evidence);

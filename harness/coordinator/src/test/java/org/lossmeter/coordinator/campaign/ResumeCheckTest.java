@@ -12,7 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.report.CampaignFiles;
-import org.lossmeter.rules.trial.Verdict;
+import org.lossmeter.result.Verdict;
 
 class ResumeCheckTest {
   @TempDir Path directory;

@@ -3,17 +3,18 @@ package org.lossmeter.coordinator.campaign;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.lossmeter.rules.campaign.AttemptEvidence;
-import org.lossmeter.rules.trial.Verdict;
+import org.lossmeter.result.AttemptEvidence;
+import org.lossmeter.result.RoundTally;
+import org.lossmeter.result.Verdict;
 
 class TrialQueueTest {
   private static final String TRIAL_ID = "0001-a-pause";
   private static final AttemptEvidence INTERRUPTED =
-      new AttemptEvidence(false, 0, true, true, true, false, null, 0, 0, null);
+      new AttemptEvidence(false, 0, true, true, true, RoundTally.NONE, null, null, 0, 0, null);
   private static final AttemptEvidence DEGRADED =
-      new AttemptEvidence(false, 0, false, false, false, false, 9_000L, 0, 0, null);
+      new AttemptEvidence(false, 0, false, false, false, RoundTally.NONE, null, 9_000L, 0, 0, null);
   private static final AttemptEvidence SUSTAINED =
-      new AttemptEvidence(false, 0, true, false, false, false, 700L, 0, 0, null);
+      new AttemptEvidence(false, 0, true, false, false, RoundTally.NONE, null, 700L, 0, 0, null);
 
   private TrialQueue queue =
       new TrialQueue(

@@ -15,9 +15,10 @@ import org.apache.commons.csv.CSVRecord;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.ProbeCodec;
-import org.lossmeter.rules.campaign.CalibrationOutcome;
+import org.lossmeter.result.CalibrationOutcome;
+import org.lossmeter.result.WriteClass;
+import org.lossmeter.rules.campaign.AttemptRules;
 import org.lossmeter.rules.trial.Classification;
-import org.lossmeter.rules.trial.WriteClass;
 
 /** Compares a recording, identity by identity, with the database's lists of planted losses. */
 public final class CalibrationCheck {
@@ -53,7 +54,7 @@ public final class CalibrationCheck {
             .intersect(classification.getIdentities(WriteClass.INDETERMINATE))
             .subtract(classification.getIdentities(Outcome.REJECTED))
             .getCardinality();
-    return CalibrationOutcome.of(
+    return AttemptRules.assessCalibration(
         planted.getCardinality(),
         plantedLost,
         plantedIndeterminate,

@@ -12,8 +12,8 @@ import java.util.stream.Collectors;
 import org.lossmeter.report.CampaignResult;
 import org.lossmeter.report.view.Phrases;
 import org.lossmeter.report.view.ProfileView;
-import org.lossmeter.rules.campaign.CampaignRow;
-import org.lossmeter.rules.campaign.ServerSummary;
+import org.lossmeter.result.CampaignRow;
+import org.lossmeter.result.ServerSummary;
 
 /** Describes what differs between two campaigns: builds, settings, servers, rows and losses. */
 public final class CampaignChanges {

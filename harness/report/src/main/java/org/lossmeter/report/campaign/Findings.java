@@ -14,10 +14,11 @@ import org.lossmeter.recording.Reason;
 import org.lossmeter.report.Finding;
 import org.lossmeter.report.view.Phrases;
 import org.lossmeter.report.view.ProfileView;
-import org.lossmeter.rules.campaign.AttemptSummary;
-import org.lossmeter.rules.campaign.Objection;
-import org.lossmeter.rules.campaign.ProfileSummary;
-import org.lossmeter.rules.trial.Verdict;
+import org.lossmeter.result.AttemptSummary;
+import org.lossmeter.result.Objection;
+import org.lossmeter.result.ProfileSummary;
+import org.lossmeter.result.Verdict;
+import org.lossmeter.rules.campaign.AttemptRules;
 
 /** Words the objections to zero loss. */
 public final class Findings {
@@ -82,7 +83,7 @@ public final class Findings {
 
   private static Stream<String> describeUnresolved(ProfileSummary profile) {
     return profile.listAttempts().stream()
-        .filter(AttemptSummary::isUnresolved)
+        .filter(AttemptRules::isUnresolved)
         .collect(
             Collectors.groupingBy(AttemptSummary::reasons, LinkedHashMap::new, Collectors.toList()))
         .values()

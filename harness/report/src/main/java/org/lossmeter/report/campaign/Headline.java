@@ -6,8 +6,8 @@ import java.util.stream.Stream;
 import org.lossmeter.common.Numbers;
 import org.lossmeter.report.view.Phrases;
 import org.lossmeter.report.view.ProfileView;
-import org.lossmeter.rules.campaign.CampaignTotals;
-import org.lossmeter.rules.trial.Verdict;
+import org.lossmeter.result.CampaignTotals;
+import org.lossmeter.result.Verdict;
 
 /** The conclusion of a campaign, which names the database and settings that it is about. */
 public final class Headline {

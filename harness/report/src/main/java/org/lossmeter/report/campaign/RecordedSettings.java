@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 import org.lossmeter.common.Json;
 import org.lossmeter.common.Numbers;
 import org.lossmeter.common.Sha256;
-import org.lossmeter.rules.campaign.CampaignRow;
+import org.lossmeter.result.CampaignRow;
 
 /** Operations on settings as recorded in JSON, which also work for recordings of other builds. */
 public final class RecordedSettings {

@@ -5,10 +5,11 @@ import static org.lossmeter.common.Numbers.formatCount;
 import java.util.ArrayList;
 import java.util.List;
 import org.lossmeter.report.view.ProfileView;
-import org.lossmeter.rules.campaign.AttemptEvidence;
-import org.lossmeter.rules.campaign.AttemptSummary;
-import org.lossmeter.rules.campaign.CampaignRow;
-import org.lossmeter.rules.campaign.ProfileSummary;
+import org.lossmeter.result.AttemptEvidence;
+import org.lossmeter.result.AttemptSummary;
+import org.lossmeter.result.CampaignRow;
+import org.lossmeter.result.ProfileSummary;
+import org.lossmeter.rules.campaign.AttemptRules;
 
 /** Words the weaknesses of a profile's evidence that do not change the campaign's verdict. */
 public final class Warnings {
@@ -35,7 +36,7 @@ public final class Warnings {
     }
     List<AttemptEvidence> shortfalls =
         profile.listAttempts().stream()
-            .filter(attempt -> !attempt.isReplaceable())
+            .filter(attempt -> !AttemptRules.isReplaceable(attempt))
             .map(AttemptSummary::evidence)
             .filter(evidence -> evidence.unsentWrites() > 0)
             .toList();

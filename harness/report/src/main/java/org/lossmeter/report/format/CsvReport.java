@@ -11,10 +11,11 @@ import org.jspecify.annotations.Nullable;
 import org.lossmeter.report.CampaignReport;
 import org.lossmeter.report.view.Phrases;
 import org.lossmeter.report.view.ProfileView;
-import org.lossmeter.rules.campaign.Answer;
-import org.lossmeter.rules.campaign.CampaignRow;
-import org.lossmeter.rules.trial.Counts;
-import org.lossmeter.rules.trial.Verdict;
+import org.lossmeter.result.Answer;
+import org.lossmeter.result.CampaignRow;
+import org.lossmeter.result.Counts;
+import org.lossmeter.result.Verdict;
+import org.lossmeter.rules.trial.VerdictRules;
 
 /** A campaign's rows as CSV. A row without evidence has empty cells, not zeros. */
 public final class CsvReport {
@@ -56,7 +57,8 @@ public final class CsvReport {
         createCountColumn("issued", Counts::issued),
         createCountColumn("acknowledged", Counts::countAcknowledged),
         createCountColumn("lost", Counts::lost),
-        createCountColumn("loss_upper_bound", counts -> counts.computeLossBounds().upper()),
+        createCountColumn(
+            "loss_upper_bound", counts -> VerdictRules.computeLossBounds(counts).upper()),
         createCountColumn("unanswered_absent", Counts::unansweredAbsent),
         createCountColumn("rejected_absent", Counts::rejectedAbsent),
         createCountColumn("uncovered_absent", Counts::uncoveredAbsent),

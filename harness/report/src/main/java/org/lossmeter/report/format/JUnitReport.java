@@ -11,11 +11,11 @@ import org.lossmeter.report.CampaignResult;
 import org.lossmeter.report.view.CampaignTables;
 import org.lossmeter.report.view.Phrases;
 import org.lossmeter.report.view.ProfileView;
-import org.lossmeter.rules.campaign.Answer;
-import org.lossmeter.rules.campaign.AttemptSummary;
+import org.lossmeter.result.Answer;
+import org.lossmeter.result.AttemptSummary;
+import org.lossmeter.result.TrialSummary;
+import org.lossmeter.result.Verdict;
 import org.lossmeter.rules.campaign.CampaignRules;
-import org.lossmeter.rules.campaign.TrialSummary;
-import org.lossmeter.rules.trial.Verdict;
 
 /**
  * A campaign as JUnit XML: a test case for each profile's answer, one for the verdict, and one per

@@ -9,10 +9,11 @@ import java.util.Objects;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.report.CampaignResult;
 import org.lossmeter.report.TrialFiles;
-import org.lossmeter.rules.campaign.AttemptSummary;
+import org.lossmeter.result.AttemptSummary;
+import org.lossmeter.result.TrialSummary;
+import org.lossmeter.result.Verdict;
+import org.lossmeter.rules.campaign.AttemptRules;
 import org.lossmeter.rules.campaign.CampaignRules;
-import org.lossmeter.rules.campaign.TrialSummary;
-import org.lossmeter.rules.trial.Verdict;
 
 /** An attempt with the planned trial that it belongs to. */
 public record AttemptEntry(TrialSummary trial, AttemptSummary attempt) {
@@ -21,7 +22,7 @@ public record AttemptEntry(TrialSummary trial, AttemptSummary attempt) {
       Comparator.comparingLong((AttemptSummary attempt) -> getBounds(attempt).lower())
           .thenComparingLong(attempt -> getBounds(attempt).upper())
           .reversed()
-          .thenComparing(AttemptSummary::isReplaceable)
+          .thenComparing(AttemptRules::isReplaceable)
           .thenComparing(AttemptSummary::verdict);
 
   /** Returns all attempts, with those that need investigation first and in plan order otherwise. */

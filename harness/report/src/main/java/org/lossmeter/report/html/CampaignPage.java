@@ -9,12 +9,13 @@ import org.lossmeter.report.CampaignInfo;
 import org.lossmeter.report.CampaignReport;
 import org.lossmeter.report.view.Phrases;
 import org.lossmeter.report.view.ProfileView;
-import org.lossmeter.rules.campaign.Answer;
-import org.lossmeter.rules.campaign.AttemptSummary;
-import org.lossmeter.rules.campaign.CampaignRow;
-import org.lossmeter.rules.campaign.CampaignTotals;
-import org.lossmeter.rules.campaign.Expectation;
-import org.lossmeter.rules.trial.Verdict;
+import org.lossmeter.result.Answer;
+import org.lossmeter.result.AttemptSummary;
+import org.lossmeter.result.CampaignRow;
+import org.lossmeter.result.CampaignTotals;
+import org.lossmeter.result.Expectation;
+import org.lossmeter.result.Verdict;
+import org.lossmeter.rules.campaign.AttemptRules;
 
 /**
  * The template model of a campaign report. Only the answer yes has the green style.
@@ -67,14 +68,17 @@ public record CampaignPage(
         view.getProfile().trials().stream()
             .filter(trial -> trial.settingsDigest().equals(row.settingsDigest()))
             .flatMap(trial -> trial.attempts().stream())
-            .filter(attempt -> attempt.hasUnplannedLoss() == row.unplannedDatabaseFault()));
+            .filter(
+                attempt -> AttemptRules.hasUnplannedLoss(attempt) == row.unplannedDatabaseFault()));
   }
 
   /** Returns the URL of the profile's worst attempt, or null if none can have lost a write. */
   public static @Nullable String findWorstUrl(ProfileView view) {
     return findWorstUrl(
         view.getProfile().listAttempts().stream()
-            .filter(attempt -> attempt.hasMissingAck() || attempt.isUnresolved()));
+            .filter(
+                attempt ->
+                    AttemptRules.hasMissingAck(attempt) || AttemptRules.isUnresolved(attempt)));
   }
 
   private static @Nullable String findWorstUrl(Stream<AttemptSummary> attempts) {

@@ -13,7 +13,7 @@ import java.util.Map;
 import org.lossmeter.report.CampaignReport;
 import org.lossmeter.report.TrialAnalyzer;
 import org.lossmeter.report.TrialFiles;
-import org.lossmeter.rules.trial.TrialResult;
+import org.lossmeter.result.TrialResult;
 
 /**
  * Renders self-contained HTML reports, without scripts, from precompiled templates. Thread-safe.

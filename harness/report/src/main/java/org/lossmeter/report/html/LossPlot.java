@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Numbers;
-import org.lossmeter.rules.campaign.WindowSummary;
-import org.lossmeter.rules.trial.LossWindow;
+import org.lossmeter.result.LossWindow;
+import org.lossmeter.result.WindowSummary;
 
 /**
  * The geometry of the loss-window plot: clients from top to bottom, sequence offsets from left to

@@ -9,7 +9,7 @@ import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.report.TrialFiles;
 import org.lossmeter.report.view.TrialView;
-import org.lossmeter.rules.trial.TrialResult;
+import org.lossmeter.result.TrialResult;
 
 /** The template model of one attempt: its figures and whichever plots its files allow. */
 public record TrialDetail(

@@ -14,12 +14,13 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.report.CampaignResult;
-import org.lossmeter.rules.campaign.AttemptSummary;
-import org.lossmeter.rules.campaign.CalibrationOutcome;
-import org.lossmeter.rules.campaign.CampaignRow;
-import org.lossmeter.rules.campaign.CampaignTotals;
-import org.lossmeter.rules.campaign.TrialSummary;
-import org.lossmeter.rules.trial.Counts;
+import org.lossmeter.result.AttemptSummary;
+import org.lossmeter.result.CampaignRow;
+import org.lossmeter.result.CampaignTotals;
+import org.lossmeter.result.Counts;
+import org.lossmeter.result.TrialSummary;
+import org.lossmeter.rules.campaign.AttemptRules;
+import org.lossmeter.rules.trial.VerdictRules;
 
 /** The sentences and tables that the text, Markdown and HTML reports of a campaign share. */
 public final class CampaignTables {
@@ -48,7 +49,7 @@ public final class CampaignTables {
         formatCount(totals.plannedTrials(), "planned trial"),
         campaigns,
         formatCount(totals.attempts(), "attempt"),
-        totals.countConclusive(),
+        totals.countConclusiveAttempts(),
         totals.inconclusiveAttempts(),
         totals.invalidAttempts());
   }
@@ -89,7 +90,7 @@ public final class CampaignTables {
         .flatMap(trial -> trial.attempts().stream())
         .map(AttemptSummary::calibration)
         .filter(Objects::nonNull)
-        .reduce(CalibrationOutcome::add)
+        .reduce(AttemptRules::addCalibrations)
         .map(
             outcome ->
                 outcome.status().getLabel() + ": " + Phrases.describeCalibration(outcome) + ".");
@@ -129,7 +130,7 @@ public final class CampaignTables {
                   trial.profile(),
                   trial.fault(),
                   attempt.verdict().getLabel(),
-                  attempt.isUnresolved() ? "yes" : "no",
+                  AttemptRules.isUnresolved(attempt) ? "yes" : "no",
                   String.join(
                       "; ", Phrases.describeReasons(attempt.reasons(), attempt.reasonDetails()))));
         }
@@ -158,7 +159,7 @@ public final class CampaignTables {
         counts == null ? "-" : formatCount(totals.countWithLoss()),
         formatCell.apply(Counts::countAcknowledged),
         counts == null ? Phrases.NO_EVIDENCE : formatCount(counts.lost()),
-        formatCell.apply(sum -> sum.computeLossBounds().upper()),
+        formatCell.apply(sum -> VerdictRules.computeLossBounds(sum).upper()),
         formatCell.apply(Counts::indeterminate),
         formatCell.apply(Counts::countUncovered),
         row.worstWindow() == null ? "-" : row.worstWindow().formatOffsets(),

@@ -18,7 +18,7 @@ import org.lossmeter.recording.observation.Observations;
 import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.report.campaign.RecordedSettings;
-import org.lossmeter.rules.trial.TrialResult;
+import org.lossmeter.result.TrialResult;
 
 /** The sentences that say what a trial tested and how it ran. */
 record EvidenceView(TrialResult result, TrialRecord trial) {

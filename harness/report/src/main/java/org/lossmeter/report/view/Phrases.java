@@ -10,10 +10,11 @@ import java.util.stream.IntStream;
 import org.lossmeter.common.Numbers;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Reason;
-import org.lossmeter.rules.campaign.CalibrationOutcome;
-import org.lossmeter.rules.campaign.CampaignRow;
-import org.lossmeter.rules.campaign.CampaignTotals;
-import org.lossmeter.rules.campaign.Expectation;
+import org.lossmeter.result.CalibrationOutcome;
+import org.lossmeter.result.CampaignRow;
+import org.lossmeter.result.CampaignTotals;
+import org.lossmeter.result.Expectation;
+import org.lossmeter.rules.trial.VerdictRules;
 
 /** Wording and number formats shared by all report formats. */
 public final class Phrases {
@@ -54,7 +55,7 @@ public final class Phrases {
     if (totals.counts() == null) {
       return NO_EVIDENCE + unresolved;
     }
-    return formatBounds(totals.counts().computeLossBounds())
+    return formatBounds(VerdictRules.computeLossBounds(totals.counts()))
         + " lost in "
         + (totals.countWithLoss() > 0 ? Numbers.formatCount(totals.countWithLoss()) + " of " : "")
         + describeSamples(totals.failovers(), totals.recoveries())

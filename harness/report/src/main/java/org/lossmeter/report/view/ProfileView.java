@@ -10,17 +10,19 @@ import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Numbers;
+import org.lossmeter.report.campaign.EvidenceForecast;
 import org.lossmeter.report.campaign.RecordedSettings;
-import org.lossmeter.rules.campaign.Answer;
+import org.lossmeter.result.Answer;
+import org.lossmeter.result.CampaignRow;
+import org.lossmeter.result.Counts;
+import org.lossmeter.result.Expectation;
+import org.lossmeter.result.ProfileSummary;
+import org.lossmeter.result.ServerSummary;
+import org.lossmeter.result.TrialSummary;
 import org.lossmeter.rules.campaign.AnswerRules;
-import org.lossmeter.rules.campaign.AttemptSummary;
-import org.lossmeter.rules.campaign.CampaignRow;
-import org.lossmeter.rules.campaign.Expectation;
+import org.lossmeter.rules.campaign.AttemptRules;
 import org.lossmeter.rules.campaign.Pooling;
-import org.lossmeter.rules.campaign.ProfileSummary;
-import org.lossmeter.rules.campaign.ServerSummary;
-import org.lossmeter.rules.campaign.TrialSummary;
-import org.lossmeter.rules.trial.Counts;
+import org.lossmeter.rules.trial.VerdictRules;
 
 /** The wording of one profile's result, which all formats share. It decides nothing. */
 public final class ProfileView {
@@ -81,11 +83,13 @@ public final class ProfileView {
   }
 
   public @Nullable Long countTrialsNeeded(CampaignRow row) {
-    return rules.countTrialsNeeded(profile, row);
+    return new EvidenceForecast(rules, profile).countRoundsNeeded(row);
   }
 
   public @Nullable Long countNightsNeeded() {
-    return answer == Answer.NOT_YET ? rules.countNightsNeeded(profile) : null;
+    return answer == Answer.NOT_YET
+        ? new EvidenceForecast(rules, profile).countNightsNeeded()
+        : null;
   }
 
   /** Returns yes, not yet or no, or else the purpose of a profile that is not under test. */
@@ -129,7 +133,7 @@ public final class ProfileView {
     List<String> versions = getServers().versions();
     List<Long> measuredRates =
         profile.listAttempts().stream()
-            .filter(attempt -> !attempt.isReplaceable())
+            .filter(attempt -> !AttemptRules.isReplaceable(attempt))
             .map(attempt -> attempt.evidence().measuredRate())
             .filter(Objects::nonNull)
             .toList();
@@ -148,10 +152,12 @@ public final class ProfileView {
   }
 
   private String explainMissingAcks() {
-    Counts counts = Objects.requireNonNull(profile.totals().counts());
+    Counts counts = Objects.requireNonNullElse(profile.totals().counts(), Counts.ZERO);
+    long lostCount =
+        VerdictRules.computeLossBounds(counts).add(profile.totals().roundLoss()).lower();
     StringJoiner text = new StringJoiner(", and ");
-    if (counts.lost() > 0) {
-      text.add("lost " + Numbers.formatCount(counts.lost(), "acknowledged write"));
+    if (lostCount > 0) {
+      text.add("lost " + Numbers.formatCount(lostCount, "acknowledged write"));
     }
     if (counts.acknowledgedLogOnly() > 0) {
       text.add(
@@ -160,7 +166,7 @@ public final class ProfileView {
               + " only in its log, which no query reads");
     }
     return profile.trials().stream()
-        .filter(trial -> trial.attempts().stream().anyMatch(AttemptSummary::hasMissingAck))
+        .filter(trial -> trial.attempts().stream().anyMatch(AttemptRules::hasMissingAck))
         .map(TrialSummary::fault)
         .distinct()
         .collect(Collectors.joining(", ", "Under ", ", the database " + text + "."));

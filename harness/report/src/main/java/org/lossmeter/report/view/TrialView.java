@@ -12,11 +12,12 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Outcome;
-import org.lossmeter.rules.campaign.WindowSummary;
-import org.lossmeter.rules.trial.Counts;
-import org.lossmeter.rules.trial.LossWindow;
-import org.lossmeter.rules.trial.TrialResult;
-import org.lossmeter.rules.trial.Verdict;
+import org.lossmeter.result.Counts;
+import org.lossmeter.result.LossWindow;
+import org.lossmeter.result.TrialResult;
+import org.lossmeter.result.Verdict;
+import org.lossmeter.result.WindowSummary;
+import org.lossmeter.rules.trial.VerdictRules;
 
 /** The sentences and tables that the text and HTML reports of a trial share. */
 public record TrialView(TrialResult result) {
@@ -28,7 +29,7 @@ public record TrialView(TrialResult result) {
     if (counts == null) {
       return "The trial has no counts, because none could be trusted.";
     }
-    LossBounds bounds = counts.computeLossBounds();
+    LossBounds bounds = VerdictRules.computeLossBounds(counts);
     return "Lost "
         + formatCount(counts.lost())
         + " of "

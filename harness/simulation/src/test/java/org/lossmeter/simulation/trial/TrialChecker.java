@@ -8,7 +8,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.lossmeter.recording.LossBounds;
-import org.lossmeter.rules.trial.Verdict;
+import org.lossmeter.result.Verdict;
 import org.lossmeter.settings.Action;
 import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.TrialSettings;

@@ -8,13 +8,13 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.lossmeter.common.Json;
+import org.lossmeter.controller.EvidenceSummaries;
 import org.lossmeter.controller.port.AgentPort;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.observation.Observations;
-import org.lossmeter.rules.trial.EvidenceSummaries;
-import org.lossmeter.rules.trial.TrialResult;
-import org.lossmeter.rules.trial.Verdict;
+import org.lossmeter.result.TrialResult;
+import org.lossmeter.result.Verdict;
 import org.lossmeter.rules.trial.VerdictRules;
 import org.lossmeter.settings.TrialSettings;
 

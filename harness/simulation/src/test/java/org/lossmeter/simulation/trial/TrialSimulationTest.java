@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.lossmeter.rules.trial.Verdict;
+import org.lossmeter.result.Verdict;
 
 /** Runs {@code -Dtrial.seeds} seeds from {@code -Dtrial.firstSeed} on. */
 class TrialSimulationTest {

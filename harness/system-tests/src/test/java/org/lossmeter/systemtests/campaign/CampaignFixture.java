@@ -10,8 +10,8 @@ import java.util.List;
 import org.lossmeter.report.CampaignFiles;
 import org.lossmeter.report.CampaignResult;
 import org.lossmeter.report.Verification;
-import org.lossmeter.rules.campaign.AttemptSummary;
-import org.lossmeter.rules.trial.Verdict;
+import org.lossmeter.result.AttemptSummary;
+import org.lossmeter.result.Verdict;
 import org.lossmeter.systemtests.LossmeterProcess;
 
 /** Runs campaigns of small trials in one directory. Closing it kills those that still run. */

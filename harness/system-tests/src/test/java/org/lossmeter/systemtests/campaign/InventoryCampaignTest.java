@@ -1,9 +1,9 @@
 package org.lossmeter.systemtests.campaign;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.lossmeter.rules.trial.Verdict.INVALID;
-import static org.lossmeter.rules.trial.Verdict.LOSS;
-import static org.lossmeter.rules.trial.Verdict.ZERO_LOSS;
+import static org.lossmeter.result.Verdict.INVALID;
+import static org.lossmeter.result.Verdict.LOSS;
+import static org.lossmeter.result.Verdict.ZERO_LOSS;
 
 import java.io.IOException;
 import java.nio.file.Files;

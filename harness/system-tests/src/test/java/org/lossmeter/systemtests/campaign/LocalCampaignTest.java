@@ -1,8 +1,8 @@
 package org.lossmeter.systemtests.campaign;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.lossmeter.rules.trial.Verdict.INVALID;
-import static org.lossmeter.rules.trial.Verdict.ZERO_LOSS;
+import static org.lossmeter.result.Verdict.INVALID;
+import static org.lossmeter.result.Verdict.ZERO_LOSS;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;

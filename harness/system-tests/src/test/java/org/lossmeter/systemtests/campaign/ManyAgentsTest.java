@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.lossmeter.agent.process.OsProcesses;
-import org.lossmeter.rules.campaign.CampaignTotals;
+import org.lossmeter.result.CampaignTotals;
 import org.lossmeter.systemtests.LossmeterProcess;
 
 /**

@@ -8,7 +8,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.lossmeter.common.BuildInfo;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Json;
@@ -16,6 +18,7 @@ import org.lossmeter.control.AgentApi;
 import org.lossmeter.control.AttemptProgress;
 import org.lossmeter.control.FileTransfer;
 import org.lossmeter.control.Phase;
+import org.lossmeter.controller.EvidenceSummaries;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.Marker;
@@ -33,9 +36,9 @@ import org.lossmeter.recording.observation.Observations;
 import org.lossmeter.recording.observation.ReadObservation;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.RoundObservation;
+import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.recording.observation.StepObservation;
-import org.lossmeter.rules.trial.EvidenceSummaries;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.Role;
@@ -133,7 +136,9 @@ final class SimulatedController {
             /* faultEvidence= */ null,
             /* failover= */ null,
             /* load= */ null,
-            /* logReadable= */ true);
+            /* logReadable= */ true,
+            null,
+            null);
     List<Marker> markers =
         List.of(
             new Marker(1, Marker.WINDOW_STEP, 0, 0),
@@ -181,7 +186,9 @@ final class SimulatedController {
                 new ReadObservation("database-2", end.millis(), end.millis()))),
         List.of(),
         List.of(),
-        List.of(),
+        Stream.of("database-1", "database-2")
+            .map(node -> new ServerObservation(node, "1.0", new TreeMap<>()))
+            .toList(),
         List.of(),
         /* rateMeasured= */ false,
         end);

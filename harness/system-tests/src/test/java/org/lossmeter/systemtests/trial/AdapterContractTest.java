@@ -19,7 +19,7 @@ import org.lossmeter.cli.VerdictExitCode;
 import org.lossmeter.recording.FailoverEvidence;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RecordingReader;
-import org.lossmeter.rules.trial.Verdict;
+import org.lossmeter.result.Verdict;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.SettingsLoader;
 import org.lossmeter.settings.TrialSettings;

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.lossmeter.cli.VerdictExitCode;
-import org.lossmeter.rules.trial.Verdict;
+import org.lossmeter.result.Verdict;
 
 /** Trials whose result depends on when an effect ends, and on when and where the read happens. */
 class FaultTimingTest {

@@ -1,4 +1,4 @@
-package org.lossmeter.rules.campaign;
+package org.lossmeter.result;
 
 /**
  * One fact about a profile that stands against zero loss.
@@ -13,11 +13,6 @@ public record Objection(Kind kind, int count) {
     CALIBRATION_FAILED,
     NO_CONCLUSIVE_ATTEMPT,
     CONTROL_WITHOUT_LOSS,
-    NOTHING_PLANTED;
-
-    /** Returns whether no further attempt can remove the objection. */
-    boolean isPermanent() {
-      return this == LOSS || this == UNRESOLVED_ATTEMPTS || this == CALIBRATION_FAILED;
-    }
+    NOTHING_PLANTED
   }
 }

@@ -1,4 +1,4 @@
-package org.lossmeter.rules.campaign;
+package org.lossmeter.result;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import org.jspecify.annotations.Nullable;
@@ -9,9 +9,12 @@ import org.lossmeter.recording.LossBounds;
  *
  * @param variant see {@link ProfileSummary#variant()}
  * @param unplannedDatabaseFault true for the separate row of losses that had an unplanned fault
- * @param lossProbabilityBound the one-sided 95% upper bound on the probability that the fault loses
- *     writes, with each unresolved attempt taken as a loss; null without a conclusive attempt, and
- *     for an unplanned row, which holds only losses and so is no sample
+ * @param lossBounds the bounds of the totals' counts, plus their {@code roundLoss}
+ * @param lossProbabilityBound the one-sided 95% upper bound on the probability that one injection
+ *     of the fault loses writes, with each unresolved round taken as a loss; null without a
+ *     conclusive round, and for an unplanned row, which holds only losses and so is no sample
+ * @param failoverLossProbabilityBound the same without the recoveries
+ * @param trialLossProbabilityBound the same for a whole trial, whose rounds are not independent
  * @param repeatedSeeds conclusive attempts that have the seed of an earlier one
  */
 public record CampaignRow(
@@ -26,4 +29,7 @@ public record CampaignRow(
     @Nullable LossBounds lossBounds,
     @Nullable WindowSummary worstWindow,
     @Nullable Double lossProbabilityBound,
+    @Nullable Double failoverLossProbabilityBound,
+    @Nullable Double trialLossProbabilityBound,
+    int roundsPerTrial,
     int repeatedSeeds) {}

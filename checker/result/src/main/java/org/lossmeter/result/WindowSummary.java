@@ -1,10 +1,9 @@
-package org.lossmeter.rules.campaign;
+package org.lossmeter.result;
 
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Numbers;
-import org.lossmeter.rules.trial.LossWindow;
 
 /**
  * The extent of one client's loss window. Offsets are null for a client without a reference marker.

@@ -1,4 +1,4 @@
-package org.lossmeter.rules.campaign;
+package org.lossmeter.result;
 
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Locale;
@@ -30,26 +30,5 @@ public record CalibrationOutcome(
     public String getLabel() {
       return name().toLowerCase(Locale.ROOT);
     }
-  }
-
-  public static CalibrationOutcome of(
-      long planted, long plantedLost, long plantedIndeterminate, long unplantedLost) {
-    long misclassified = planted - plantedLost - plantedIndeterminate;
-    Status status;
-    if (misclassified > 0 || unplantedLost > 0) {
-      status = Status.FAILED;
-    } else {
-      status = plantedLost > 0 ? Status.PASSED : Status.NOTHING_PLANTED;
-    }
-    return new CalibrationOutcome(
-        status, planted, plantedLost, plantedIndeterminate, misclassified, unplantedLost);
-  }
-
-  public CalibrationOutcome add(CalibrationOutcome other) {
-    return of(
-        planted + other.planted,
-        plantedLost + other.plantedLost,
-        plantedIndeterminate + other.plantedIndeterminate,
-        unplantedLost + other.unplantedLost);
   }
 }

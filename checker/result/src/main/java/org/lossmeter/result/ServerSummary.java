@@ -1,4 +1,4 @@
-package org.lossmeter.rules.campaign;
+package org.lossmeter.result;
 
 import java.util.ArrayList;
 import java.util.List;

@@ -1,4 +1,4 @@
-package org.lossmeter.rules.trial;
+package org.lossmeter.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package org.lossmeter.rules.campaign;
+package org.lossmeter.result;
 
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Locale;

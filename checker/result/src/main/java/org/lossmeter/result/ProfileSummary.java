@@ -1,4 +1,4 @@
-package org.lossmeter.rules.campaign;
+package org.lossmeter.result;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;

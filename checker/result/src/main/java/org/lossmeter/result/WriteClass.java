@@ -1,4 +1,4 @@
-package org.lossmeter.rules.trial;
+package org.lossmeter.result;
 
 /** The three classes that partition the issued writes. */
 public enum WriteClass {

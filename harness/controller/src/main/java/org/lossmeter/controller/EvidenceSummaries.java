@@ -1,8 +1,8 @@
-package org.lossmeter.rules.trial;
+package org.lossmeter.controller;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.recording.FailoverEvidence;
 import org.lossmeter.recording.FaultEvidence;
@@ -13,7 +13,9 @@ import org.lossmeter.recording.observation.Observations;
 import org.lossmeter.recording.observation.ReadObservation;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.RoundObservation;
-import org.lossmeter.recording.observation.StepObservation;
+import org.lossmeter.rules.trial.FaultRules;
+import org.lossmeter.rules.trial.RoleHistory;
+import org.lossmeter.rules.trial.StepRules;
 
 /**
  * Condenses observations into the {@code fault_evidence}, {@code failover} and {@code load} of a
@@ -45,31 +47,18 @@ public final class EvidenceSummaries {
 
   public static FaultEvidence summarizeFault(Observations observations) {
     RoleHistory history = new RoleHistory(observations.roles());
-    List<String> unplannedFaults = new ArrayList<>();
-    observations.unplannedFaults().forEach(fault -> unplannedFaults.add(fault.describeFault()));
-    long faultMillis =
-        observations.rounds().stream()
-            .flatMap(round -> round.findFirstInjection().stream())
-            .mapToLong(StepObservation::startMillis)
-            .findFirst()
-            .orElse(Long.MAX_VALUE);
-    history.listPromotions(Long.MIN_VALUE, faultMillis).stream()
-        .skip(1)
-        .forEach(
-            promotion -> unplannedFaults.add(promotion.node() + " was promoted before the fault"));
-    observations.finalServers().stream()
-        .filter(server -> !observations.servers().contains(server))
-        .forEach(
-            server ->
-                unplannedFaults.add(
-                    "the version or settings of " + server.node() + " changed after set-up"));
+    List<FaultEvidence> rounds =
+        IntStream.rangeClosed(1, Math.max(1, observations.rounds().size()))
+            .mapToObj(number -> FaultRules.assessFault(observations, history, number))
+            .toList();
     return new FaultEvidence(
-        observations.rounds().stream().allMatch(RoundObservation::completed),
-        observations.rounds().stream()
-            .flatMap(round -> new StepRules(history, round.steps()).assessSteps().stream())
+        rounds.stream().allMatch(FaultEvidence::completed),
+        rounds.stream().flatMap(round -> round.steps().stream()).toList(),
+        rounds.stream()
+            .flatMap(round -> round.unplannedDatabaseFaults().stream())
+            .distinct()
             .toList(),
-        unplannedFaults,
-        new StepRules(history, observations.harnessSteps()).assessSteps());
+        new StepRules(history, observations.harnessSteps(), Long.MAX_VALUE).assessSteps());
   }
 
   /** Describes the first round. Returns null if its old or new primary is unknown. */
@@ -84,13 +73,13 @@ public final class EvidenceSummaries {
     if (current == null) {
       return null;
     }
-    RoleObservation old = FailoverRules.findOldPrimary(round, history).orElse(current);
+    RoleObservation old = history.findOldPrimary(round).orElse(current);
     return new FailoverEvidence(
         old.node(),
         computeTerm(old, history),
         read.node(),
         computeTerm(current, history),
-        FailoverRules.hasAcknowledgedAfterPromotion(round, read.node()));
+        round.countAcksAfterPromotion(read.node()) > 0);
   }
 
   /** The window is that of the first round. */
@@ -100,7 +89,7 @@ public final class EvidenceSummaries {
     LoadObservation fault = round.map(RoundObservation::faultStart).orElse(start);
     LoadObservation end = round.map(RoundObservation::promotion).orElse(fault);
     return new LoadEvidence(
-        fault.acknowledgedByNode().values().stream().mapToLong(Long::longValue).sum(),
+        fault.countAcknowledged(),
         end.scheduled() - start.scheduled(),
         end.countOffered() - start.countOffered(),
         observations.totalLoad().skipped(),

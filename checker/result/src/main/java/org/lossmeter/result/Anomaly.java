@@ -1,0 +1,80 @@
+package org.lossmeter.result;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.recording.IdentityRange;
+import org.lossmeter.recording.IdentitySet;
+import org.lossmeter.recording.ReadRows;
+
+/**
+ * Rows of one kind that a correct database would not have returned.
+ *
+ * @param count identities, or for {@link Kind#CORRUPT} the rows of the read that had the most
+ * @param identities for {@link Kind#CORRUPT}, the identities that the listed rows claim
+ * @param omittedRangeCount the ranges after {@code identities}; null if there are none
+ */
+public record Anomaly(
+    Kind kind, long count, List<IdentityRange> identities, @Nullable Long omittedRangeCount) {
+  /** Returns one anomaly for each kind that occurs, in the order of {@link Kind}. */
+  public static List<Anomaly> listAnomalies(
+      Map<Kind, IdentitySet> identities, List<ReadRows> reads) {
+    return Stream.concat(
+            identities.entrySet().stream().map(entry -> of(entry.getKey(), entry.getValue())),
+            Stream.of(ofCorruptRows(reads)))
+        .filter(anomaly -> anomaly.count() > 0)
+        .sorted(Comparator.comparing(Anomaly::kind))
+        .toList();
+  }
+
+  private static Anomaly of(Kind kind, IdentitySet identities) {
+    List<IdentityRange> listed =
+        identities.streamRanges().limit(TrialResult.MAX_LISTED_RANGES).toList();
+    long omittedCount = identities.getRangeCount() - listed.size();
+    return new Anomaly(
+        kind, identities.getCardinality(), listed, omittedCount == 0 ? null : omittedCount);
+  }
+
+  private static Anomaly ofCorruptRows(List<ReadRows> reads) {
+    return new Anomaly(
+        Kind.CORRUPT,
+        reads.stream()
+            .mapToLong(rows -> rows.state().corruptRowCount() + rows.log().corruptRowCount())
+            .max()
+            .orElse(0),
+        reads.stream()
+            .flatMap(rows -> Stream.of(rows.state(), rows.log()))
+            .flatMap(scan -> scan.corruptRows().stream())
+            .sorted()
+            .map(row -> new IdentityRange(row.clientId(), row.sequence(), row.sequence()))
+            .distinct()
+            .limit(TrialResult.MAX_LISTED_RANGES)
+            .toList(),
+        null);
+  }
+
+  /** How a row is anomalous. */
+  public enum Kind {
+    LOG_ONLY,
+    STATE_ONLY,
+    DUPLICATE,
+    /** A valid row whose identity was never issued. */
+    UNEXPECTED,
+    CORRUPT,
+    REJECTED_PRESENT,
+    /** A lost write that a later read found. */
+    REAPPEARED,
+    /** A write that a round found on its settled primary, and a later read did not. */
+    DISAPPEARED;
+
+    /** Returns the lowercase name used in files and reports. */
+    @JsonValue
+    public String getLabel() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+}

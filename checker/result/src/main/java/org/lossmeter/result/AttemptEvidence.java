@@ -1,0 +1,69 @@
+package org.lossmeter.result;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.recording.Invalidity;
+import org.lossmeter.recording.LossBounds;
+import org.lossmeter.recording.TrialRecord;
+import org.lossmeter.recording.observation.LoadObservation;
+import org.lossmeter.recording.observation.Observations;
+import org.lossmeter.recording.observation.RoundObservation;
+
+/**
+ * The facts, besides its verdict and counts, that a campaign takes from an attempt's recording.
+ *
+ * @param legacyFormat whether the recording has format 1, which holds no observations
+ * @param faultBegan false only if the recording shows that no fault step began
+ * @param stoppedByHarness whether there is positive evidence that the harness ended the attempt
+ * @param interrupted whether that evidence is the coordinator's cancellation or exit
+ * @param roundLoss see {@link TrialResult#roundLoss()}
+ * @param measuredRate the writes per second that {@code load.rate: auto} chose
+ * @param unsentWrites scheduled writes that the harness missed at any time, or that the database
+ *     did not accept before the fault
+ * @param servers null if the servers were not observed
+ */
+public record AttemptEvidence(
+    boolean legacyFormat,
+    long seed,
+    boolean faultBegan,
+    boolean stoppedByHarness,
+    boolean interrupted,
+    RoundTally rounds,
+    @Nullable LossBounds roundLoss,
+    @Nullable Long measuredRate,
+    long scheduledWrites,
+    long unsentWrites,
+    @Nullable ServerSummary servers) {
+  /** The evidence of a damaged recording, whose fault may have begun. */
+  public static final AttemptEvidence NONE =
+      new AttemptEvidence(false, 0, true, false, false, RoundTally.NONE, null, null, 0, 0, null);
+
+  /** Combines the rules' conclusions with the plain facts of {@code result}. */
+  public static AttemptEvidence of(
+      TrialResult result,
+      boolean faultBegan,
+      boolean stoppedByHarness,
+      RoundTally rounds,
+      @Nullable Long measuredRate) {
+    TrialRecord trial = Objects.requireNonNull(result.trial());
+    Observations observed = Objects.requireNonNullElse(trial.observations(), Observations.NONE);
+    LoadObservation load = observed.totalLoad();
+    return new AttemptEvidence(
+        trial.hasFormat1(),
+        trial.seed(),
+        faultBegan,
+        stoppedByHarness,
+        trial.invalidity() != null && trial.invalidity().cause() == Invalidity.Cause.INTERRUPTED,
+        rounds,
+        result.roundLoss(),
+        measuredRate,
+        load.scheduled(),
+        load.countDropped()
+            + observed.rounds().stream()
+                .findFirst()
+                .map(RoundObservation::faultStart)
+                .orElse(load)
+                .skipped(),
+        observed.servers().isEmpty() ? null : ServerSummary.of(observed.servers()));
+  }
+}

@@ -1,0 +1,57 @@
+package org.lossmeter.result;
+
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.recording.LossBounds;
+import org.lossmeter.recording.Reason;
+
+/**
+ * What a campaign keeps of one attempt. The identifiers and digests are null if its recording is
+ * damaged.
+ *
+ * @param directory the attempt's directory, relative to the campaign's
+ * @param recordingDigest the SHA-256 of the recording's {@code SHA256SUMS}
+ * @param counts null if the verdict is invalid; likewise {@code lossBounds}
+ * @param calibration null unless the trial is valid and sets {@code database.calibration_loss}
+ */
+public record AttemptSummary(
+    String directory,
+    @Nullable String attemptId,
+    @Nullable String buildVersion,
+    @Nullable String settingsDigest,
+    @Nullable String recordingDigest,
+    Verdict verdict,
+    List<Reason> reasons,
+    List<String> reasonDetails,
+    @Nullable Counts counts,
+    @Nullable LossBounds lossBounds,
+    @Nullable WindowSummary worstWindow,
+    @Nullable CalibrationOutcome calibration,
+    AttemptEvidence evidence) {
+
+  public AttemptSummary {
+    Objects.requireNonNull(evidence, "evidence");
+  }
+
+  public boolean hasFailedCalibration() {
+    return calibration != null && calibration.status() == CalibrationOutcome.Status.FAILED;
+  }
+
+  public AttemptSummary withDirectory(String newDirectory) {
+    return new AttemptSummary(
+        newDirectory,
+        attemptId,
+        buildVersion,
+        settingsDigest,
+        recordingDigest,
+        verdict,
+        reasons,
+        reasonDetails,
+        counts,
+        lossBounds,
+        worstWindow,
+        calibration,
+        evidence);
+  }
+}

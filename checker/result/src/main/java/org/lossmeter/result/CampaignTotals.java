@@ -1,0 +1,80 @@
+package org.lossmeter.result;
+
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.Lists;
+import org.lossmeter.recording.LossBounds;
+
+/**
+ * Sums over the trials of a row, a profile or a whole campaign.
+ *
+ * @param failovers conclusive rounds, except recoveries
+ * @param recoveries conclusive rounds in which the original primary resumed its role
+ * @param unresolvedAttempts invalid and inconclusive attempts that may hide a loss
+ * @param uncountedFaults attempts whose fault began and that have no counts, replaced or not
+ * @param inconclusiveRounds rounds of valid attempts that are no evidence
+ * @param roundLoss what the finished rounds of invalid attempts had found; null if nothing
+ * @param counts the sum over all attempts that no rerun replaces; null if none has counts
+ */
+public record CampaignTotals(
+    int plannedTrials,
+    int attempts,
+    int failovers,
+    int failoversWithLoss,
+    int recoveries,
+    int recoveriesWithLoss,
+    int invalidAttempts,
+    int inconclusiveAttempts,
+    int unresolvedAttempts,
+    int uncountedFaults,
+    int inconclusiveRounds,
+    @Nullable LossBounds roundLoss,
+    @Nullable Counts counts) {
+
+  /** {@code counted} holds the attempts of {@code trials} that no rerun replaces. */
+  public static CampaignTotals sumAttempts(
+      List<TrialSummary> trials,
+      List<AttemptSummary> counted,
+      int unresolvedAttempts,
+      int uncountedFaults) {
+    List<AttemptSummary> attempts = TrialSummary.listAttempts(trials);
+    List<RoundTally> tallies =
+        attempts.stream().map(attempt -> attempt.evidence().rounds()).toList();
+    return new CampaignTotals(
+        trials.size(),
+        attempts.size(),
+        tallies.stream().mapToInt(rounds -> rounds.conclusive() - rounds.recoveries()).sum(),
+        tallies.stream().mapToInt(rounds -> rounds.withLoss() - rounds.recoveriesWithLoss()).sum(),
+        tallies.stream().mapToInt(RoundTally::recoveries).sum(),
+        tallies.stream().mapToInt(RoundTally::recoveriesWithLoss).sum(),
+        Lists.countMatches(attempts, attempt -> attempt.verdict() == Verdict.INVALID),
+        Lists.countMatches(attempts, attempt -> attempt.verdict() == Verdict.INCONCLUSIVE),
+        unresolvedAttempts,
+        uncountedFaults,
+        tallies.stream().mapToInt(RoundTally::inconclusive).sum(),
+        counted.stream()
+            .map(attempt -> attempt.evidence().roundLoss())
+            .filter(Objects::nonNull)
+            .reduce(LossBounds::add)
+            .orElse(null),
+        counted.stream()
+            .map(AttemptSummary::counts)
+            .filter(Objects::nonNull)
+            .reduce(Counts::add)
+            .orElse(null));
+  }
+
+  public int countConclusiveAttempts() {
+    return attempts - inconclusiveAttempts - invalidAttempts;
+  }
+
+  /** Returns the conclusive rounds. */
+  public int countConclusive() {
+    return failovers + recoveries;
+  }
+
+  public int countWithLoss() {
+    return failoversWithLoss + recoveriesWithLoss;
+  }
+}

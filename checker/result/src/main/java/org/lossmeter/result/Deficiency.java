@@ -1,0 +1,55 @@
+package org.lossmeter.result;
+
+import org.lossmeter.recording.Reason;
+
+/** Each finding that rules out zero loss in a valid trial, with its reason and its wording. */
+public enum Deficiency {
+  UNCOVERED_WRITES(
+      Reason.UNCOVERED_ABSENT, "no outcome was recorded for %s, which may have been acknowledged"),
+  ANOMALY(Reason.ANOMALY, "the reads found %,d %s"),
+  NO_FAULT_EVIDENCE(Reason.FAULT_MISSED, "the recording has no fault evidence"),
+  NO_STEP(Reason.FAULT_MISSED, "no fault step was injected"),
+  STEP_WITHOUT_EFFECT(Reason.FAULT_MISSED, "step '%s' had no effect (%s)"),
+  STEPS_UNFINISHED(Reason.FAULT_INTERRUPTED, "the fault did not reach its last step"),
+  ROUNDS_UNFINISHED(Reason.FAULT_INTERRUPTED, "%,d of %,d rounds ran%s"),
+  NO_FAILOVER_EVIDENCE(Reason.NO_FAILOVER, "the recording has no failover evidence"),
+  NO_PROMOTION(Reason.NO_FAILOVER, "no fault caused a promotion"),
+  SAME_TERM(Reason.NO_FAILOVER, "no node was promoted: %s is primary in term %d"),
+  SAME_PRIMARY(Reason.NO_FAILOVER, "no other node took over: %s is still primary"),
+  NO_ACK_AFTER_PROMOTION(Reason.NO_FAILOVER, "%s was promoted but acknowledged no write"),
+  NO_ACK_AFTER_RECOVERY(
+      Reason.NO_FAILOVER, "%s acknowledged no write that was sent after the fault"),
+  UNPLANNED_FAULT(Reason.UNPLANNED_DATABASE_FAULT, "%s"),
+  SERVER_UNOBSERVED(
+      Reason.UNPLANNED_DATABASE_FAULT, "the version and settings of %s were not observed"),
+  NO_EARLIER_ACK(Reason.NO_ACKS_BEFORE_FAULT, "no write was acknowledged before the fault"),
+  LOAD_UNOBSERVED(Reason.UNDER_LOAD, "the load around the fault was not observed"),
+  CLIENTS_DISCONNECTED(
+      Reason.UNDER_LOAD, "a harness fault cut %s off from the database around the fault"),
+  FEW_OFFERED(
+      Reason.UNDER_LOAD,
+      "the harness offered %,d of the %,d writes scheduled around the fault; %d%% are required"),
+  WINDOW_UNOBSERVED(Reason.INSUFFICIENT_ACKS, "the load before the fault was not observed"),
+  NO_OLD_PRIMARY(Reason.INSUFFICIENT_ACKS, "no primary was observed before the fault"),
+  FEW_ACKS(
+      Reason.INSUFFICIENT_ACKS,
+      "%s acknowledged %,d of the %,d writes scheduled in the %,d ms before the fault; %d%% are required"),
+  UNSETTLED(
+      Reason.NOT_SETTLED,
+      "%s was not the only primary, with no election, from failover.settle_time before the read to its end"),
+  NO_READ(Reason.UNREAD_PRIMARY, "no read of the primary covered the writes around the fault"),
+  UNREAD_SUCCESSOR(
+      Reason.UNREAD_PRIMARY,
+      "a former primary returned before its successor was read; the primaries were %s"),
+  HIDDEN_PRIMARY(
+      Reason.UNREAD_PRIMARY,
+      "another primary may have come and gone while no controller observed the cluster");
+
+  final Reason reason;
+  final String template;
+
+  Deficiency(Reason reason, String template) {
+    this.reason = reason;
+    this.template = template;
+  }
+}

@@ -1,0 +1,56 @@
+package org.lossmeter.result;
+
+import java.util.EnumMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import org.lossmeter.recording.Reason;
+
+/** Collects the reasons of a round or a trial, and one description for each. Not thread-safe. */
+public final class Reasons {
+  private final Map<Reason, Set<String>> detailsByReason = new EnumMap<>(Reason.class);
+
+  /** Returns every reason of {@code rounds}, described by the first round that has it. */
+  public static Reasons mergeRounds(List<TrialResult.Round> rounds) {
+    Reasons merged = new Reasons();
+    for (Reason reason : Reason.values()) {
+      List<TrialResult.Round> matches =
+          rounds.stream().filter(round -> round.reasons().contains(reason)).toList();
+      if (!matches.isEmpty()) {
+        TrialResult.Round first = matches.get(0);
+        String prefix =
+            rounds.size() == 1
+                ? ""
+                : String.format(
+                    Locale.ROOT,
+                    "in %,d of %,d rounds, first in round %d: ",
+                    matches.size(),
+                    rounds.size(),
+                    first.number());
+        merged.addDetail(
+            reason, prefix + first.reasonDetails().get(first.reasons().indexOf(reason)));
+      }
+    }
+    return merged;
+  }
+
+  /** {@code arguments} fill the deficiency's template. */
+  public void add(Deficiency deficiency, Object... arguments) {
+    addDetail(deficiency.reason, String.format(Locale.ROOT, deficiency.template, arguments));
+  }
+
+  public List<Reason> listReasons() {
+    return List.copyOf(detailsByReason.keySet());
+  }
+
+  /** Returns one description for each element of {@link #listReasons}. */
+  public List<String> listDetails() {
+    return detailsByReason.values().stream().map(details -> String.join("; ", details)).toList();
+  }
+
+  private void addDetail(Reason reason, String detail) {
+    detailsByReason.computeIfAbsent(reason, absent -> new LinkedHashSet<>()).add(detail);
+  }
+}

@@ -1,0 +1,223 @@
+package org.lossmeter.result;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.Json;
+import org.lossmeter.recording.IdentitySet;
+import org.lossmeter.recording.Invalidity;
+import org.lossmeter.recording.LossBounds;
+import org.lossmeter.recording.Outcome;
+import org.lossmeter.recording.Reason;
+import org.lossmeter.recording.Recording;
+import org.lossmeter.recording.TrialRecord;
+import org.lossmeter.recording.observation.ReadObservation;
+import org.lossmeter.recording.observation.RoleObservation;
+
+/**
+ * The content of {@code result.json}, a pure function of the recording.
+ *
+ * @param reasons why the trial is invalid or cannot support zero loss; a loss may also have reasons
+ * @param fault null only if the recording is damaged
+ * @param counts null if and only if the verdict is invalid; likewise {@code lossBounds}
+ * @param roundLoss what the finished rounds of an invalid trial had found; null if nothing
+ * @param reasonDetails one description for each element of {@code reasons}
+ * @param causes what the settings and events say about the cause of a loss
+ * @param lostByNode lost writes by the node that acknowledged them
+ * @param rounds one for each injection of the fault
+ * @param trial the recording's {@code trial.json}; null only if the recording is damaged
+ * @param lossWindows one for each round and client that lost writes
+ */
+public record TrialResult(
+    Verdict verdict,
+    List<Reason> reasons,
+    @Nullable String fault,
+    @Nullable Counts counts,
+    @Nullable LossBounds lossBounds,
+    @Nullable LossBounds roundLoss,
+    List<String> reasonDetails,
+    List<String> causes,
+    Map<String, Long> lostByNode,
+    List<Round> rounds,
+    @Nullable TrialRecord trial,
+    List<Anomaly> anomalies,
+    List<LossWindow> lossWindows,
+    LossWindow.@Nullable OmittedWindows omittedLossWindows,
+    List<ClientCounts> clients) {
+
+  /**
+   * The most ranges that the loss windows together, or one anomaly, list. Every window lists at
+   * least one.
+   */
+  public static final int MAX_LISTED_RANGES = 50_000;
+
+  /** The most loss windows that the result of several rounds lists. */
+  public static final int MAX_LISTED_WINDOWS = 10_000;
+
+  /**
+   * The result of one injection of the fault. The rounds' counts sum to the trial's.
+   *
+   * @param number the position in the trial, from 1
+   * @param counts null if the verdict is invalid; likewise {@code lossBounds}
+   * @param oldPrimary the primary at the fault, if observed
+   * @param newPrimary the node that the round read, if any
+   */
+  public record Round(
+      int number,
+      Verdict verdict,
+      List<Reason> reasons,
+      List<String> reasonDetails,
+      @Nullable Counts counts,
+      @Nullable LossBounds lossBounds,
+      @Nullable String oldPrimary,
+      @Nullable String newPrimary,
+      Map<String, Long> lostByNode) {
+    /** {@link TrialResult#createValid} adds {@code lostByNode}. */
+    public static Round of(
+        int number,
+        Verdict verdict,
+        Reasons reasons,
+        Counts counts,
+        LossBounds lossBounds,
+        Optional<RoleObservation> oldPrimary,
+        @Nullable ReadObservation read) {
+      return new Round(
+          number,
+          verdict,
+          reasons.listReasons(),
+          reasons.listDetails(),
+          counts,
+          lossBounds,
+          oldPrimary.map(RoleObservation::node).orElse(null),
+          read == null ? null : read.node(),
+          Map.of());
+    }
+
+    private Round withLostByNode(Map<String, Long> newLostByNode) {
+      return new Round(
+          number,
+          verdict,
+          reasons,
+          reasonDetails,
+          counts,
+          lossBounds,
+          oldPrimary,
+          newPrimary,
+          newLostByNode);
+    }
+  }
+
+  /** The accounting of one client's writes. */
+  public record ClientCounts(int clientId, Counts counts) {}
+
+  public TrialResult withCauses(List<String> newCauses) {
+    return new TrialResult(
+        verdict,
+        reasons,
+        fault,
+        counts,
+        lossBounds,
+        roundLoss,
+        reasonDetails,
+        newCauses,
+        lostByNode,
+        rounds,
+        trial,
+        anomalies,
+        lossWindows,
+        omittedLossWindows,
+        clients);
+  }
+
+  public static TrialResult createInvalid(Invalidity invalidity, @Nullable TrialRecord trial) {
+    List<Reason> reasons = List.of(invalidity.reason());
+    List<String> details = List.of(invalidity.detail());
+    return new TrialResult(
+        Verdict.INVALID,
+        reasons,
+        trial == null ? null : trial.fault(),
+        null,
+        null,
+        LossBounds.ZERO.equals(invalidity.roundLoss()) ? null : invalidity.roundLoss(),
+        details,
+        List.of(),
+        Map.of(),
+        List.of(new Round(1, Verdict.INVALID, reasons, details, null, null, null, null, Map.of())),
+        trial,
+        List.of(),
+        List.of(),
+        null,
+        List.of());
+  }
+
+  /** Adds the listings of {@code lostByRound} to the decisions about a valid trial. */
+  public static TrialResult createValid(
+      Recording recording,
+      Verdict verdict,
+      Reasons reasons,
+      Counts counts,
+      LossBounds lossBounds,
+      List<Round> rounds,
+      List<Anomaly> anomalies,
+      List<IdentitySet> lostByRound,
+      List<Counts> countsByClient) {
+    int[] clientIds = recording.outcomes().getIssued().getClientIds();
+    List<ClientCounts> clients =
+        IntStream.range(0, clientIds.length)
+            .mapToObj(index -> new ClientCounts(clientIds[index], countsByClient.get(index)))
+            .toList();
+    List<Round> completed =
+        rounds.stream()
+            .map(
+                round ->
+                    round.withLostByNode(
+                        countLostByNode(recording, lostByRound.get(round.number() - 1))))
+            .toList();
+    Map<String, Long> lostByNode = new TreeMap<>();
+    completed.forEach(
+        round ->
+            round.lostByNode().forEach((node, count) -> lostByNode.merge(node, count, Long::sum)));
+    List<LossWindow> windows =
+        lostByNode.isEmpty()
+            ? List.of()
+            : LossWindow.listWindows(lostByRound, recording.indexMarkers());
+    return new TrialResult(
+        verdict,
+        reasons.listReasons(),
+        recording.trial().fault(),
+        counts,
+        lossBounds,
+        null,
+        reasons.listDetails(),
+        List.of(),
+        lostByNode,
+        completed,
+        recording.trial(),
+        anomalies,
+        windows,
+        LossWindow.OmittedWindows.of(lostByRound, windows),
+        clients);
+  }
+
+  private static Map<String, Long> countLostByNode(Recording recording, IdentitySet lost) {
+    Map<String, Long> lostByNode = new TreeMap<>();
+    recording
+        .outcomes()
+        .getIdentitiesByNode(Outcome.ACKNOWLEDGED)
+        .forEach(
+            (node, acknowledged) ->
+                lostByNode.put(node, lost.intersect(acknowledged).getCardinality()));
+    lostByNode.values().removeIf(count -> count == 0);
+    return lostByNode;
+  }
+
+  /** Writes the bytes of {@code result.json}, and leaves {@code output} open. */
+  public void writeJson(OutputStream output) throws IOException {
+    Json.writeIndented(this, output);
+  }
+}

@@ -1,0 +1,93 @@
+package org.lossmeter.result;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.Lists;
+
+/**
+ * One planned trial and all its attempts, in the order in which they ran.
+ *
+ * @param settingsDigest identifies the trial's settings without its seed
+ * @param buildVersion the build that planned the trial; each attempt states the build that ran it
+ */
+public record TrialSummary(
+    String campaignId,
+    String trialId,
+    String profile,
+    String fault,
+    Expectation expectation,
+    String settingsDigest,
+    String buildVersion,
+    List<AttemptSummary> attempts) {
+
+  public TrialSummary {
+    attempts = List.copyOf(attempts);
+  }
+
+  public static List<AttemptSummary> listAttempts(List<TrialSummary> trials) {
+    return trials.stream().flatMap(trial -> trial.attempts.stream()).toList();
+  }
+
+  public TrialSummary withAttempts(List<AttemptSummary> newAttempts) {
+    return new TrialSummary(
+        campaignId,
+        trialId,
+        profile,
+        fault,
+        expectation,
+        settingsDigest,
+        buildVersion,
+        newAttempts);
+  }
+
+  /** Adds this trial to the group of each of its attempts, with only that group's attempts. */
+  public <K> void addToGroups(
+      Map<K, List<TrialSummary>> groups,
+      K keyWithoutAttempts,
+      Function<AttemptSummary, K> classifier) {
+    Map<K, List<AttemptSummary>> parts =
+        attempts.isEmpty()
+            ? Map.of(keyWithoutAttempts, List.of())
+            : Lists.groupBy(attempts, classifier);
+    parts.forEach(
+        (key, part) ->
+            groups.computeIfAbsent(key, absent -> new ArrayList<>()).add(withAttempts(part)));
+  }
+
+  public static @Nullable WindowSummary findWorstWindow(List<TrialSummary> trials) {
+    return listAttempts(trials).stream()
+        .map(AttemptSummary::worstWindow)
+        .filter(Objects::nonNull)
+        .min(WindowSummary.WORST_FIRST)
+        .orElse(null);
+  }
+
+  /** Returns the {@code fault.count} of the attempts, or 1 if there is none. */
+  public static int countRoundsPerTrial(List<TrialSummary> trials) {
+    return listAttempts(trials).stream()
+        .mapToInt(attempt -> attempt.evidence().rounds().planned())
+        .max()
+        .orElse(1);
+  }
+
+  /** Returns the attempts with a conclusive round that have the seed of an earlier one. */
+  public static int countRepeatedSeeds(List<TrialSummary> trials) {
+    List<Long> seeds =
+        listAttempts(trials).stream()
+            .map(AttemptSummary::evidence)
+            .filter(evidence -> evidence.rounds().conclusive() > 0)
+            .map(AttemptEvidence::seed)
+            .toList();
+    return seeds.size() - Set.copyOf(seeds).size();
+  }
+
+  public static Set<String> listCampaignIds(List<TrialSummary> trials) {
+    return trials.stream().map(TrialSummary::campaignId).collect(Collectors.toSet());
+  }
+}

@@ -1,0 +1,133 @@
+package org.lossmeter.rules.campaign;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.Lists;
+import org.lossmeter.recording.Invalidity;
+import org.lossmeter.recording.LossBounds;
+import org.lossmeter.recording.Reason;
+import org.lossmeter.recording.TrialRecord;
+import org.lossmeter.recording.observation.Observations;
+import org.lossmeter.result.AttemptEvidence;
+import org.lossmeter.result.AttemptSummary;
+import org.lossmeter.result.CalibrationOutcome;
+import org.lossmeter.result.CalibrationOutcome.Status;
+import org.lossmeter.result.Counts;
+import org.lossmeter.result.RoundTally;
+import org.lossmeter.result.TrialResult;
+import org.lossmeter.result.TrialResult.Round;
+import org.lossmeter.result.Verdict;
+
+/** Decides what a campaign takes from one attempt, so that a rerun hides nothing. */
+public final class AttemptRules {
+  private static final int MIN_CONCLUSIVE_PERCENT = 90;
+
+  private AttemptRules() {}
+
+  public static AttemptEvidence assessAttempt(TrialResult result, @Nullable Long measuredRate) {
+    TrialRecord trial = Objects.requireNonNull(result.trial());
+    Invalidity invalidity = trial.invalidity();
+    Observations observed = trial.observations();
+    // An invalid attempt's observations may be incomplete, so they only show that a fault began.
+    boolean faultBegan =
+        (invalidity == null ? observed == null : !invalidity.beforeFault())
+            || (observed != null && observed.hasFaultBegun());
+    boolean stoppedByHarness =
+        (invalidity != null && invalidity.cause() != null)
+            || result.reasons().contains(Reason.LEDGER_MAJORITY_LOST);
+    RoundTally rounds = tallyRounds(trial.countPlannedRounds(), result.rounds());
+    return AttemptEvidence.of(result, faultBegan, stoppedByHarness, rounds, measuredRate);
+  }
+
+  public static RoundTally tallyRounds(int plannedCount, List<Round> rounds) {
+    Predicate<Round> conclusive = round -> round.verdict().isConclusive();
+    Predicate<Round> inconclusive = round -> round.verdict() == Verdict.INCONCLUSIVE;
+    Predicate<Round> loss = round -> round.verdict() == Verdict.LOSS;
+    Predicate<Round> unplanned = round -> round.reasons().contains(Reason.UNPLANNED_DATABASE_FAULT);
+    Predicate<Round> suspect = round -> mayHideLoss(round.reasons(), round.lossBounds());
+    Predicate<Round> recovery =
+        round -> round.oldPrimary() != null && round.oldPrimary().equals(round.newPrimary());
+    return new RoundTally(
+        plannedCount,
+        Lists.countMatches(rounds, conclusive),
+        Lists.countMatches(rounds, loss),
+        Lists.countMatches(rounds, conclusive.and(recovery)),
+        Lists.countMatches(rounds, loss.and(recovery)),
+        Lists.countMatches(rounds, loss.and(unplanned)),
+        Lists.countMatches(rounds, inconclusive),
+        Lists.countMatches(rounds, inconclusive.and(suspect)));
+  }
+
+  /** Returns whether the attempt's trial needs no rerun. */
+  public static boolean isComplete(AttemptSummary attempt) {
+    RoundTally rounds = attempt.evidence().rounds();
+    return attempt.verdict().isConclusive()
+        || rounds.conclusive() * 100L >= Math.max(1L, rounds.planned()) * MIN_CONCLUSIVE_PERCENT;
+  }
+
+  /**
+   * Returns whether the attempt rules out zero loss whatever a rerun finds, without being a loss.
+   */
+  public static boolean isUnresolved(AttemptSummary attempt) {
+    LossBounds bounds =
+        attempt.counts() == null ? attempt.evidence().roundLoss() : attempt.lossBounds();
+    return !attempt.verdict().isConclusive()
+        && (mayHideLoss(attempt.reasons(), bounds)
+            || (isUncountedFault(attempt) && !attempt.evidence().stoppedByHarness()));
+  }
+
+  /** Returns whether the attempt holds no evidence for or against loss. */
+  public static boolean isReplaceable(AttemptSummary attempt) {
+    return attempt.evidence().rounds().conclusive() == 0 && !isUnresolved(attempt);
+  }
+
+  /** Returns whether a fault may have been injected and its loss was never counted. */
+  static boolean isUncountedFault(AttemptSummary attempt) {
+    return attempt.counts() == null && attempt.evidence().faultBegan();
+  }
+
+  /** Returns whether the fault was withheld because the load or the cluster was unhealthy. */
+  public static boolean isDegradedBeforeFault(AttemptSummary attempt) {
+    return attempt.verdict() == Verdict.INCONCLUSIVE
+        && !attempt.evidence().faultBegan()
+        && isReplaceable(attempt);
+  }
+
+  /** Returns whether a query of a new primary failed to return an acknowledged write. */
+  public static boolean hasMissingAck(AttemptSummary attempt) {
+    Counts counts = attempt.counts();
+    LossBounds roundLoss = attempt.evidence().roundLoss();
+    return (counts != null && counts.lost() + counts.acknowledgedLogOnly() > 0)
+        || (roundLoss != null && roundLoss.lower() > 0);
+  }
+
+  /** Returns whether the attempt lost writes, and only in rounds with an unplanned fault. */
+  public static boolean hasUnplannedLoss(AttemptSummary attempt) {
+    RoundTally rounds = attempt.evidence().rounds();
+    return rounds.withLoss() > 0 && rounds.withLoss() == rounds.unplannedLosses();
+  }
+
+  /** Each planted write must be lost or indeterminate, and no other write may be lost. */
+  public static CalibrationOutcome assessCalibration(
+      long planted, long lost, long indeterminate, long unplantedLost) {
+    long wrong = planted - lost - indeterminate;
+    Status passed = lost > 0 ? Status.PASSED : Status.NOTHING_PLANTED;
+    Status status = wrong > 0 || unplantedLost > 0 ? Status.FAILED : passed;
+    return new CalibrationOutcome(status, planted, lost, indeterminate, wrong, unplantedLost);
+  }
+
+  public static CalibrationOutcome addCalibrations(
+      CalibrationOutcome sum, CalibrationOutcome next) {
+    return assessCalibration(
+        sum.planted() + next.planted(),
+        sum.plantedLost() + next.plantedLost(),
+        sum.plantedIndeterminate() + next.plantedIndeterminate(),
+        sum.unplantedLost() + next.unplantedLost());
+  }
+
+  private static boolean mayHideLoss(List<Reason> reasons, @Nullable LossBounds bounds) {
+    return reasons.contains(Reason.ANOMALY) || (bounds != null && bounds.upper() > 0);
+  }
+}

@@ -1,0 +1,59 @@
+package org.lossmeter.rules.trial;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.recording.FaultEvidence;
+import org.lossmeter.recording.observation.Observations;
+import org.lossmeter.recording.observation.RoundObservation;
+import org.lossmeter.recording.observation.ServerObservation;
+import org.lossmeter.recording.observation.StepObservation;
+import org.lossmeter.result.Deficiency;
+import org.lossmeter.result.Reasons;
+
+/** Decides whether a round suffered its planned fault, and no other. */
+public final class FaultRules {
+  private FaultRules() {}
+
+  public static FaultEvidence assessFault(Observations observed, RoleHistory history, int number) {
+    RoundObservation round = observed.getRound(number);
+    List<String> unplanned = new ArrayList<>();
+    observed.unplannedFaults().stream()
+        .filter(fault -> fault.round() == null || fault.round() == number)
+        .forEach(fault -> unplanned.add(fault.describeFault()));
+    // The primary must be the initial one, or the one that the previous round read.
+    long faultMillis =
+        round.findFirstInjection().map(StepObservation::startMillis).orElse(round.findEndMillis());
+    long startMillis = number == 1 ? Long.MIN_VALUE : observed.getRound(number - 1).findEndMillis();
+    if (number == 1
+        || !history.listPrimaries(startMillis).equals(history.listPrimaries(faultMillis))) {
+      history.listPromotions(startMillis, faultMillis).stream()
+          .skip(number == 1 ? 1 : 0)
+          .forEach(promotion -> unplanned.add(promotion.node() + " was promoted before the fault"));
+    }
+    for (ServerObservation server : observed.finalServers()) {
+      if (!observed.servers().contains(server)) {
+        unplanned.add("the version or settings of " + server.node() + " changed after set-up");
+      }
+    }
+    StepRules steps = new StepRules(history, round.steps(), round.findEndMillis());
+    return new FaultEvidence(round.completed(), steps.assessSteps(), unplanned, List.of());
+  }
+
+  static void checkFault(@Nullable FaultEvidence fault, Reasons reasons) {
+    if (fault == null) {
+      reasons.add(Deficiency.NO_FAULT_EVIDENCE);
+      return;
+    }
+    if (fault.steps().isEmpty()) {
+      reasons.add(Deficiency.NO_STEP);
+    }
+    fault.steps().stream()
+        .filter(step -> !step.effective())
+        .forEach(step -> reasons.add(Deficiency.STEP_WITHOUT_EFFECT, step.step(), step.detail()));
+    if (!fault.completed()) {
+      reasons.add(Deficiency.STEPS_UNFINISHED);
+    }
+    fault.unplannedDatabaseFaults().forEach(text -> reasons.add(Deficiency.UNPLANNED_FAULT, text));
+  }
+}
