@@ -106,6 +106,9 @@ public interface AgentApi {
    */
   CompletableFuture<String> exportRows(String attemptId, String node);
 
+  /** Returns a number that grows while any export of the attempt receives rows. */
+  CompletableFuture<Long> getExportProgress(String attemptId);
+
   /** See {@link org.lossmeter.adapter.RowReader#takeCursor}. A cursor has at most 4 MiB. */
   CompletableFuture<String> takeCursor(String attemptId, String primary, String previousCursor);
 

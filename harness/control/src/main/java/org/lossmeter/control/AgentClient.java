@@ -6,6 +6,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.commons.io.file.PathUtils;
@@ -17,6 +18,9 @@ import org.lossmeter.rpc.RpcClient;
 /** A connection to one agent, with the transfers that take several calls. Thread-safe. */
 public final class AgentClient implements AutoCloseable {
   private static final long CHUNK_TIMEOUT_SECONDS = 60;
+
+  /** Exceeds the time for which an export waits for the primary's backlog. */
+  private static final Duration EXPORT_PROGRESS_TIMEOUT = Duration.ofMinutes(3);
 
   private final RpcClient<AgentApi> client;
   private final AgentApi api;
@@ -50,18 +54,19 @@ public final class AgentClient implements AutoCloseable {
 
   private CompletableFuture<FinalRows> downloadRows(
       String attemptId, CompletableFuture<String> export) {
-    return export.thenCompose(
-        name ->
-            BlockingTasks.callAsync(
-                () -> {
-                  Path file = Files.createTempFile("lossmeter", ".rows");
-                  try {
-                    downloadFile(attemptId, FileArea.ROWS, name, file);
-                    return FinalRows.readFile(file);
-                  } finally {
-                    Files.delete(file);
-                  }
-                }));
+    return BlockingTasks.callAsync(
+        () -> {
+          String name =
+              ProgressTimeout.awaitResult(
+                  export, () -> api.getExportProgress(attemptId), EXPORT_PROGRESS_TIMEOUT);
+          Path file = Files.createTempFile("lossmeter", ".rows");
+          try {
+            downloadFile(attemptId, FileArea.ROWS, name, file);
+            return FinalRows.readFile(file);
+          } finally {
+            Files.delete(file);
+          }
+        });
   }
 
   /**

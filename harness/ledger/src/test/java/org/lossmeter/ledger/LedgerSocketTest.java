@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.lossmeter.ledger.LedgerCluster.awaitResult;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -66,6 +69,23 @@ class LedgerSocketTest {
     assertThat(seal.streams()).extracting(SealedStream::entryCount).containsExactly(9_000L);
     assertThat(seal.epoch()).isEqualTo(4);
     assertThat(awaitResult(cluster.openSession().recoverDecisions())).containsOnlyKeys("phase");
+  }
+
+  @Test
+  void readsACommittedRangeWithoutFencingItsWriter() throws IOException {
+    startCluster(3, 1, 2);
+    NumberedStream stream = cluster.openWriter("stream");
+    awaitResult(stream.appendEntries(10, 8));
+    List<Long> indexes = new ArrayList<>();
+
+    awaitResult(
+        cluster
+            .openSession()
+            .readCommitted("stream", 4, 7, entry -> indexes.add(ByteBuffer.wrap(entry).getLong())));
+    awaitResult(stream.appendEntries(5, 8));
+
+    assertThat(indexes).containsExactly(4L, 5L, 6L);
+    assertThat(sealAndVerify().streams()).extracting(SealedStream::entryCount).containsExactly(15L);
   }
 
   @Test

@@ -3,6 +3,7 @@ package org.lossmeter.agent.attempt;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapter.DatabaseAdapter;
@@ -15,7 +16,10 @@ import org.lossmeter.settings.Role;
 
 /** Reads and restores the database nodes of one attempt through its adapter. Thread-safe. */
 public record DatabaseAccess(
-    DatabaseAdapter adapter, AdapterContext context, Map<String, ManagedProcess> processes) {
+    DatabaseAdapter adapter,
+    AdapterContext context,
+    Map<String, ManagedProcess> processes,
+    LongAdder deliveryCount) {
   private static final Duration BACKLOG_TIMEOUT = Duration.ofMinutes(2);
 
   /** A cursor must fit into an RPC message. */
@@ -23,14 +27,19 @@ public record DatabaseAccess(
 
   public FinalRows scanNode(String node) throws IOException {
     try (RowReader reader = adapter.createRowReader(context)) {
-      return FinalRows.scanNode(reader, context.plan().attemptId(), node);
+      return FinalRows.scanNode(
+          new CountingRowReader(reader, deliveryCount), context.plan().attemptId(), node);
     }
   }
 
   public FinalRows scanNewRows(String primary, String cursor) throws IOException {
     try (RowReader reader = adapter.createRowReader(context)) {
       reader.awaitBacklog(primary, BACKLOG_TIMEOUT);
-      return FinalRows.scanNewRows(reader, context.plan().attemptId(), primary, cursor);
+      return FinalRows.scanNewRows(
+          new CountingRowReader(reader, deliveryCount),
+          context.plan().attemptId(),
+          primary,
+          cursor);
     }
   }
 

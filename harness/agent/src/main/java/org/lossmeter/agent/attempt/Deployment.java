@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -50,6 +51,7 @@ public final class Deployment {
   private static final Duration STATE_SAMPLE_INTERVAL = Duration.ofMillis(500);
 
   private final AttemptPlan plan;
+  private final LongAdder rowDeliveryCount = new LongAdder();
   private final Map<String, ProcessSpec> specs;
   private final NetworkBackend network;
   private final Set<Endpoint> localAgents;
@@ -155,7 +157,8 @@ public final class Deployment {
     return new DatabaseAccess(
         adapter,
         new AdapterContext(plan, dialer, LocalConfiguration.load(options.localConfigurationFile())),
-        processes);
+        processes,
+        rowDeliveryCount);
   }
 
   public Map<String, Long> measureDiskUsage() {

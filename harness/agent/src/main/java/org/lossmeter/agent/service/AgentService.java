@@ -213,6 +213,11 @@ public final class AgentService implements AgentApi {
   }
 
   @Override
+  public CompletableFuture<Long> getExportProgress(String attemptId) {
+    return callAsync(() -> getDeployment(attemptId).getDatabase().deliveryCount().sum());
+  }
+
+  @Override
   public CompletableFuture<String> takeCursor(
       String attemptId, String primary, String previousCursor) {
     return callAsync(

@@ -25,6 +25,16 @@ class AttemptDeadlineTest {
     assertThat(timeout).isGreaterThan(Duration.ofHours(3)).isEqualTo(deadline.computeTimeout());
   }
 
+  @Test
+  void advancesWithEachNewRoundOnly() {
+    AttemptDeadline deadline = createDeadline("fault.count=500");
+    deadline.recordRound(400, Duration.ofHours(20));
+    Duration timeout = deadline.computeTimeout();
+    deadline.recordRound(400, Duration.ofHours(90));
+
+    assertThat(timeout).isGreaterThan(Duration.ofHours(20)).isEqualTo(deadline.computeTimeout());
+  }
+
   private static AttemptDeadline createDeadline(String... overrides) {
     return new AttemptDeadline(SettingsLoader.load(null, List.of(overrides), 2));
   }

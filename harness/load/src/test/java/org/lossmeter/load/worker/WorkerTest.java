@@ -10,7 +10,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.load.Checkpoint;
 import org.lossmeter.load.WorkerStatus;
+import org.lossmeter.recording.IdentityRange;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Outcomes;
@@ -271,6 +273,43 @@ class WorkerTest {
     }
     assertThat(simulated.replayStreams(simulated.ledger.committedCount, true).buildMarkers())
         .containsExactly(new Marker(1, "fault", 0, 10));
+  }
+
+  @Test
+  void checkpointWaitsForTheOutcomesUpToItsMarkerAndForTheirCommit() throws IOException {
+    SimulatedWorker simulated = startWorker("load.clients=1");
+    simulated.databaseReplies = false;
+    simulated.runTicks(100);
+    CompletableFuture<Checkpoint> checkpoint = simulated.worker.takeCheckpoint("first");
+    simulated.runTicks(100);
+    assertThat(checkpoint).isNotDone();
+    simulated.databaseReplies = true;
+    simulated.ledgerCommits = false;
+    simulated.runTicks(50);
+    assertThat(checkpoint).isNotDone();
+    simulated.ledgerCommits = true;
+    simulated.databaseReplies = false;
+    simulated.runTicks(50);
+
+    assertThat(checkpoint).as("later writes need no outcome").isDone();
+    assertThat(simulated.getStatus().sent()).as("the load does not pause").isEqualTo(300);
+    assertThat(
+            simulated
+                .replayStreams((int) checkpoint.join().entryCount(), false)
+                .selectWrites(Outcome.ACKNOWLEDGED, null, "first")
+                .streamRanges())
+        .containsExactly(new IdentityRange(1, 1, 100));
+    assertThat(simulated.worker.takeCheckpoint("first")).isCompletedExceptionally();
+
+    simulated.databaseReplies = true;
+    CompletableFuture<Checkpoint> second = simulated.worker.takeCheckpoint("second");
+    simulated.runTicks(100);
+    assertThat(
+            simulated
+                .replayStreams((int) second.join().entryCount(), false)
+                .selectWrites(Outcome.ACKNOWLEDGED, "first", "second")
+                .streamRanges())
+        .containsExactly(new IdentityRange(1, 101, 300));
   }
 
   @Test

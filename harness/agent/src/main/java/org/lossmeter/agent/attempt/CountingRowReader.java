@@ -1,0 +1,58 @@
+package org.lossmeter.agent.attempt;
+
+import java.io.IOException;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
+import org.lossmeter.adapter.LogCoverage;
+import org.lossmeter.adapter.RowReader;
+import org.lossmeter.recording.RowBatch;
+import org.lossmeter.recording.RowSink;
+
+/** Counts the rows or batches that {@code reader} delivers, which shows that a read progresses. */
+record CountingRowReader(RowReader reader, LongAdder deliveryCount) implements RowReader {
+  @Override
+  public boolean isLogReadable() {
+    return reader.isLogReadable();
+  }
+
+  @Override
+  public void readState(String node, Supplier<RowSink> sinks) throws IOException {
+    reader.readState(node, wrapSinks(sinks));
+  }
+
+  @Override
+  public LogCoverage readLog(String node, Supplier<RowSink> sinks) throws IOException {
+    return reader.readLog(node, wrapSinks(sinks));
+  }
+
+  @Override
+  public boolean readNewRows(
+      String node, String cursor, Supplier<RowSink> stateSinks, Supplier<RowSink> logSinks)
+      throws IOException {
+    return reader.readNewRows(node, cursor, wrapSinks(stateSinks), wrapSinks(logSinks));
+  }
+
+  @Override
+  public void close() {
+    reader.close();
+  }
+
+  private Supplier<RowSink> wrapSinks(Supplier<RowSink> sinks) {
+    return () -> new CountingSink(sinks.get(), deliveryCount);
+  }
+
+  private record CountingSink(RowSink sink, LongAdder deliveryCount) implements RowSink {
+    @Override
+    public void acceptRow(
+        byte[] key, int keyOffset, int keyLength, byte[] value, int valueOffset, int valueLength) {
+      deliveryCount.increment();
+      sink.acceptRow(key, keyOffset, keyLength, value, valueOffset, valueLength);
+    }
+
+    @Override
+    public void acceptRows(RowBatch rows) {
+      deliveryCount.increment();
+      sink.acceptRows(rows);
+    }
+  }
+}

@@ -1,0 +1,170 @@
+package org.lossmeter.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.lossmeter.controller.port.ReadRequest;
+import org.lossmeter.recording.LossBounds;
+import org.lossmeter.recording.observation.ReadObservation;
+import org.lossmeter.recording.observation.RoleObservation;
+import org.lossmeter.recording.observation.RoundObservation;
+
+class RoundsTest {
+  @Test
+  void spreadsTheRoundsAndReadsEachFromThePreviousCursor() {
+    FakeTrial trial = createTrial(4, "load.duration=130s");
+    trial.runToRecording();
+
+    List<RoundObservation> rounds = trial.getObservations().rounds();
+    assertThat(rounds)
+        .extracting(round -> round.faultStart().millis() / 10_000)
+        .containsExactly(1L, 4L, 7L, 10L);
+    List<String> names = rounds.stream().map(round -> round.read().name()).toList();
+    assertThat(rounds)
+        .extracting(round -> round.read().since())
+        .containsExactly(null, names.get(0), names.get(1), null);
+    assertThat(trial.stagedReads).containsOnlyKeys(names.subList(0, 3));
+    assertThat(trial.worker.closedMarkers)
+        .contains("fault", "round-4/fault", "round-4/lossmeter:window");
+    assertThat(trial.getObservations().totalLoad().millis()).isGreaterThanOrEqualTo(130_000);
+  }
+
+  @Test
+  void takesTheCursorBeforeTheCheckpointAndDecidesTheResultBeforeTheRestore() {
+    FakeTrial trial = createTrial(3);
+    trial.worker.markerDelayMillis = 20;
+    List<Long> resultCounts = new ArrayList<>();
+    trial.agent.restoreListener =
+        () ->
+            resultCounts.add(
+                trial.decisions.keySet().stream().filter(key -> key.endsWith("/result")).count());
+    trial.runToRecording();
+
+    assertThat(resultCounts).containsExactly(1L, 1L, 2L, 2L);
+    ReadRequest second = trial.readRequests.get(1);
+    assertThat(Long.parseLong(second.cursor()))
+        .isLessThan(trial.worker.markerMillis.get(second.previousName()));
+  }
+
+  @Test
+  void failedRestoreKeepsTheFinishedRounds() {
+    FakeTrial trial = createTrial(5);
+    trial.runAt(25_000, () -> trial.cluster.restoreFailure = new IOException("diverged"));
+
+    assertThat(trial.runToRecording().invalidity()).isNull();
+    assertThat(trial.getObservations().rounds())
+        .hasSize(2)
+        .allMatch(round -> round.read().name() != null);
+    assertThat(trial.getObservations().earlyEnd()).contains("restore after round 2", "diverged");
+  }
+
+  @Test
+  void failoverBetweenRoundsEndsThem() {
+    FakeTrial trial = createTrial(2, "load.duration=130s");
+    trial.electAt(40_000, "database-3", 9);
+    trial.runToRecording();
+
+    assertThat(trial.getObservations().rounds()).hasSize(1);
+    assertThat(trial.getObservations().earlyEnd()).contains("before round 2", "promoted");
+    assertThat(trial.readNodes).containsExactly("database-2", "database-3");
+  }
+
+  @Test
+  void workerThatMissesTheCheckpointLeavesTheRoundToTheFinalRead() {
+    FakeTrial trial = createTrial(3);
+    trial.runAt(15_000, () -> trial.worker.stopped = true);
+    trial.runToRecording();
+
+    assertThat(trial.getRead().name()).isNull();
+    assertThat(trial.readRequests).isEmpty();
+    assertThat(trial.cluster.getStatus("database-1"))
+        .as("the deposed node")
+        .isCompletedExceptionally();
+    assertThat(trial.getObservations().earlyEnd()).contains("read of round 1");
+  }
+
+  @Test
+  void agentsKeepTheLossOfFinishedRoundsAfterAMajorityLoss() {
+    FakeTrial trial = createTrial(5);
+    trial.lossPerRead = new LossBounds(3, 4);
+    trial.runAt(21_000, trial::startController);
+    trial.runAt(40_000, () -> trial.majorityLoss.complete("two nodes are dead"));
+
+    assertThat(trial.runToAbort().beforeFault()).isFalse();
+    assertThat(trial.agent.roundLoss).isEqualTo(new LossBounds(6, 8));
+  }
+
+  @Test
+  void successorAtAnyTimeFinishesEveryRoundOnce() {
+    for (long takeoverMillis = 9_005; takeoverMillis < 45_000; takeoverMillis += 400) {
+      FakeTrial trial = createTrial(3);
+      trial.cluster.restoreFailure = new IOException("catching up");
+      trial.runAt(21_000, () -> trial.cluster.restoreFailure = null);
+      trial.runAt(takeoverMillis, trial::startController);
+      trial.runToRecording();
+
+      assertThat(trial.getObservations().rounds())
+          .as("takeover at %d ms", takeoverMillis)
+          .extracting(round -> round.read().node())
+          .containsExactly("database-2", "database-3", "database-1");
+      assertThat(trial.stagedReads).hasSize(2);
+      assertThat(trial.getObservations().roles()).extracting(RoleObservation::millis).isSorted();
+    }
+  }
+
+  @Test
+  void decisionsGrowLinearlyWithTheRounds() {
+    FakeTrial shortTrial = createTrial(12);
+    FakeTrial longTrial = createTrial(120);
+    shortTrial.runToRecording();
+    longTrial.runToRecording();
+
+    assertThat(longTrial.getObservations().rounds()).hasSize(120);
+    assertThat(countDecisionBytes(longTrial)).isLessThan(11 * countDecisionBytes(shortTrial));
+  }
+
+  @Test
+  void readsAPrimaryThatALaterStepDeposes() {
+    FakeTrial trial =
+        createTrial(
+            1,
+            "fault.steps=[{name: fault, action: signal, signal: kill, target: primary}, {action: wait, duration: 8s}, {action: switchover}]");
+    trial.electAt(18_500, "database-1", 3);
+
+    RoundObservation round = trial.runRound();
+
+    assertThat(round.intermediateReads())
+        .extracting(ReadObservation::node)
+        .containsExactly("database-2");
+    assertThat(round.read().node()).isEqualTo("database-1");
+  }
+
+  /** Each kill promotes the next node after 3 s. */
+  private static FakeTrial createTrial(int roundCount, String... overrides) {
+    FakeTrial trial =
+        new FakeTrial(
+            Stream.concat(
+                    Stream.of(
+                        "fault.count=" + roundCount,
+                        "fault.steps=[{name: fault, action: signal, signal: kill, target: primary}]"),
+                    Stream.of(overrides))
+                .toArray(String[]::new));
+    AtomicLong term = new AtomicLong(1);
+    trial.agent.killListener =
+        () ->
+            trial.electAt(
+                trial.scheduler.getMillis() + 3_000,
+                "database-" + (term.get() % 3 + 1),
+                term.incrementAndGet());
+    return trial;
+  }
+
+  private static long countDecisionBytes(FakeTrial trial) {
+    return trial.decisions.values().stream().mapToLong(value -> value.length).sum();
+  }
+}
