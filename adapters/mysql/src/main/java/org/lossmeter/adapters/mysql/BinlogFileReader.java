@@ -9,6 +9,7 @@ import com.github.shyiko.mysql.binlog.event.WriteRowsEventData;
 import com.github.shyiko.mysql.binlog.event.deserialization.EventDeserializer;
 import java.io.IOException;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.logging.Level;
 import java.util.logging.Logger;
@@ -16,6 +17,7 @@ import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.common.Endpoint;
+import org.lossmeter.common.Polling;
 import org.lossmeter.recording.RowSink;
 import org.lossmeter.settings.AttemptPlan;
 
@@ -31,6 +33,7 @@ final class BinlogFileReader extends BinaryLogClient.AbstractLifecycleListener {
 
   private static final int READ_TIMEOUT_MILLIS = 60_000;
   private static final int FIRST_EVENT_OFFSET = 4;
+  private static final Duration SYNC_TIMEOUT = Duration.ofSeconds(1);
 
   static {
     LIBRARY_LOGGER.setLevel(Level.WARNING);
@@ -56,7 +59,27 @@ final class BinlogFileReader extends BinaryLogClient.AbstractLifecycleListener {
     return fileName.endsWith(".000001");
   }
 
+  /** Makes the read start at the event at {@code offset}. */
+  void skipTo(long offset) {
+    nextOffset = offset;
+  }
+
+  /**
+   * The server lists a transaction before it has synced it, and sends it only afterwards, so a
+   * short read is continued.
+   */
   void readRows(String node, RowSink sink) throws IOException {
+    if (!Polling.waitUntil(
+            SYNC_TIMEOUT, () -> nextOffset == fileBytes || readAvailableRows(node, sink))
+        && !readAvailableRows(node, sink)) {
+      throw new IOException(
+          "read " + nextOffset + " of " + fileBytes + " bytes of " + fileName + " on " + node,
+          failure);
+    }
+  }
+
+  /** Returns whether it reached the end of the file. */
+  private boolean readAvailableRows(String node, RowSink sink) throws IOException {
     try (Socket socket = new Socket()) {
       socket.setSoTimeout(READ_TIMEOUT_MILLIS);
       BinaryLogClient client = createClient(plan.getProcess(node).address());
@@ -70,11 +93,7 @@ final class BinlogFileReader extends BinaryLogClient.AbstractLifecycleListener {
           });
       client.connect();
     }
-    if (nextOffset != fileBytes) {
-      throw new IOException(
-          "read " + nextOffset + " of " + fileBytes + " bytes of " + fileName + " on " + node,
-          failure);
-    }
+    return nextOffset == fileBytes;
   }
 
   @Override
@@ -100,7 +119,7 @@ final class BinlogFileReader extends BinaryLogClient.AbstractLifecycleListener {
     client.setConnectTimeout(READ_TIMEOUT_MILLIS);
     client.setUseSendAnnotateRowsEvent(true);
     client.setBinlogFilename(fileName);
-    client.setBinlogPosition(FIRST_EVENT_OFFSET);
+    client.setBinlogPosition(nextOffset);
     return client;
   }
 

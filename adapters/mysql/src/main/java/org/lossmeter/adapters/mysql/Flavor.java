@@ -61,4 +61,10 @@ interface Flavor {
 
   /** Returns false for a session that would log under an earlier term's GTID source. */
   boolean usesCurrentGtidSource(SqlSession session) throws SQLException;
+
+  /** Returns the server's notation for every transaction in or before its binary log. */
+  String queryLoggedGtids(SqlSession session) throws SQLException;
+
+  /** Deletes the binary log, and declares the result of {@link #queryLoggedGtids} as applied. */
+  void resetBinaryLog(SqlSession session, String loggedGtids) throws SQLException;
 }

@@ -3,6 +3,7 @@ package org.lossmeter.adapters.mysql;
 import java.sql.SQLException;
 import java.sql.SQLTimeoutException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.sql.SqlRow;
@@ -49,6 +50,21 @@ final class LoadSessions {
   /** Closes every connection of a started server's load account, registered or not. */
   static void closeAccountConnections(SqlSession session) throws SQLException {
     killSessions(session, "user = ?", NodeSchema.LOAD_USER);
+  }
+
+  /**
+   * Waits for the end of the statements that the load account is running now. A statement's start
+   * holds a unique probe.
+   */
+  static void awaitRunningStatements(SqlSession session, Duration timeout) throws SQLException {
+    String sql =
+        "SELECT id, LEFT(info, 200) FROM information_schema.processlist WHERE user = ? AND info LIKE 'INSERT%'";
+    List<SqlRow> running = session.queryRows(sql, NodeSchema.LOAD_USER);
+    Polling.awaitCondition(
+        "the running inserts",
+        timeout,
+        SQLTimeoutException::new,
+        () -> Collections.disjoint(running, session.queryRows(sql, NodeSchema.LOAD_USER)));
   }
 
   static boolean hasAccountConnections(SqlSession session) throws SQLException {

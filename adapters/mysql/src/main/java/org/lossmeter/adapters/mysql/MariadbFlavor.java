@@ -125,4 +125,15 @@ final class MariadbFlavor implements Flavor {
         .queryText("SELECT @@SESSION.gtid_domain_id = @@GLOBAL.gtid_domain_id")
         .equals("1");
   }
+
+  @Override
+  public String queryLoggedGtids(SqlSession session) throws SQLException {
+    return session.queryText("SELECT @@gtid_binlog_state");
+  }
+
+  @Override
+  public void resetBinaryLog(SqlSession session, String loggedGtids) throws SQLException {
+    session.executeStatement("RESET MASTER");
+    session.executeStatement("SET GLOBAL gtid_binlog_state = ?", loggedGtids);
+  }
 }

@@ -11,16 +11,19 @@ import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.ClusterAdmin;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapters.ClusterBootstrap;
+import org.lossmeter.adapters.ReplicaCatchUp;
 import org.lossmeter.adapters.sql.SqlConnector;
 import org.lossmeter.adapters.sql.SqlSessionPool;
 import org.lossmeter.adapters.sql.TermRecord;
 import org.lossmeter.common.EventKinds;
 import org.lossmeter.recording.observation.ServerObservation;
+import org.lossmeter.settings.FailoverSettings;
 import org.lossmeter.settings.ReplicationMode;
 
 /**
  * Administers a GTID-replicated MySQL or MariaDB cluster. Neither can truncate its log, so a
- * repointed node keeps the transactions that its new primary lacks. Thread-safe.
+ * repointed node keeps the transactions that its new primary lacks, until a {@link ReplicaRewind}.
+ * Thread-safe.
  */
 final class MysqlClusterAdmin implements ClusterAdmin {
   private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(10);
@@ -121,9 +124,8 @@ final class MysqlClusterAdmin implements ClusterAdmin {
   public void repoint(String node, long term, String primary) throws IOException {
     NodeControl source = pool.runQuery(primary, STATUS_TIMEOUT, NodeControl::queryControl);
     GtidPosition sourcePosition = pool.runQuery(primary, STATUS_TIMEOUT, flavor::queryApplied);
-    pool.runUpdate(
+    changeReplication(
         node,
-        COMMAND_TIMEOUT,
         session -> {
           NodeSession server = new NodeSession(node, session, flavor);
           NodeControl control = NodeControl.queryControl(session);
@@ -178,6 +180,51 @@ final class MysqlClusterAdmin implements ClusterAdmin {
   @Override
   public void prepareFinalRead(String node, Duration timeout) throws IOException {
     checks.prepareFinalRead(node, timeout);
+  }
+
+  @Override
+  public void restoreReplication(String primary) throws IOException {
+    FailoverSettings failover = context.plan().settings().failover();
+    List<String> replicas =
+        checks.listNodes().stream().filter(node -> !node.equals(primary)).toList();
+    long term = ReplicaCatchUp.awaitReplicas(this, failover, primary, replicas).term();
+    pool.runUpdate(
+        primary,
+        COMMAND_TIMEOUT,
+        session -> {
+          NodeControl control = NodeControl.queryControl(session);
+          control.storeRole(
+              session, control.role().adoptPrimary(term, primary, replicas), control.history());
+        });
+    if (mode != ReplicationMode.ASYNC) {
+      for (String replica : replicas) {
+        // The failover manager then repoints the new member, which enables semi-sync on it.
+        changeReplication(
+            replica,
+            session -> {
+              if (!ServerVariables.querySystemVariables(session)
+                  .isEnabled(ServerVariables.REPLICA_ENABLED)) {
+                new NodeSession(replica, session, flavor).stopReceiver();
+              }
+            });
+      }
+      ReplicaCatchUp.awaitReplicas(this, failover, primary, replicas);
+    }
+    if (mode == ReplicationMode.SYNC) {
+      checks.confirmReplication(primary);
+      pool.runQuery(
+          primary,
+          COMMAND_TIMEOUT,
+          session -> flavor.preparePrimary(session, term, replicas.size()));
+    }
+  }
+
+  /** See {@link NodeSession#changeReplication}. */
+  void changeReplication(String node, SqlSessionPool.Update change) throws IOException {
+    pool.runUpdate(
+        node,
+        COMMAND_TIMEOUT,
+        session -> new NodeSession(node, session, flavor).changeReplication(change));
   }
 
   @Override

@@ -122,7 +122,7 @@ abstract class MysqlFamilyAdapter implements DatabaseAdapter {
 
   @Override
   public RowReader createRowReader(AdapterContext context) {
-    return new MysqlRowReader(context);
+    return new MysqlRowReader(context, flavor);
   }
 
   UsageException createRefusal(String setting, String reason) {

@@ -55,8 +55,7 @@ final class MysqlFlavor implements Flavor {
 
   @Override
   public GtidPosition queryApplied(SqlSession session) throws SQLException {
-    return GtidPosition.parseMysqlSet(
-        session.queryText("SELECT @@GLOBAL.gtid_executed"), Math::min);
+    return GtidPosition.parseMysqlSet(queryLoggedGtids(session), Math::min);
   }
 
   @Override
@@ -114,5 +113,17 @@ final class MysqlFlavor implements Flavor {
   @Override
   public boolean usesCurrentGtidSource(SqlSession session) {
     return true;
+  }
+
+  @Override
+  public String queryLoggedGtids(SqlSession session) throws SQLException {
+    return session.queryText("SELECT @@GLOBAL.gtid_executed");
+  }
+
+  @Override
+  public void resetBinaryLog(SqlSession session, String loggedGtids) throws SQLException {
+    boolean renamed = session.queryText("SELECT 0 /*!80200 + 1 */").equals("1");
+    session.executeStatement(renamed ? "RESET BINARY LOGS AND GTIDS" : "RESET MASTER");
+    session.executeStatement("SET GLOBAL gtid_purged = ?", loggedGtids);
   }
 }

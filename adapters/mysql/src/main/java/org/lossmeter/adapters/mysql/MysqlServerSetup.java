@@ -5,10 +5,14 @@ import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.agrona.IoUtil;
+import org.lossmeter.adapter.RestoreRequest;
 import org.lossmeter.adapters.server.ServerDirectory;
 import org.lossmeter.adapters.server.ServerPrograms;
+import org.lossmeter.adapters.server.ServerRecovery;
 import org.lossmeter.adapters.server.ServerSetup;
+import org.lossmeter.adapters.sql.IdentityIndex;
+import org.lossmeter.adapters.sql.SqlSessionPool;
+import org.lossmeter.common.Polling;
 import org.lossmeter.settings.ProcessConfiguration;
 import org.lossmeter.settings.ProcessPlan;
 
@@ -24,7 +28,7 @@ record MysqlServerSetup(Flavor flavor) implements ServerSetup {
       throws IOException {
     if (!Files.exists(directory.resolveLocalPath(OPTION_FILE))) {
       // An installation that failed part of the way starts again from nothing.
-      IoUtil.delete(directory.resolveLocalPath(DATA_DIRECTORY).toFile(), false);
+      directory.deleteRecursively(DATA_DIRECTORY);
       // A starting server deletes the temporary tables of any other server that shares TMPDIR.
       List<String> command =
           new ArrayList<>(List.of("env", "TMPDIR=" + directory.resolveServerPath("")));
@@ -40,6 +44,26 @@ record MysqlServerSetup(Flavor flavor) implements ServerSetup {
     return List.of(
         ServerPrograms.findProgram(node, flavor.getServerProgram()).toString(),
         "--defaults-file=" + directory.resolveServerPath(OPTION_FILE));
+  }
+
+  @Override
+  public void restoreServer(RestoreRequest request, ServerDirectory directory) throws IOException {
+    IdentityIndex index = new MysqlRowReader(request.context(), flavor).createIndex();
+    try (MysqlClusterAdmin admin = new MysqlClusterAdmin(request.context(), flavor);
+        SqlSessionPool pool = new SqlSessionPool(index.connector())) {
+      Polling.Condition<IOException> recovered =
+          () -> !admin.getStatus(request.node().name()).processIdentity().isEmpty();
+      try {
+        ServerRecovery.startServer(request.process(), recovered);
+      } catch (IOException damage) {
+        request.stopForRebuild(damage);
+        directory.deleteRecursively(OPTION_FILE);
+        ServerRecovery.startServer(request.process(), recovered);
+        directory.syncImage();
+      }
+      new ReplicaRewind(admin, pool, flavor, index, request.node().name(), request.primary())
+          .rewindReplica(BinlogCursor.parseText(request.cursor()).rows());
+    }
   }
 
   private String formatOptionFile(ProcessConfiguration node, ServerDirectory directory) {

@@ -13,6 +13,10 @@ import org.lossmeter.common.Json;
  *
  * @param applyStalled whether a fault holds the applier, which no role change may then start
  * @param draining whether a demotion has withdrawn the node from new clients
+ * @param restoring whether the table may not match the node's GTIDs, because a restore is
+ *     incomplete
+ * @param logIdentity changes whenever the names of the binary log files start again
+ * @param logReset whether a restore has deleted the binary log
  */
 record NodeControl(
     String processIdentity,
@@ -20,6 +24,9 @@ record NodeControl(
     TermHistory history,
     boolean applyStalled,
     boolean draining,
+    boolean restoring,
+    String logIdentity,
+    boolean logReset,
     boolean readOnly) {
   static NodeControl queryControl(SqlSession session) throws SQLException {
     SqlRow row = session.queryRow("SELECT *, @@read_only AS read_only_flag FROM node_control");
@@ -33,6 +40,9 @@ record NodeControl(
               : Json.getMapper().readValue(history, TermHistory.class),
           row.getLong("apply_stalled") == 1,
           row.getLong("draining") == 1,
+          row.getLong("restoring") == 1,
+          row.getText("log_identity"),
+          row.getLong("log_reset") == 1,
           !isOff(row.getText("read_only_flag")));
     } catch (IOException e) {
       throw new SQLException("node_control holds invalid JSON", e);
@@ -49,6 +59,19 @@ record NodeControl(
 
   static void storeDraining(SqlSession session, boolean draining) throws SQLException {
     storeFlag(session, "draining", draining);
+  }
+
+  /** Durably records that a restore is about to delete the binary log. */
+  static void storeRestoreStart(SqlSession session) throws SQLException {
+    storeFlag(session, "restoring", true);
+    session.executeStatement("UPDATE node_control SET log_identity = UUID(), log_reset = 1");
+    session.executeStatement("FLUSH LOCAL ENGINE LOGS");
+  }
+
+  /** Also makes the restored rows durable. */
+  static void storeRestoreEnd(SqlSession session) throws SQLException {
+    storeFlag(session, "restoring", false);
+    session.executeStatement("FLUSH LOCAL ENGINE LOGS");
   }
 
   /** Returns whether a new client may write to the node. */

@@ -34,14 +34,17 @@ final class NodeSchema {
         CREATE TABLE IF NOT EXISTS %1$s (
           %2$s BLOB NOT NULL,
           %3$s MEDIUMBLOB NOT NULL,
-          shard TINYINT UNSIGNED NOT NULL DEFAULT (ASCII(SUBSTRING(%3$s, 13, 1)))
+          shard TINYINT UNSIGNED NOT NULL DEFAULT (ASCII(SUBSTRING(%3$s, 13, 1)))%5$s
         ) ENGINE = InnoDB PARTITION BY HASH (shard) PARTITIONS %4$s\
         """
         .formatted(
             ProbeTable.forAttempt(plan.attemptId()).name(),
             ProbeTable.KEY_COLUMN,
             ProbeTable.VALUE_COLUMN,
-            PARTITION_COUNT);
+            PARTITION_COUNT,
+            plan.settings().fault().count() > 1
+                ? ", KEY (" + ProbeTable.VALUE_COLUMN + "(12))"
+                : "");
   }
 
   /**
@@ -55,7 +58,8 @@ final class NodeSchema {
         %2$s;
         CREATE TABLE node_control (
           id INT PRIMARY KEY, process_identity TEXT, term_record TEXT, term_history MEDIUMTEXT,
-          apply_stalled INT NOT NULL DEFAULT 0, draining INT NOT NULL DEFAULT 0
+          apply_stalled INT NOT NULL DEFAULT 0, draining INT NOT NULL DEFAULT 0,
+          restoring INT NOT NULL DEFAULT 0, log_identity TEXT, log_reset INT NOT NULL DEFAULT 0
         ) ENGINE = InnoDB;
         """
         .formatted(DATABASE, formatProbeTable(plan));
@@ -70,7 +74,7 @@ final class NodeSchema {
         CREATE USER IF NOT EXISTS %3$s IDENTIFIED BY '%4$s';
         GRANT ALL ON *.* TO %2$s;
         GRANT SELECT, INSERT ON %1$s.* TO %3$s;
-        INSERT INTO %1$s.node_control (id, process_identity) VALUES (1, UUID())
+        INSERT INTO %1$s.node_control (id, process_identity, log_identity) VALUES (1, UUID(), UUID())
           ON DUPLICATE KEY UPDATE process_identity = UUID(), apply_stalled = 0;
         """
         .formatted(DATABASE, ADMIN_USER, LOAD_USER, derivePassword(plan));

@@ -1,5 +1,6 @@
 package org.lossmeter.adapters.mysql;
 
+import java.io.IOException;
 import java.sql.SQLException;
 import java.sql.SQLTimeoutException;
 import java.time.Duration;
@@ -7,6 +8,7 @@ import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapter.Position;
 import org.lossmeter.adapters.sql.SqlRow;
 import org.lossmeter.adapters.sql.SqlSession;
+import org.lossmeter.adapters.sql.SqlSessionPool;
 import org.lossmeter.common.Polling;
 
 /** The administrative steps on one node, over one connection. Not thread-safe. */
@@ -28,7 +30,9 @@ record NodeSession(String node, SqlSession session, Flavor flavor) {
         control.role().replicaSet(),
         new Position(synced.term(), synced.offset() + pendingCount),
         synced,
-        control.history().computePosition(replication.applied()));
+        control.history().computePosition(replication.applied()),
+        control.restoring(),
+        control.restoring());
   }
 
   ReplicationState queryReplication() throws SQLException {
@@ -50,6 +54,18 @@ record NodeSession(String node, SqlSession session, Flavor flavor) {
       session.executeStatement("SET GLOBAL read_only = ON");
       session.executeStatement("SET SESSION lock_wait_timeout = DEFAULT");
     }
+  }
+
+  /**
+   * Runs {@code change} while no other repoint or restore does. After a failure, closing the
+   * session releases the lock.
+   */
+  void changeReplication(SqlSessionPool.Update change) throws SQLException, IOException {
+    if (!session.queryText("SELECT GET_LOCK('lossmeter.replication', 8)").equals("1")) {
+      throw new SQLTimeoutException("another session is changing the replication of " + node);
+    }
+    change.runUpdate(session);
+    session.executeStatement("DO RELEASE_LOCK('lossmeter.replication')");
   }
 
   void stopReceiver() throws SQLException {

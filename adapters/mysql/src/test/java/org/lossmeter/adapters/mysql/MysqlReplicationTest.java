@@ -24,6 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.adapter.ClusterAdmin;
 import org.lossmeter.adapter.LogCoverage;
 import org.lossmeter.adapter.Position;
+import org.lossmeter.adapter.RowReader;
 import org.lossmeter.adapters.testkit.RecordingListener;
 import org.lossmeter.adapters.testkit.ServerCluster;
 import org.lossmeter.recording.RowSink;
@@ -98,7 +99,7 @@ class MysqlReplicationTest {
   }
 
   private void checkPurgedLogIsReported() throws IOException {
-    MysqlRowReader reader = new MysqlRowReader(cluster.getContext());
+    RowReader reader = cluster.createRowReader();
     RowSink sink = (key, keyOffset, keyLength, value, valueOffset, valueLength) -> {};
     assertThat(reader.readLog(NODE_2, () -> sink)).isEqualTo(LogCoverage.COMPLETE);
 
@@ -182,7 +183,8 @@ class MysqlReplicationTest {
 
   private List<String> readLogValues(String node) throws IOException {
     List<String> values = new CopyOnWriteArrayList<>();
-    new MysqlRowReader(cluster.getContext())
+    cluster
+        .createRowReader()
         .readLog(
             node,
             () ->

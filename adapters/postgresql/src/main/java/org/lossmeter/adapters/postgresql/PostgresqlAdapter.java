@@ -116,7 +116,6 @@ public final class PostgresqlAdapter implements DatabaseAdapter {
   @Override
   public RowReader createRowReader(AdapterContext context) {
     return new PostgresqlRowReader(
-        PostgresqlConnector.forAdministration(context),
-        ProbeTable.forAttempt(context.plan().attemptId()));
+        PostgresqlConnector.forAdministration(context), context.plan().attemptId());
   }
 }

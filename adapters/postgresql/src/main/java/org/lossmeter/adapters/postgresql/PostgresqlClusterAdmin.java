@@ -8,12 +8,15 @@ import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.ClusterAdmin;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapters.ClusterBootstrap;
+import org.lossmeter.adapters.ReplicaCatchUp;
 import org.lossmeter.adapters.sql.SqlSessionPool;
 import org.lossmeter.adapters.sql.TermRecord;
+import org.lossmeter.settings.FailoverSettings;
 
 /**
  * Administers the servers that lossmeter started, through SQL alone. Becoming a standby takes a
- * restart and often pg_rewind, so a replaced primary only stays read-only. Thread-safe.
+ * restart and often pg_rewind, so a replaced primary stays read-only until a {@link
+ * StandbyRestore}. Thread-safe.
  */
 final class PostgresqlClusterAdmin extends PostgresqlObserver implements ClusterAdmin {
   private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(10);
@@ -71,10 +74,7 @@ final class PostgresqlClusterAdmin extends PostgresqlObserver implements Cluster
     changeRole(
         node,
         server -> {
-          server.storeRole(server.queryRole().adoptPrimary(term, node, replicas));
-          server.storeParameter(
-              ServerParameters.STANDBY_NAMES,
-              ServerParameters.formatStandbyNames(plan.settings().replication().mode(), replicas));
+          storeReplicaSet(server, node, term, replicas);
           server.finishRecovery();
           server.storeParameter(ServerParameters.READ_ONLY, "off");
         });
@@ -88,11 +88,7 @@ final class PostgresqlClusterAdmin extends PostgresqlObserver implements Cluster
           TermRecord role = server.queryRole().adoptPrimary(term, primary, List.of());
           if (WalState.queryState(server.session()).inRecovery()) {
             server.storeParameter(
-                PRIMARY_CONNINFO,
-                PostgresqlConnector.formatConnectionInfo(
-                        plan.resolveRoute(node, primary), PostgresqlSetup.PASSWORD_FILE_PATH)
-                    + " application_name="
-                    + node);
+                PRIMARY_CONNINFO, ServerParameters.formatPrimaryConnection(plan, node, primary));
           } else {
             server.storeParameter(ServerParameters.READ_ONLY, "on");
             stopAcknowledging(node, server);
@@ -109,6 +105,21 @@ final class PostgresqlClusterAdmin extends PostgresqlObserver implements Cluster
             ? "SELECT pg_wal_replay_pause()"
             : "SELECT pg_wal_replay_resume() WHERE pg_is_in_recovery()";
     pool.runUpdate(node, COMMAND_TIMEOUT, session -> session.executeStatement(sql));
+  }
+
+  /**
+   * Under another manager, the restore of each node has waited for it, and the standby names never
+   * change.
+   */
+  @Override
+  public void restoreReplication(String primary) throws IOException {
+    FailoverSettings failover = plan.settings().failover();
+    if (!failover.hasBuiltinManager()) {
+      return;
+    }
+    List<String> replicas = nodes.stream().filter(node -> !node.equals(primary)).toList();
+    long term = ReplicaCatchUp.awaitReplicas(this, failover, primary, replicas).term();
+    changeRole(primary, server -> storeReplicaSet(server, primary, term, replicas));
   }
 
   @Override
@@ -128,6 +139,14 @@ final class PostgresqlClusterAdmin extends PostgresqlObserver implements Cluster
     } else {
       server.endLoadSessions(plan);
     }
+  }
+
+  private void storeReplicaSet(ServerSession server, String node, long term, List<String> replicas)
+      throws SQLException, IOException {
+    server.storeRole(server.queryRole().adoptPrimary(term, node, replicas));
+    server.storeParameter(
+        ServerParameters.STANDBY_NAMES,
+        ServerParameters.formatStandbyNames(plan.settings().replication().mode(), replicas));
   }
 
   /** Uses a session of its own, whose end releases the lock. */

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.lossmeter.adapter.LogCoverage;
 import org.lossmeter.adapter.RowReader;
+import org.lossmeter.adapters.sql.IdentityIndex;
 import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.sql.SqlConnector;
 import org.lossmeter.adapters.sql.SqlSessionPool;
@@ -14,7 +15,8 @@ import org.lossmeter.adapters.sql.SqlStateReader;
 import org.lossmeter.recording.RowSink;
 
 /** Reads the probe table in ranges of heap blocks. The physical WAL is not decoded. */
-record PostgresqlRowReader(SqlConnector connector, ProbeTable table) implements RowReader {
+record PostgresqlRowReader(SqlConnector connector, String attemptId) implements RowReader {
+  static final String IDENTITY_EXPRESSION = "substr(" + ProbeTable.VALUE_COLUMN + ", 1, 12)";
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(30);
   private static final int PARTITION_COUNT = 8;
 
@@ -25,6 +27,7 @@ record PostgresqlRowReader(SqlConnector connector, ProbeTable table) implements 
 
   @Override
   public void readState(String node, Supplier<RowSink> sinks) throws IOException {
+    ProbeTable table = ProbeTable.forAttempt(attemptId);
     long blockCount;
     try (SqlSessionPool pool = new SqlSessionPool(connector)) {
       blockCount =
@@ -54,7 +57,32 @@ record PostgresqlRowReader(SqlConnector connector, ProbeTable table) implements 
   }
 
   @Override
+  public void awaitBacklog(String node, Duration timeout) {
+    // A server accepts writes only after it has replayed its WAL.
+  }
+
+  @Override
+  public String takeCursor(String primary, String previousCursor) throws IOException {
+    return createIndex().takeCursor(primary, previousCursor);
+  }
+
+  @Override
+  public boolean readNewRows(
+      String node, String cursor, Supplier<RowSink> stateSinks, Supplier<RowSink> logSinks)
+      throws IOException {
+    return createIndex().readRows(node, cursor, stateSinks);
+  }
+
+  @Override
   public void close() {
     // Each read closes its own connections.
+  }
+
+  private IdentityIndex createIndex() {
+    return new IdentityIndex(
+        connector,
+        attemptId,
+        IDENTITY_EXPRESSION,
+        new PostgresqlDialect().getBinaryLiteralPrefix());
   }
 }

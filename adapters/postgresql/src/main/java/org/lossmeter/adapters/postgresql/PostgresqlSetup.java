@@ -5,10 +5,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.lossmeter.adapter.RestoreRequest;
 import org.lossmeter.adapters.server.ServerDirectory;
 import org.lossmeter.adapters.server.ServerPrograms;
 import org.lossmeter.adapters.server.ServerSetup;
 import org.lossmeter.adapters.sql.ProbeTable;
+import org.lossmeter.adapters.sql.SqlSessionPool;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Polling;
 import org.lossmeter.settings.AttemptPlan;
@@ -24,7 +26,8 @@ final class PostgresqlSetup implements ServerSetup {
   /** Relative to the data directory, which is the server's working directory. */
   static final String PASSWORD_FILE_PATH = "../passwords";
 
-  private static final String DATA_DIRECTORY = "data";
+  static final String DATA_DIRECTORY = "data";
+  static final String STANDBY_FILE = DATA_DIRECTORY + "/standby.signal";
   private static final String LOCK_FILE = DATA_DIRECTORY + "/postmaster.pid";
   private static final String FIRST_NODE = Role.DATABASE.formatName(1);
   private static final Duration FIRST_NODE_TIMEOUT = Duration.ofSeconds(60);
@@ -45,6 +48,18 @@ final class PostgresqlSetup implements ServerSetup {
       GRANT SELECT, INSERT ON ALL TABLES IN SCHEMA public TO lossmeter
       """;
 
+  /**
+   * The index of a round's read, and what pg_rewind needs. The functions reach only the data
+   * directory.
+   */
+  private static final String ROUNDS_SCRIPT =
+      """
+      CREATE INDEX ON %s (%s)
+      GRANT pg_checkpoint TO lossmeter
+      GRANT EXECUTE ON FUNCTION pg_ls_dir(text, boolean, boolean), pg_stat_file(text, boolean), \
+      pg_read_binary_file(text), pg_read_binary_file(text, bigint, bigint, boolean) TO lossmeter
+      """;
+
   @Override
   public List<String> prepareServer(ProcessConfiguration node, ServerDirectory directory)
       throws IOException {
@@ -60,9 +75,7 @@ final class PostgresqlSetup implements ServerSetup {
     directory.writeFile("passwords", "*:*:*:*:" + node.plan().token() + "\n");
     boolean restarted = Files.exists(directory.resolveLocalPath(DATA_DIRECTORY));
     if (restarted) {
-      // The PID in a stale lock file may belong to another node by now.
-      releaseResources(directory);
-      Files.deleteIfExists(directory.resolveLocalPath(LOCK_FILE));
+      removeLockFile(directory);
     } else if (node.name().equals(FIRST_NODE)) {
       initializeData(node.plan(), directory, serverProgram);
     } else {
@@ -73,7 +86,7 @@ final class PostgresqlSetup implements ServerSetup {
     FailoverSettings failover = node.plan().settings().failover();
     boolean restartsAsStandby = failover.hasBuiltinManager() && !failover.restartAsPrimary();
     if (restarted ? restartsAsStandby : !node.name().equals(FIRST_NODE)) {
-      directory.writeFile(DATA_DIRECTORY + "/standby.signal", "");
+      directory.writeFile(STANDBY_FILE, "");
     }
     return List.of(
         serverProgram.toString(),
@@ -87,6 +100,25 @@ final class PostgresqlSetup implements ServerSetup {
     SharedMemory.removeSegment(directory.resolveLocalPath(LOCK_FILE));
   }
 
+  @Override
+  public void restoreServer(RestoreRequest request, ServerDirectory directory) throws IOException {
+    try (SqlSessionPool pool =
+        new SqlSessionPool(PostgresqlConnector.forAdministration(request.context()))) {
+      new StandbyRestore(request, directory, pool).restoreStandby();
+    }
+  }
+
+  /** The PID in a stale lock file may belong to another node by now. */
+  static void removeLockFile(ServerDirectory directory) throws IOException {
+    SharedMemory.removeSegment(directory.resolveLocalPath(LOCK_FILE));
+    Files.deleteIfExists(directory.resolveLocalPath(LOCK_FILE));
+  }
+
+  /** Returns the connection string of a program that runs in the server's directory. */
+  static String formatConnection(Endpoint source) {
+    return PostgresqlConnector.formatConnectionInfo(source, "passwords");
+  }
+
   private static void initializeData(
       AttemptPlan plan, ServerDirectory directory, Path serverProgram) throws IOException {
     directory.runProgram(
@@ -97,13 +129,15 @@ final class PostgresqlSetup implements ServerSetup {
             "--auth=reject",
             "--encoding=UTF8",
             "--no-locale"));
+    ProbeTable table = ProbeTable.forAttempt(plan.attemptId());
     runScript(
         directory,
         serverProgram,
         "postgres",
-        SETUP_SCRIPT.formatted(
-            plan.token(),
-            PostgresqlDialect.formatCreateTable(ProbeTable.forAttempt(plan.attemptId()))));
+        SETUP_SCRIPT.formatted(plan.token(), PostgresqlDialect.formatCreateTable(table))
+            + (plan.settings().fault().count() > 1
+                ? ROUNDS_SCRIPT.formatted(table.name(), PostgresqlRowReader.IDENTITY_EXPRESSION)
+                : ""));
     runScript(
         directory, serverProgram, "template1", "ALTER DATABASE postgres RENAME TO lossmeter\n");
   }
@@ -130,16 +164,22 @@ final class PostgresqlSetup implements ServerSetup {
 
   private static void copyFirstNode(Endpoint source, ServerDirectory directory, Path serverProgram)
       throws IOException {
-    String connection = "--dbname=" + PostgresqlConnector.formatConnectionInfo(source, "passwords");
+    String connection = "--dbname=" + formatConnection(source);
     Polling.awaitCondition(
         FIRST_NODE + " to accept connections",
         FIRST_NODE_TIMEOUT,
         IOException::new,
         () -> isAccepting(serverProgram, connection + " dbname=" + PostgresqlConnector.USER));
+    copyData(source, directory, serverProgram);
+  }
+
+  /** Creates the data directory as a copy of the server at {@code source}. */
+  static void copyData(Endpoint source, ServerDirectory directory, Path serverProgram)
+      throws IOException {
     directory.runProgram(
         List.of(
             serverProgram.resolveSibling("pg_basebackup").toString(),
-            connection,
+            "--dbname=" + formatConnection(source),
             "--pgdata=" + DATA_DIRECTORY,
             "--checkpoint=fast",
             "--no-manifest",

@@ -172,6 +172,14 @@ final class ServerParameters {
     };
   }
 
+  /** Returns the {@code primary_conninfo} with which {@code node} follows {@code primary}. */
+  static String formatPrimaryConnection(AttemptPlan plan, String node, String primary) {
+    return PostgresqlConnector.formatConnectionInfo(
+            plan.resolveRoute(node, primary), PostgresqlSetup.PASSWORD_FILE_PATH)
+        + " application_name="
+        + node;
+  }
+
   /** Returns the configuration file of a node that has no term yet. */
   static String formatConfiguration(ProcessConfiguration node) {
     AttemptPlan plan = node.plan();
@@ -196,6 +204,8 @@ final class ServerParameters {
     parameters.put("dynamic_shared_memory_type", "mmap");
     parameters.put("min_dynamic_shared_memory", "16MB");
     parameters.put("wal_keep_size", "1GB");
+    // pg_rewind needs it.
+    parameters.put("wal_log_hints", settings.fault().count() > 1 ? "on" : "off");
     parameters.put("wal_retrieve_retry_interval", "200ms");
     // Defined from the start: the checkpointer enables the wait for standbys some time after a
     // reload.

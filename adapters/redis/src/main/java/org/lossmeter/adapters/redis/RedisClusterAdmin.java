@@ -13,6 +13,7 @@ import org.lossmeter.adapter.ClusterAdmin;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapter.Position;
 import org.lossmeter.adapters.ClusterBootstrap;
+import org.lossmeter.adapters.ReplicaCatchUp;
 import org.lossmeter.adapters.sql.TermRecord;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.recording.ProbeCodec;
@@ -88,6 +89,15 @@ final class RedisClusterAdmin extends RedisObserver implements ClusterAdmin {
         node,
         role -> role.adoptPrimary(term, primary, List.of()),
         List.of(formatReplicaOf(plan.resolveRoute(node, primary))));
+  }
+
+  @Override
+  public void restoreReplication(String primary) throws IOException {
+    List<String> replicas = nodes.stream().filter(node -> !node.equals(primary)).toList();
+    long term =
+        ReplicaCatchUp.awaitReplicas(this, plan.settings().failover(), primary, replicas).term();
+    super.restoreReplication(primary);
+    changeRole(primary, role -> role.adoptPrimary(term, primary, replicas), List.of());
   }
 
   private void changeRole(String node, Transition transition, List<List<String>> roleCommands)

@@ -70,6 +70,12 @@ class RedisObserver implements ClusterObserver {
   }
 
   @Override
+  public void restoreReplication(String primary) throws IOException {
+    new ReplicaRestore(plan, connector, primary)
+        .restoreReplicas(nodes.stream().filter(node -> !node.equals(primary)).toList());
+  }
+
+  @Override
   public void close() {
     // Each call closes its own connection.
   }

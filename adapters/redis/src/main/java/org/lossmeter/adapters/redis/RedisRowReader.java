@@ -47,10 +47,40 @@ final class RedisRowReader implements RowReader {
 
   @Override
   public void readState(String node, Supplier<RowSink> sinks) throws IOException {
+    readLists(node, Map.of(), sinks);
+  }
+
+  @Override
+  public void awaitBacklog(String node, Duration timeout) {
+    // A server executes each command as it reads it.
+  }
+
+  @Override
+  public String takeCursor(String primary, String previousCursor) throws IOException {
+    return connector
+        .runQuery(
+            primary, TIMEOUT, jedis -> ListCursor.queryCursor(jedis, connector.scanKeys(jedis)))
+        .formatText();
+  }
+
+  @Override
+  public boolean readNewRows(
+      String node, String cursor, Supplier<RowSink> stateSinks, Supplier<RowSink> logSinks)
+      throws IOException {
+    ListCursor start = ListCursor.parseText(cursor);
+    if (!connector.runQuery(node, TIMEOUT, start::isValidOn)) {
+      return false;
+    }
+    readLists(node, start.lengths(), stateSinks);
+    return true;
+  }
+
+  private void readLists(String node, Map<String, Long> firstIndexes, Supplier<RowSink> sinks)
+      throws IOException {
     Queue<Page> pages = new ConcurrentLinkedQueue<>();
     connector
         .runQuery(node, TIMEOUT, connector::scanKeys)
-        .forEach(key -> pages.add(new Page(key, 0)));
+        .forEach(key -> pages.add(new Page(key, firstIndexes.getOrDefault(key, 0L))));
     ParallelReads.readPartitions(
         Stream.generate(sinks).limit(THREAD_COUNT).toList(),
         THREAD_COUNT,

@@ -11,11 +11,14 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import org.lossmeter.adapter.RestoreRequest;
 import org.lossmeter.adapters.SettingConflict;
 import org.lossmeter.adapters.server.ServerDirectory;
 import org.lossmeter.adapters.server.ServerPrograms;
+import org.lossmeter.adapters.server.ServerRecovery;
 import org.lossmeter.adapters.server.ServerSetup;
 import org.lossmeter.common.Endpoint;
+import org.lossmeter.common.Polling;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.settings.AckPoint;
 import org.lossmeter.settings.AttemptPlan;
@@ -114,6 +117,41 @@ final class RedisSetup implements ServerSetup {
     return command;
   }
 
+  /**
+   * A replica with another history resynchronizes itself. One whose files do not load starts
+   * without them.
+   */
+  @Override
+  public void restoreServer(RestoreRequest request, ServerDirectory directory) throws IOException {
+    String node = request.node().name();
+    if (!request.process().isRunning()) {
+      request.process().killProcess();
+      Endpoint upstream = request.node().plan().resolveRoute(node, request.primary());
+      // The last directive wins.
+      directory.writeFile(
+          FILE_NAME,
+          Files.readString(directory.resolveLocalPath(FILE_NAME))
+              + "\n"
+              + formatUpstream(upstream)
+              + "\n");
+    }
+    RedisConnector connector = new RedisConnector(request.context());
+    Polling.Condition<IOException> loaded =
+        () -> connector.queryInfo(node).getText("loading").equals("0");
+    try {
+      ServerRecovery.startServer(request.process(), loaded);
+    } catch (IOException damage) {
+      request.stopForRebuild(damage);
+      directory.deleteRecursively("appendonlydir");
+      directory.deleteRecursively("dump.rdb");
+      ServerRecovery.startServer(request.process(), loaded);
+    }
+  }
+
+  private static String formatUpstream(Endpoint upstream) {
+    return "replicaof " + quoteValue(upstream.host()) + " " + upstream.port();
+  }
+
   private static List<String> listServerLines(AttemptPlan plan, String node) {
     TrialSettings settings = plan.settings();
     List<String> lines = new ArrayList<>();
@@ -126,7 +164,7 @@ final class RedisSetup implements ServerSetup {
     boolean builtinManager = settings.failover().hasBuiltinManager();
     if (builtinManager || !node.equals(firstPrimary)) {
       Endpoint upstream = builtinManager ? NO_UPSTREAM : plan.resolveRoute(node, firstPrimary);
-      lines.add("replicaof " + quoteValue(upstream.host()) + " " + upstream.port());
+      lines.add(formatUpstream(upstream));
     }
     deriveParameters(settings)
         .forEach(

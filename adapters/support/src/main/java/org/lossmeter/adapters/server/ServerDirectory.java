@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.stream.Stream;
+import org.agrona.IoUtil;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.DurableFiles;
 
@@ -47,6 +48,11 @@ public final class ServerDirectory {
     restrictAccess(file, "rw-------");
   }
 
+  /** Deletes the file or directory {@code name}, if it exists. */
+  public void deleteRecursively(String name) throws IOException {
+    IoUtil.delete(resolveLocalPath(name).toFile(), false);
+  }
+
   /** Runs a set-up program like the server itself: as its user and in this directory. */
   public String runProgram(List<String> command) throws IOException {
     return ServerPrograms.runProgram(wrapCommand(command));
@@ -85,7 +91,7 @@ public final class ServerDirectory {
   }
 
   /** Makes every file on the image durable. Does nothing without an image. */
-  void syncImage() throws IOException {
+  public void syncImage() throws IOException {
     if (image != null) {
       ServerPrograms.runProgram(List.of("sync", "--file-system", resolveLocalPath("").toString()));
     }

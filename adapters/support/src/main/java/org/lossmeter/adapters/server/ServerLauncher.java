@@ -9,6 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.lossmeter.adapter.DatabaseAdapter;
 import org.lossmeter.adapter.LaunchCommand;
 import org.lossmeter.adapter.NodeLauncher;
+import org.lossmeter.adapter.RestoreRequest;
 import org.lossmeter.settings.ProcessConfiguration;
 import org.lossmeter.settings.TrialSettings;
 
@@ -32,11 +33,7 @@ public final class ServerLauncher implements NodeLauncher {
 
   @Override
   public LaunchCommand prepareLaunch(ProcessConfiguration node) throws IOException {
-    if (!directories.containsKey(node.dataDirectory())) {
-      directories.put(node.dataDirectory(), createDirectory(node));
-    }
-    ServerDirectory directory = getDirectory(node);
-    directory.attachDirectory();
+    ServerDirectory directory = attachDirectory(node);
     List<String> command = setup.prepareServer(node, directory);
     if (node.incarnation() == 1) {
       // A power cut must not take the installation with it.
@@ -59,6 +56,11 @@ public final class ServerLauncher implements NodeLauncher {
   }
 
   @Override
+  public void restoreNode(RestoreRequest request) throws IOException {
+    setup.restoreServer(request, attachDirectory(request.node()));
+  }
+
+  @Override
   public void cleanUp(ProcessConfiguration node) throws IOException {
     ServerDirectory directory = directories.remove(node.dataDirectory());
     if (directory != null) {
@@ -68,6 +70,15 @@ public final class ServerLauncher implements NodeLauncher {
         directory.detachDirectory();
       }
     }
+  }
+
+  private ServerDirectory attachDirectory(ProcessConfiguration node) throws IOException {
+    if (!directories.containsKey(node.dataDirectory())) {
+      directories.put(node.dataDirectory(), createDirectory(node));
+    }
+    ServerDirectory directory = getDirectory(node);
+    directory.attachDirectory();
+    return directory;
   }
 
   private ServerDirectory createDirectory(ProcessConfiguration node) throws IOException {

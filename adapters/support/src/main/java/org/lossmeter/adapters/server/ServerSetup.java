@@ -2,6 +2,7 @@ package org.lossmeter.adapters.server;
 
 import java.io.IOException;
 import java.util.List;
+import org.lossmeter.adapter.RestoreRequest;
 import org.lossmeter.settings.ProcessConfiguration;
 
 /** The part of starting a server that depends on the database. Runs in the agent. */
@@ -13,6 +14,11 @@ public interface ServerSetup {
    */
   List<String> prepareServer(ProcessConfiguration node, ServerDirectory directory)
       throws IOException;
+
+  /** See {@link org.lossmeter.adapter.NodeLauncher#restoreNode}. */
+  default void restoreServer(RestoreRequest request, ServerDirectory directory) throws IOException {
+    request.process().startOrThrow();
+  }
 
   /** Releases what a killed server left outside {@code directory}. Must be idempotent. */
   default void releaseResources(ServerDirectory directory) throws IOException {}

@@ -4,13 +4,18 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.lossmeter.common.IoFutures;
 
 /** Runs the partitions of a final read concurrently. */
 public final class ParallelReads {
+  private static final int MAX_GROUP_COUNT = 8;
+
   /** Reads one partition completely, or throws. */
   public interface PartitionReader<T> {
     void readPartition(T partition) throws IOException;
@@ -39,5 +44,20 @@ public final class ParallelReads {
     } finally {
       executor.shutdownNow();
     }
+  }
+
+  /**
+   * Distributes {@code partitions} over a few groups, and reads each group on a thread of its own.
+   */
+  public static <T> void readInGroups(List<T> partitions, PartitionReader<List<T>> reader)
+      throws IOException {
+    Map<Integer, List<T>> groups =
+        IntStream.range(0, partitions.size())
+            .boxed()
+            .collect(
+                Collectors.groupingBy(
+                    index -> index % MAX_GROUP_COUNT,
+                    Collectors.mapping(partitions::get, Collectors.toList())));
+    readPartitions(List.copyOf(groups.values()), MAX_GROUP_COUNT, reader);
   }
 }

@@ -18,10 +18,10 @@ public final class SqlStateReader {
   private SqlStateReader() {}
 
   /**
-   * Passes every row to a sink, or throws. The table must no longer change.
+   * Passes every row to a sink, or throws.
    *
    * @param partitions disjoint clauses that follow the table name and together cover every row,
-   *     such as {@code PARTITION (p0)} or {@code WHERE ...}; each gets a thread
+   *     such as {@code PARTITION (p0)} or {@code WHERE ...}
    */
   public static void readTable(
       SqlConnector connector,
@@ -33,14 +33,14 @@ public final class SqlStateReader {
     String select =
         "SELECT %s,%s FROM %s "
             .formatted(ProbeTable.KEY_COLUMN, ProbeTable.VALUE_COLUMN, table.name());
-    ParallelReads.readPartitions(
-        partitions,
-        partitions.size(),
-        partition -> readPartition(connector, node, select + partition, sinks.get()));
+
+    ParallelReads.readInGroups(
+        partitions.stream().map(partition -> select + partition).toList(),
+        queries -> runQueries(connector, node, queries, sinks.get()));
   }
 
-  private static void readPartition(SqlConnector connector, String node, String sql, RowSink sink)
-      throws IOException {
+  private static void runQueries(
+      SqlConnector connector, String node, List<String> queries, RowSink sink) throws IOException {
     try (Connection connection = connector.openConnection(node, READ_TIMEOUT);
         Statement statement = connection.createStatement()) {
       // An attached server may default to a level that returns uncommitted rows.
@@ -48,14 +48,16 @@ public final class SqlStateReader {
       // PostgreSQL's driver streams a result only inside a transaction.
       connection.setAutoCommit(false);
       statement.setFetchSize(FETCH_ROW_COUNT);
-      ResultSet rows = statement.executeQuery(sql);
-      while (rows.next()) {
-        byte[] key = rows.getBytes(1);
-        byte[] value = rows.getBytes(2);
-        sink.acceptRow(key, 0, key.length, value, 0, value.length);
+      for (String sql : queries) {
+        ResultSet rows = statement.executeQuery(sql);
+        while (rows.next()) {
+          byte[] key = rows.getBytes(1);
+          byte[] value = rows.getBytes(2);
+          sink.acceptRow(key, 0, key.length, value, 0, value.length);
+        }
       }
     } catch (SQLException e) {
-      throw new IOException(sql + " failed on " + node + ": " + e.getMessage(), e);
+      throw new IOException("reading the probe table failed on " + node + ": " + e.getMessage(), e);
     }
   }
 }

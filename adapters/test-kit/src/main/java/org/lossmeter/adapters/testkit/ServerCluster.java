@@ -35,7 +35,9 @@ import org.lossmeter.adapter.DatabaseLogin;
 import org.lossmeter.adapter.LaunchCommand;
 import org.lossmeter.adapter.ManagerClient;
 import org.lossmeter.adapter.NodeLauncher;
+import org.lossmeter.adapter.NodeProcess;
 import org.lossmeter.adapter.PermanentSetupException;
+import org.lossmeter.adapter.RestoreRequest;
 import org.lossmeter.adapter.RowReader;
 import org.lossmeter.adapter.WriteClient;
 import org.lossmeter.common.Endpoint;
@@ -247,6 +249,37 @@ public final class ServerCluster implements AfterEachCallback {
                     && handles.stream().allMatch(handle -> handle.info().command().isEmpty()));
   }
 
+  public RowReader createRowReader() {
+    return adapter.createRowReader(context);
+  }
+
+  /** Runs {@link NodeLauncher#restoreNode} as an agent would. */
+  public void restoreNode(String node, String primary, String cursor) throws IOException {
+    NodeProcess process =
+        new NodeProcess() {
+          @Override
+          public boolean isRunning() {
+            return processes.containsKey(node) && processes.get(node).isAlive();
+          }
+
+          @Override
+          public boolean startProcess() throws IOException {
+            return isRunning() || ServerCluster.this.startProcess(node).isAlive();
+          }
+
+          @Override
+          public void stopProcess(Shutdown shutdown) throws IOException {
+            if (isRunning()) {
+              shutdown.requestExit();
+              killNode(node);
+            }
+          }
+        };
+    launcher.restoreNode(
+        new RestoreRequest(
+            context, Objects.requireNonNull(configurations.get(node)), process, primary, cursor));
+  }
+
   public void cutPower(String node) throws IOException {
     killNode(node);
     launcher.cutPower(Objects.requireNonNull(configurations.get(node), node));
@@ -254,14 +287,17 @@ public final class ServerCluster implements AfterEachCallback {
 
   /** Sends one write on a new connection, and returns the listener of its reply. */
   public RecordingListener sendWrite(String node, String value) {
+    return sendWrite(node, value.getBytes(UTF_8), value.getBytes(UTF_8));
+  }
+
+  RecordingListener sendWrite(String node, byte[] key, byte[] value) {
     RecordingListener listener = new RecordingListener();
-    byte[] bytes = value.getBytes(UTF_8);
     EventLoop loop = eventLoops.next();
     CompletableFuture.supplyAsync(() -> writeClient.connect(node, loop, listener), loop)
         .thenCompose(Function.identity())
         .thenAcceptAsync(
             connection -> {
-              connection.send(bytes, bytes.length, bytes, bytes.length);
+              connection.send(key, key.length, value, value.length);
               connection.flush();
             },
             loop)

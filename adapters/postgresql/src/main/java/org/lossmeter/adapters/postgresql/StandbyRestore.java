@@ -1,0 +1,169 @@
+package org.lossmeter.adapters.postgresql;
+
+import static org.lossmeter.adapters.postgresql.PostgresqlSetup.DATA_DIRECTORY;
+import static org.lossmeter.adapters.postgresql.PostgresqlSetup.STANDBY_FILE;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.lossmeter.adapter.Position;
+import org.lossmeter.adapter.RestoreRequest;
+import org.lossmeter.adapters.server.ServerDirectory;
+import org.lossmeter.adapters.server.ServerPrograms;
+import org.lossmeter.adapters.server.ServerRecovery;
+import org.lossmeter.adapters.sql.SqlSessionPool;
+import org.lossmeter.common.DurableFiles;
+import org.lossmeter.common.Endpoint;
+import org.lossmeter.common.Polling;
+
+/**
+ * Makes a node a standby of the primary by the first of these that works: a start, pg_rewind,
+ * pg_basebackup.
+ */
+record StandbyRestore(RestoreRequest request, ServerDirectory directory, SqlSessionPool pool) {
+  private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(60);
+
+  /** A standby that neither streams nor replays anything for this long cannot follow. */
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(2);
+
+  private static final String PARAMETER_FILE = DATA_DIRECTORY + "/postgresql.auto.conf";
+
+  /** Exists while the data directory is unusable, and holds the node's term meanwhile. */
+  private static final String SAVED_TERM_FILE = "restore.conf";
+
+  void restoreStandby() throws IOException {
+    Path serverProgram =
+        ServerPrograms.findProgram(request.node(), PostgresqlAdapter.SERVER_PROGRAM).toRealPath();
+    Endpoint source = request.node().plan().getProcess(request.primary()).address();
+    Position target = queryPrimaryPosition();
+    try {
+      if (Files.exists(directory.resolveLocalPath(SAVED_TERM_FILE))) {
+        throw new IOException("an earlier restore was interrupted");
+      }
+      if (Files.exists(directory.resolveLocalPath(STANDBY_FILE))) {
+        if (startAndFollow(target)) {
+          return;
+        }
+        // pg_rewind can run crash recovery only on a former primary.
+        request
+            .process()
+            .stopProcess(
+                () ->
+                    directory.runProgram(
+                        List.of(
+                            serverProgram.resolveSibling("pg_ctl").toString(),
+                            "stop",
+                            "--pgdata=" + DATA_DIRECTORY)));
+      }
+      request.process().killProcess();
+      rewindData(source, serverProgram, target.term());
+      startCopy(target);
+    } catch (IOException failure) {
+      // The data is deleted only while there is a primary to copy.
+      Position laterTarget = queryPrimaryPosition();
+      request.stopForRebuild(failure);
+      prepareOverwrite();
+      directory.deleteRecursively(DATA_DIRECTORY);
+      PostgresqlSetup.copyData(source, directory, serverProgram);
+      startCopy(laterTarget);
+    }
+  }
+
+  private Position queryPrimaryPosition() throws IOException {
+    WalState state = pool.runQuery(request.primary(), QUERY_TIMEOUT, WalState::queryState);
+    if (!state.writable()) {
+      throw new IOException(request.primary() + " is not the primary");
+    }
+    return state.applied();
+  }
+
+  private void rewindData(Endpoint source, Path serverProgram, long timeline) throws IOException {
+    // Before version 16, pg_rewind takes the source's timeline from its last checkpoint.
+    pool.runUpdate(
+        request.primary(),
+        QUERY_TIMEOUT,
+        session -> {
+          if (session
+                  .queryRow("SELECT timeline_id FROM pg_control_checkpoint()")
+                  .getLong("timeline_id")
+              != timeline) {
+            session.executeStatement("CHECKPOINT");
+          }
+        });
+    prepareOverwrite();
+    directory.runProgram(
+        List.of(
+            serverProgram.resolveSibling("pg_rewind").toString(),
+            "--target-pgdata=" + DATA_DIRECTORY,
+            "--source-server=" + PostgresqlSetup.formatConnection(source),
+            "--config-file=" + directory.resolveServerPath("postgresql.conf")));
+  }
+
+  private void prepareOverwrite() throws IOException {
+    PostgresqlSetup.removeLockFile(directory);
+    if (!Files.exists(directory.resolveLocalPath(SAVED_TERM_FILE))) {
+      directory.writeFile(
+          SAVED_TERM_FILE,
+          Files.readAllLines(directory.resolveLocalPath(PARAMETER_FILE)).stream()
+              .filter(line -> line.startsWith(ServerParameters.TERM_RECORD))
+              .collect(Collectors.joining("\n")));
+    }
+  }
+
+  /** Replaces the copied parameters, which hold the primary's role, and starts the node. */
+  private void startCopy(Position target) throws IOException {
+    String connection =
+        ServerParameters.formatPrimaryConnection(
+            request.node().plan(), request.node().name(), request.primary());
+    Path savedTerm = directory.resolveLocalPath(SAVED_TERM_FILE);
+    directory.writeFile(
+        PARAMETER_FILE,
+        Files.readString(savedTerm)
+            + "\nprimary_conninfo = '"
+            + connection.replaceAll("['\\\\]", "$0$0")
+            + "'\n");
+    directory.writeFile(STANDBY_FILE, "");
+    Files.delete(savedTerm);
+    DurableFiles.syncParent(savedTerm);
+    if (!startAndFollow(target)) {
+      throw new IOException(
+          request.node().name()
+              + " does not replay the WAL of "
+              + request.primary()
+              + " up to "
+              + target);
+    }
+  }
+
+  /** Returns whether the node streams the timeline of {@code target} and has replayed up to it. */
+  private boolean startAndFollow(Position target) throws IOException {
+    ServerRecovery.startServer(request.process(), () -> queryState().inRecovery());
+    long replayedOffset;
+    do {
+      replayedOffset = queryState().applied().offset();
+      if (Polling.waitUntil(PROGRESS_TIMEOUT, () -> hasReplayed(target))) {
+        return true;
+      }
+    } while (queryState().applied().offset() > replayedOffset && replayedOffset < target.offset());
+    return false;
+  }
+
+  private boolean hasReplayed(Position target) throws IOException {
+    return !pool.runQuery(
+            request.node().name(),
+            QUERY_TIMEOUT,
+            session ->
+                session.queryRows(
+                    "SELECT 1 FROM pg_stat_wal_receiver WHERE status = 'streaming' AND received_tli = ? AND pg_last_wal_replay_lsn() - '0/0' >= ?",
+                    target.term(),
+                    target.offset()))
+        .isEmpty();
+  }
+
+  private WalState queryState() throws IOException {
+    return pool.runQuery(request.node().name(), QUERY_TIMEOUT, WalState::queryState);
+  }
+}

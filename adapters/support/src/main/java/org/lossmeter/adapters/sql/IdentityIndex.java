@@ -1,0 +1,113 @@
+package org.lossmeter.adapters.sql;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.lossmeter.adapter.RowReader;
+import org.lossmeter.recording.IdentityRange;
+import org.lossmeter.recording.IdentitySet;
+import org.lossmeter.recording.RowCollector;
+import org.lossmeter.recording.RowScan;
+import org.lossmeter.recording.RowSink;
+
+/**
+ * Reads a probe table through an index on the first 12 bytes of each value: the client ID and the
+ * sequence number.
+ *
+ * <p>A cursor lists each client's highest stored identity. A later write has a higher one,
+ * whichever node stores it and in whatever order. A node that lacks a listed row, or has it twice,
+ * differs in older rows too, so the cursor is not valid there.
+ *
+ * @param expression the indexed expression
+ * @param literalPrefix see {@link SqlDialect#getBinaryLiteralPrefix}
+ */
+public record IdentityIndex(
+    SqlConnector connector, String attemptId, String expression, String literalPrefix) {
+  private static final HexFormat HEX = HexFormat.of();
+  private static final int IDENTITY_BYTES = Integer.BYTES + Long.BYTES;
+  private static final String END_OF_INDEX = formatIdentity(-1, -1);
+
+  /**
+   * See {@link org.lossmeter.adapter.RowReader#takeCursor}. Only a row with a valid checksum moves
+   * the cursor.
+   */
+  public String takeCursor(String node, String previousCursor) throws IOException {
+    Optional<RowScan> newRows = scanRows(node, previousCursor);
+    IdentitySet stored =
+        (newRows.isPresent() ? newRows : scanRows(node, RowReader.NO_CURSOR)).orElseThrow().valid();
+    return Arrays.stream(stored.getClientIds())
+        .mapToObj(clientId -> formatIdentity(clientId, stored.getRanges(clientId).getMaximum()))
+        .collect(Collectors.joining("\n"));
+  }
+
+  /**
+   * Reads the rows that {@code cursor} lists and all later ones. Returns whether it is valid on
+   * {@code node}, as the empty one always is.
+   */
+  public boolean readRows(String node, String cursor, Supplier<RowSink> sinks) throws IOException {
+    Map<String, AtomicInteger> matchCounts = new HashMap<>();
+    List<String> conditions = new ArrayList<>();
+    String start = formatIdentity(0, 0);
+    for (String identity : cursor.lines().toList()) {
+      conditions.add(
+          formatCondition(
+              start, formatIdentity(HexFormat.fromHexDigits(identity, 0, 2 * Integer.BYTES), 0)));
+      matchCounts.put(identity, new AtomicInteger());
+      start = identity;
+    }
+    conditions.add(formatCondition(start, END_OF_INDEX));
+    readWhere(node, conditions, () -> countMatches(matchCounts, sinks.get()));
+    return matchCounts.values().stream().allMatch(count -> count.get() == 1);
+  }
+
+  /** Checks the rows of {@link #readRows}; empty if {@code cursor} is not valid on {@code node}. */
+  public Optional<RowScan> scanRows(String node, String cursor) throws IOException {
+    RowCollector collector = new RowCollector(attemptId);
+    return readRows(node, cursor, collector::createSink)
+        ? Optional.of(collector.finish())
+        : Optional.empty();
+  }
+
+  /** Reads the rows that match the disjoint WHERE clauses in {@code conditions}. */
+  public void readWhere(String node, List<String> conditions, Supplier<RowSink> sinks)
+      throws IOException {
+    SqlStateReader.readTable(connector, node, ProbeTable.forAttempt(attemptId), conditions, sinks);
+  }
+
+  /** Returns the WHERE clause that selects {@code range}. */
+  public String formatCondition(IdentityRange range) {
+    return formatCondition(
+        formatIdentity(range.clientId(), range.firstSequence()),
+        formatIdentity(range.clientId(), range.lastSequence() + 1));
+  }
+
+  private String formatCondition(String start, String end) {
+    return "WHERE %1$s >= %2$s%3$s' AND %1$s < %2$s%4$s'"
+        .formatted(expression, literalPrefix, start, end);
+  }
+
+  private static String formatIdentity(int clientId, long sequence) {
+    return HEX.toHexDigits(clientId) + HEX.toHexDigits(sequence);
+  }
+
+  private static RowSink countMatches(Map<String, AtomicInteger> matchCounts, RowSink sink) {
+    return (key, keyOffset, keyLength, value, valueOffset, valueLength) -> {
+      AtomicInteger count =
+          matchCounts.get(
+              HEX.formatHex(
+                  value, valueOffset, valueOffset + Math.min(valueLength, IDENTITY_BYTES)));
+      if (count != null) {
+        count.incrementAndGet();
+      }
+      sink.acceptRow(key, keyOffset, keyLength, value, valueOffset, valueLength);
+    };
+  }
+}
