@@ -1,7 +1,7 @@
 - &brief-flap
   - one_of:
-      - steps: {action: link-stall, target: primary, peers: peers}
-      - {name: connections-reset, steps: {action: link-reset, target: primary, peers: peers}}
+      - steps: {action: link-stall, target: current-primary, peers: peers}
+      - {name: connections-reset, steps: {action: link-reset, target: current-primary, peers: peers}}
   - *recovery
 - *brief-flap
 - one_of: [{weight: 1}, {name: third-flap, steps: *brief-flap}]

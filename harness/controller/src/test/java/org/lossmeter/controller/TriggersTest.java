@@ -58,6 +58,34 @@ class TriggersTest {
   }
 
   @Test
+  void caughtUpTriggerWaitsForTheRestartedNode() {
+    FakeTrial trial =
+        createTrial(
+            "{action: signal, signal: kill, target: database-2}",
+            "{action: restart, target: database-2}",
+            "{name: fault, action: signal, signal: kill, target: primary, trigger: caught-up}");
+    trial.runAt(12_025, () -> trial.cluster.setReplica("database-2", 1, "database-1"));
+
+    trial.runToRecording();
+
+    assertThat(trial.agent.appliedMillis.get("fault")).isBetween(12_025L, 12_200L);
+  }
+
+  @Test
+  void promotionBeforeTheFailureFiresNoTrigger() {
+    FakeTrial trial =
+        createTrial(
+            "{action: switchover}",
+            "{action: wait, duration: 2s}",
+            KILL,
+            "{action: heal, trigger: promotion}");
+    trial.electAt(11_000, "database-3", 2);
+
+    assertThat(trial.runRound().steps().get(3).status())
+        .isEqualTo(StepObservation.Status.UNCONFIRMED);
+  }
+
+  @Test
   void onePromotionFiresOneTriggerAndTheOtherStepIsUnconfirmed() {
     FakeTrial trial =
         createTrial(

@@ -298,6 +298,7 @@ public final class FaultRun {
               }
               if (step.injectsFault()) {
                 lastInjection = step;
+                triggers.recordInjection(step.getBoundStep(), step.getStartMillis());
                 reaction.recordInjection(step.getStep(), step.getStartMillis());
               }
               return failure == null;
