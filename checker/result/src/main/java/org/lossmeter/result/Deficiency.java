@@ -31,6 +31,9 @@ public enum Deficiency {
       "the harness offered %,d of the %,d writes scheduled around the fault; %d%% are required"),
   WINDOW_UNOBSERVED(Reason.INSUFFICIENT_ACKS, "the load before the fault was not observed"),
   NO_OLD_PRIMARY(Reason.INSUFFICIENT_ACKS, "no primary was observed before the fault"),
+  IDLE_BEFORE_EXTERNAL_STEP(
+      Reason.INSUFFICIENT_ACKS,
+      "%s was not seen to acknowledge the load until the external step took effect"),
   FEW_ACKS(
       Reason.INSUFFICIENT_ACKS,
       "%s acknowledged %,d of the %,d writes scheduled in the %,d ms before the fault; %d%% are required"),

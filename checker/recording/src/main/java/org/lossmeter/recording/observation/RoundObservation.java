@@ -22,6 +22,7 @@ import org.lossmeter.recording.Marker;
  * @param read the read of the settled primary, which may be the final read in the last round
  * @param intermediateReads the reads of primaries before the cluster settled, in order
  * @param draw the variants, steps and targets that the round drew from the seed; no rule reads it
+ * @param externalWindow if the first step is external, the load just before it took effect
  */
 public record RoundObservation(
     List<StepObservation> steps,
@@ -33,10 +34,12 @@ public record RoundObservation(
     @Nullable LoadObservation end,
     @Nullable ReadObservation read,
     List<ReadObservation> intermediateReads,
-    @Nullable JsonNode draw) {
+    @Nullable JsonNode draw,
+    @Nullable LoadInterval externalWindow) {
   /** The round of an attempt that ended before its fault was due. */
   public static final RoundObservation NONE =
-      new RoundObservation(List.of(), true, null, null, null, null, null, null, List.of(), null);
+      new RoundObservation(
+          List.of(), true, null, null, null, null, null, null, List.of(), null, null);
 
   public RoundObservation {
     steps = List.copyOf(steps);
@@ -63,6 +66,7 @@ public record RoundObservation(
         end,
         read,
         List.of(),
+        null,
         null);
   }
 

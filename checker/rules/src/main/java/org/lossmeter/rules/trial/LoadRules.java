@@ -4,6 +4,7 @@ import java.util.Map;
 import java.util.Set;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Marker;
+import org.lossmeter.recording.observation.LoadInterval;
 import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.StepObservation;
@@ -14,6 +15,7 @@ import org.lossmeter.result.Reasons;
 record LoadRules(RoundEvidence round, Reasons reasons) {
   private static final int MIN_ACK_PERCENT = 90;
   private static final int MIN_OFFERED_PERCENT = 97;
+  private static final long MAX_IDLE_MILLIS = 500;
 
   /** The primary must have acknowledged the writes between the window's marker and the step's. */
   void checkAcks(StepObservation firstStep) {
@@ -38,6 +40,12 @@ record LoadRules(RoundEvidence round, Reasons reasons) {
     }
     long ackCount = round.getAcks(primary.node()).intersect(window).getCardinality();
     checkAckShare(primary.node(), ackCount, start, end);
+    // An external step takes effect at any time after its marker.
+    LoadInterval external = round.observed().externalWindow();
+    if (firstStep.action().equals("external")
+        && (external == null || external.computeIdleMillis(primary.node()) > MAX_IDLE_MILLIS)) {
+      reasons.add(Deficiency.IDLE_BEFORE_EXTERNAL_STEP, primary.node());
+    }
   }
 
   /** A round whose fault was withheld has no markers, so its counters show a shortfall of acks. */

@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.lossmeter.common.Json;
@@ -22,6 +23,7 @@ import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RowScan;
 import org.lossmeter.recording.SealEvidence;
 import org.lossmeter.recording.TrialRecord;
+import org.lossmeter.recording.observation.LoadInterval;
 import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.NodeRole;
 import org.lossmeter.recording.observation.Observations;
@@ -50,6 +52,7 @@ class EvidenceRulesTest {
   private RangeSet.Range acksAfterFault = new RangeSet.Range(9_001, 20_000);
   private String readNode = NEW;
   private boolean requiresFailover = true;
+  private @Nullable LoadInterval externalWindow = createExternalWindow(500);
 
   @BeforeEach
   void observeFailover() {
@@ -218,6 +221,24 @@ class EvidenceRulesTest {
     assertThat(findReasons()).containsKey(Reason.UNREAD_PRIMARY);
   }
 
+  @Test
+  void externalStepNeedsAcksUntilItsEffect() {
+    steps.set(0, createStep("fault", "external", 6_000, List.of()));
+    assertThat(findReasons()).isEmpty();
+
+    externalWindow = createExternalWindow(501);
+    assertThat(findReasons()).containsOnlyKeys(Reason.INSUFFICIENT_ACKS);
+
+    externalWindow = null;
+    assertThat(findReasons()).containsOnlyKeys(Reason.INSUFFICIENT_ACKS);
+  }
+
+  private static LoadInterval createExternalWindow(long idleMillis) {
+    return new LoadInterval(
+        LoadObservation.ZERO,
+        new LoadObservation(5_000, 5_000, 5_000, 0, 0, 0, Map.of(OLD, 5_000 - idleMillis)));
+  }
+
   private void observeRole(long millis, String node, NodeRole role, long term) {
     roles.add(new RoleObservation(millis, node, role, term, "1", null, false));
   }
@@ -253,7 +274,10 @@ class EvidenceRulesTest {
                 6_000, 6_000, 6_000, 0, stalledCount, 0, Map.of(OLD, lastAckBeforeFault)),
             observeLoad(9_000, sentAtPromotion, stalledCount, readNode),
             end,
-            new ReadObservation(readNode, 20_000, 21_000));
+            new ReadObservation(readNode, 20_000, 21_000),
+            List.of(),
+            null,
+            externalWindow);
     JsonNode settings =
         Json.getMapper()
             .valueToTree(

@@ -12,10 +12,12 @@ import org.lossmeter.controller.fault.FaultRun;
 import org.lossmeter.controller.fault.HarnessFaults;
 import org.lossmeter.controller.log.LogKey;
 import org.lossmeter.recording.Marker;
+import org.lossmeter.recording.observation.LoadInterval;
 import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.recording.observation.UnplannedFault;
+import org.lossmeter.settings.Action;
 import org.lossmeter.settings.FaultStep;
 
 /**
@@ -33,6 +35,7 @@ final class FaultStage {
   private final LoadWindow window;
   private final LogKey<WindowCounters> windowKey;
   private final LongConsumer injectionListener;
+  private @Nullable ExternalWindow externalWindow;
   private boolean stepsRunning;
   private boolean effectsLasting;
   private WindowCounters counters = new WindowCounters(null, null);
@@ -201,11 +204,35 @@ final class FaultStage {
                                   counters.end(),
                                   null,
                                   null,
-                                  null),
+                                  null,
+                                  List.of(),
+                                  null,
+                                  findExternalWindow(steps)),
                               false,
                               List.of(),
                               List.of()));
             });
+  }
+
+  private @Nullable LoadInterval findExternalWindow(List<StepObservation> steps) {
+    return externalWindow == null
+        ? null
+        : externalWindow.findWindow(
+            steps.stream().filter(StepObservation::injectsFault).findFirst().orElseThrow());
+  }
+
+  private void recordInjection(FaultStep step, LoadObservation marked) {
+    if (counters.end() == null) {
+      counters = new WindowCounters(window.getStartCounters(marked.millis()), marked);
+      context.timers().superviseTask(context.log().decideValue(windowKey, counters));
+      injectionListener.accept(marked.millis());
+      if (step.action() == Action.EXTERNAL) {
+        externalWindow = new ExternalWindow(context, marked);
+        externalWindow.startSampling();
+      }
+    } else if (externalWindow != null) {
+      externalWindow.stopSampling();
+    }
   }
 
   private CompletableFuture<Boolean> awaitReaction(List<StepObservation> harnessSteps) {
@@ -230,11 +257,8 @@ final class FaultStage {
         .injectBetweenMarkers(
             Marker.qualifyStep(round.number(), step.name()),
             marked -> {
-              if (counters.end() == null
-                  && StepObservation.injectsFault(step.action().getLabel())) {
-                counters = new WindowCounters(window.getStartCounters(marked.millis()), marked);
-                context.timers().superviseTask(context.log().decideValue(windowKey, counters));
-                injectionListener.accept(marked.millis());
+              if (StepObservation.injectsFault(step.action().getLabel())) {
+                recordInjection(step, marked);
               }
               if (step.name().equals(Marker.REFERENCE_STEP)) {
                 harnessFaults.signalReferenceStep();

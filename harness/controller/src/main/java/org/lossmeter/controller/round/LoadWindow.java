@@ -8,7 +8,7 @@ import org.lossmeter.recording.observation.LoadObservation;
 
 /** The interval before a fault's first injection in which the primary must acknowledge the load. */
 final class LoadWindow {
-  private static final long LENGTH_MILLIS = 5_000;
+  static final long LENGTH_MILLIS = 5_000;
 
   /** A longer window could hide an idle primary just before the fault, so it is marked again. */
   private static final long MAX_LENGTH_MILLIS = 5_500;

@@ -73,6 +73,7 @@ public record RoundReport(
         end,
         read,
         intermediateReads,
-        draw);
+        draw,
+        observation.externalWindow());
   }
 }

@@ -1,0 +1,129 @@
+package org.lossmeter.controller.round;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.adapter.NodeStatus;
+import org.lossmeter.controller.TrialContext;
+import org.lossmeter.recording.observation.LoadInterval;
+import org.lossmeter.recording.observation.LoadObservation;
+import org.lossmeter.recording.observation.StepObservation;
+
+/**
+ * Follows the load from the marker of an external step until its effect, which an operator or a
+ * slow hook causes at an unknown later time.
+ */
+final class ExternalWindow {
+  private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(100);
+
+  /** Exceeds the timeout of one status request. */
+  private static final long MAX_SAMPLE_GAP_MILLIS = 1_500;
+
+  private final TrialContext context;
+  private final Map<String, NodeState> initialStates;
+  private final TreeMap<Long, LoadObservation> samples = new TreeMap<>();
+
+  /** The last sample after which every node was seen in its initial state. */
+  private long unchangedMillis;
+
+  private @Nullable Change change;
+  private boolean stopped;
+
+  private record NodeState(boolean primary, long term, String processIdentity) {}
+
+  /** The first observation after {@code unchangedMillis}. An election may change no node. */
+  private record Change(long millis, List<String> nodes) {}
+
+  /** {@code start} holds the counters at the step's marker. */
+  ExternalWindow(TrialContext context, LoadObservation start) {
+    this.context = context;
+    this.initialStates = getNodeStates();
+    this.unchangedMillis = start.millis();
+    samples.put(start.millis(), start);
+  }
+
+  void startSampling() {
+    context
+        .timers()
+        .superviseTask(
+            context
+                .timers()
+                .repeatUntil(
+                    SAMPLE_INTERVAL,
+                    () ->
+                        context
+                            .workers()
+                            .observeLoad()
+                            .thenCompose(
+                                sample ->
+                                    context
+                                        .monitor()
+                                        .probeReachableNodes()
+                                        .thenApply(unused -> recordSample(sample)))));
+  }
+
+  /** Must precede the next injection, whose effect is not that of this step. */
+  void stopSampling() {
+    stopped = true;
+  }
+
+  /**
+   * Returns the load of the 5 s before {@code step} took effect, but none from before its marker.
+   */
+  LoadInterval findWindow(StepObservation step) {
+    stopSampling();
+    LoadObservation end = findSample(estimateEffectMillis(step));
+    return new LoadInterval(findSample(end.millis() - LoadWindow.LENGTH_MILLIS), end);
+  }
+
+  /** A partition changes no target. It shows only in the election that follows its detection. */
+  private long estimateEffectMillis(StepObservation step) {
+    if (change == null) {
+      return Objects.requireNonNullElse(step.endMillis(), Long.MAX_VALUE);
+    }
+    if (change.millis() - unchangedMillis > MAX_SAMPLE_GAP_MILLIS) {
+      return Objects.requireNonNullElse(samples.ceilingKey(change.millis()), Long.MAX_VALUE);
+    }
+    return Collections.disjoint(change.nodes(), step.targets())
+        ? unchangedMillis - context.getFailoverSettings().detectionTimeout().toMillis()
+        : unchangedMillis;
+  }
+
+  private LoadObservation findSample(long millis) {
+    return Objects.requireNonNullElse(samples.floorEntry(millis), samples.firstEntry()).getValue();
+  }
+
+  /** Returns whether the sampling is over. */
+  private boolean recordSample(LoadObservation sample) {
+    if (stopped) {
+      return true;
+    }
+    samples.putIfAbsent(sample.millis(), sample);
+    Map<String, NodeState> states = getNodeStates();
+    List<String> changedNodes =
+        initialStates.keySet().stream()
+            .filter(node -> !Objects.equals(initialStates.get(node), states.get(node)))
+            .toList();
+    if (changedNodes.isEmpty() && !context.monitor().isElectionUnderWay()) {
+      unchangedMillis = sample.millis();
+      change = null;
+    } else if (change == null) {
+      change = new Change(context.clock().getMillis(), changedNodes);
+    }
+    return false;
+  }
+
+  private Map<String, NodeState> getNodeStates() {
+    return context.monitor().listStatuses().stream()
+        .collect(
+            Collectors.toMap(
+                NodeStatus::node,
+                status ->
+                    new NodeState(status.primary(), status.term(), status.processIdentity())));
+  }
+}

@@ -1,0 +1,45 @@
+package org.lossmeter.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The hook is called at 10 s, and its fault takes effect at 25 s. */
+class ExternalWindowTest {
+  @ParameterizedTest
+  @CsvSource({"true, 0", "true, 1000", "true, 14000", "false, 0", "false, 1000", "false, 14000"})
+  void recordsAnIdlePrimaryBeforeAKillOrAPartition(boolean killed, long idleMillis) {
+    FakeTrial trial = createTrial(idleMillis);
+    if (killed) {
+      trial.runAt(25_000, () -> trial.cluster.removeNode("database-1"));
+    }
+    trial.runAt(28_000, () -> trial.cluster.setReplica("database-2", 2, null));
+
+    long expectedMillis = Math.min(idleMillis, 5_000);
+    assertThat(measureIdleMillis(trial)).isBetween(expectedMillis - 150, expectedMillis + 150);
+  }
+
+  @Test
+  void timeInWhichTheControllerWasStoppedCountsAsBeforeTheFault() {
+    FakeTrial trial = createTrial(4_000);
+    trial.runAt(20_000, () -> trial.scheduler.stopController(26_000));
+    trial.runAt(25_000, () -> trial.cluster.removeNode("database-1"));
+
+    assertThat(measureIdleMillis(trial)).isGreaterThanOrEqualTo(4_000);
+  }
+
+  private static FakeTrial createTrial(long idleMillis) {
+    FakeTrial trial =
+        new FakeTrial("fault.steps=[{action: external, hook: slow, target: primary}]");
+    trial.runAt(25_000 - idleMillis, () -> trial.worker.capacity = 0);
+    trial.electAt(28_500, "database-2", 2);
+    trial.runAt(28_500, () -> trial.worker.capacity = 1_000);
+    return trial;
+  }
+
+  private static long measureIdleMillis(FakeTrial trial) {
+    return trial.runRound().externalWindow().computeIdleMillis("database-1");
+  }
+}
