@@ -45,9 +45,9 @@ public interface ClusterObserver extends AutoCloseable {
 
   /**
    * Makes every other node a member of the replica set of {@code primary} again, as at set-up, and
-   * throws unless each has applied what {@code primary} had at the start of the call. It waits for
-   * a few seconds at most, so the caller retries. It changes no term and promotes no node. Called
-   * between rounds only.
+   * throws unless each has applied what {@code primary} had at the start of the call. It waits only
+   * while they make progress, so the caller retries. It changes no term and promotes no node.
+   * Called between rounds only.
    */
   default void restoreReplication(String primary) throws IOException {
     throw new PermanentSetupException("the adapter cannot restore the replicas of " + primary);

@@ -5,12 +5,13 @@ import java.time.Duration;
 import java.util.List;
 import org.lossmeter.adapter.ClusterAdmin;
 import org.lossmeter.adapter.NodeStatus;
+import org.lossmeter.adapter.Position;
 import org.lossmeter.common.Polling;
 import org.lossmeter.settings.FailoverSettings;
 
 /** The part of a restore that is the same for every database with terms and positions. */
 public final class ReplicaCatchUp {
-  /** A replica that is this far behind has not caught up. */
+  /** A replica that applies nothing for this long is not catching up. */
   public static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   private ReplicaCatchUp() {}
@@ -32,11 +33,21 @@ public final class ReplicaCatchUp {
       if (!failover.hasBuiltinManager()) {
         admin.repoint(replica, source.term(), primary);
       }
-      if (!Polling.waitUntil(TIMEOUT, () -> hasCaughtUp(admin.getStatus(replica), source))) {
-        throw new IOException(admin.getStatus(replica) + " has not caught up with " + source);
-      }
+      awaitReplica(admin, replica, source);
     }
     return source;
+  }
+
+  private static void awaitReplica(ClusterAdmin admin, String replica, NodeStatus source)
+      throws IOException {
+    Position applied = admin.getStatus(replica).applied();
+    while (!Polling.waitUntil(TIMEOUT, () -> hasCaughtUp(admin.getStatus(replica), source))) {
+      NodeStatus status = admin.getStatus(replica);
+      if (status.applied().equals(applied) || applied.compareTo(source.applied()) >= 0) {
+        throw new IOException(status + " has not caught up with " + source);
+      }
+      applied = status.applied();
+    }
   }
 
   private static boolean hasCaughtUp(NodeStatus replica, NodeStatus source) {

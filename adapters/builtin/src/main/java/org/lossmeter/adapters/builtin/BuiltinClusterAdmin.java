@@ -125,6 +125,9 @@ final class BuiltinClusterAdmin implements ClusterAdmin {
   @Override
   public void restoreReplication(String primary) throws IOException {
     List<String> replicas = listOtherNodes(primary);
+    // The second pass covers the writes during a long first one, which would stall sync
+    // replication.
+    ReplicaCatchUp.awaitReplicas(this, failover, primary, replicas);
     long term = ReplicaCatchUp.awaitReplicas(this, failover, primary, replicas).term();
     for (String replica : replicas) {
       requestReport(primary, Command.ADDREPLICA, List.of(term, replica));
