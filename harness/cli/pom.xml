@@ -41,6 +41,11 @@
       <artifactId>lossmeter-adapter-redis</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.lossmeter</groupId>
+      <artifactId>lossmeter-adapter-test-kit</artifactId>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

@@ -10,11 +10,17 @@ import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
+import org.apache.commons.io.function.Uncheck;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -30,6 +36,10 @@ class ArchitectureTest {
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
           .importPackages("org.lossmeter");
+
+  private static final Pattern DATABASE_NAME =
+      Pattern.compile(
+          "(?i:mysql|mariadb|postgres|valkey|sentinel|patroni)|Redis|\\b(redis|REDIS)\\b");
 
   private static final String[] COUNTING_PACKAGES = {
     "org.lossmeter.recording..",
@@ -90,16 +100,78 @@ class ArchitectureTest {
         .hasMessageContainingAll("System.currentTimeMillis()", "Instant.now()");
   }
 
-  @ParameterizedTest
-  @MethodSource("listCountingPackages")
-  void countingCodeIsNotDatabaseSpecific(String countingPackage) {
+  @Test
+  void rulesUseNoThread() {
     noClasses()
         .that()
-        .resideInAPackage(countingPackage)
+        .resideInAPackage("org.lossmeter.rules..")
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching("java\\.lang\\.Thread.*|java\\.util\\.(Timer|concurrent\\.).*")
+        .orShould()
+        .accessTargetWhere(matchTarget(".*\\.parallel\\w*\\(.*"))
+        .check(CLASSES);
+  }
+
+  /** The demo's help text compares a profile of the built-in database with a product. */
+  @ParameterizedTest
+  @ValueSource(strings = {"checker", "harness", "platform"})
+  void onlyAdaptersNameADatabase(String group) throws IOException {
+    try (Stream<Path> paths = Files.list(Path.of("../..", group))) {
+      List<File> sources =
+          paths
+              .map(module -> module.resolve("src/main/java").toFile())
+              .filter(File::isDirectory)
+              .flatMap(directory -> FileUtils.listFiles(directory, null, true).stream())
+              .filter(file -> !file.getName().equals("DemoCommand.java"))
+              .toList();
+      assertThat(sources)
+          .isNotEmpty()
+          .filteredOn(
+              file ->
+                  DATABASE_NAME.matcher(Uncheck.get(() -> Files.readString(file.toPath()))).find())
+          .isEmpty();
+    }
+  }
+
+  @Test
+  void checkerDependsOnlyOnCommonCode() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("org.lossmeter.recording..", "org.lossmeter.rules..")
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching("org\\.lossmeter\\.(?!recording\\.|rules\\.|common\\.).*")
+        .check(CLASSES);
+  }
+
+  @Test
+  void otherAdaptersUseNeitherTheBuiltinAdapterNorTheReferenceSystem() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("org.lossmeter.adapter..", "org.lossmeter.adapters..")
+        .and()
+        .resideOutsideOfPackage("org.lossmeter.adapters.builtin..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(
+            "org.lossmeter.adapters.builtin..",
+            "org.lossmeter.database..",
+            "org.lossmeter.failover..")
+        .check(CLASSES);
+  }
+
+  @Test
+  void harnessReachesDatabasesOnlyThroughTheAdapterApi() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages(
+            "org.lossmeter.adapters..", "org.lossmeter.database..", "org.lossmeter.failover..")
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage(
             "org.lossmeter.database..",
+            "org.lossmeter.failover..",
             "org.lossmeter.adapters..",
             "java.sql..",
             "redis.clients..",

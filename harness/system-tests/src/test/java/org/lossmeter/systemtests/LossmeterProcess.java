@@ -34,9 +34,7 @@ public final class LossmeterProcess implements AutoCloseable {
     stderrFile = Files.createTempFile(workingDirectory, "stderr", ".log");
     // A background job inherits an ignored SIGINT, for which a JVM installs no handler.
     List<String> command = new ArrayList<>(List.of("env", "--default-signal=INT", "setsid"));
-    command.addAll(
-        JavaCommands.buildCommand(
-            new LaunchCommand.JavaMain(Main.class.getName(), 1024, 256), JitMode.QUICK));
+    command.addAll(buildLauncher());
     command.addAll(arguments);
     process =
         new ProcessBuilder(command)
@@ -44,6 +42,11 @@ public final class LossmeterProcess implements AutoCloseable {
             .redirectOutput(stdoutFile.toFile())
             .redirectError(stderrFile.toFile())
             .start();
+  }
+
+  public static List<String> buildLauncher() {
+    return JavaCommands.buildCommand(
+        new LaunchCommand.JavaMain(Main.class.getName(), 1024, 256), JitMode.QUICK);
   }
 
   public ProcessHandle getHandle() {
