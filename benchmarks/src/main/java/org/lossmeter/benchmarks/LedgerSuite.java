@@ -16,6 +16,7 @@ import org.lossmeter.ledger.LedgerWriter;
 import org.lossmeter.network.Dialer;
 import org.lossmeter.network.EventLoops;
 import org.lossmeter.network.LinkTable;
+import org.lossmeter.network.LoopbackPlans;
 import org.lossmeter.process.ControlRequest;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessConfiguration;
@@ -89,7 +90,7 @@ final class LedgerSuite implements LedgerWriter.Listener {
 
   private static double measureRecordRate(BenchmarkOptions options, byte[] record)
       throws Exception {
-    AttemptPlan plan = AttemptPlan.createLoopback(SettingsLoader.load(null, List.of(), 1));
+    AttemptPlan plan = LoopbackPlans.createPlan(SettingsLoader.load(null, List.of(), 1));
     EventLoopGroup group = EventLoops.createGroup(1, "writer");
     try (Workspace workspace = options.createWorkspace();
         Dialer dialer = new Dialer(plan, "benchmark", new LinkTable())) {

@@ -23,6 +23,7 @@ import org.lossmeter.control.BoundStep;
 import org.lossmeter.control.Credentials;
 import org.lossmeter.control.ProcessStatus;
 import org.lossmeter.network.EventLoops;
+import org.lossmeter.network.LoopbackPlans;
 import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.settings.Action;
 import org.lossmeter.settings.AttemptPlan;
@@ -94,7 +95,7 @@ abstract class AgentFixture {
 
   /** Starts an attempt in which the agent runs {@code localName} only. */
   final void startAttempt(String localName) {
-    List<ProcessPlan> template = AttemptPlan.createLoopback(SETTINGS).processes();
+    List<ProcessPlan> template = LoopbackPlans.createPlan(SETTINGS).processes();
     Endpoint localAddress =
         api.prepareAttempt(GENERATION, ATTEMPT_ID, SETTINGS, List.of(APPENDER)).join().get(0);
     // A reserved port refuses connections, so it can represent the absent processes.

@@ -19,6 +19,7 @@ import org.lossmeter.ledger.protocol.NodeState;
 import org.lossmeter.network.Dialer;
 import org.lossmeter.network.EventLoops;
 import org.lossmeter.network.LinkTable;
+import org.lossmeter.network.LoopbackPlans;
 import org.lossmeter.process.ProcessContext;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessConfiguration;
@@ -40,7 +41,7 @@ final class LedgerCluster implements AutoCloseable {
     this.directory = directory;
     List<String> overrides =
         List.of("ledger.nodes=" + nodeCount, "ledger.quorum_timeout=" + quorumTimeoutSeconds + "s");
-    plan = AttemptPlan.createLoopback(SettingsLoader.load(null, overrides, 2));
+    plan = LoopbackPlans.createPlan(SettingsLoader.load(null, overrides, 2));
   }
 
   void startNodes(int... numbers) throws IOException {

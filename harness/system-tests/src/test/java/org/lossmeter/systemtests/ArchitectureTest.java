@@ -3,6 +3,7 @@ package org.lossmeter.systemtests;
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.tngtech.archunit.base.DescribedPredicate;
@@ -43,6 +44,7 @@ class ArchitectureTest {
 
   private static final String[] COUNTING_PACKAGES = {
     "org.lossmeter.recording..",
+    "org.lossmeter.result..",
     "org.lossmeter.rules..",
     "org.lossmeter.ledger..",
     "org.lossmeter.load..",
@@ -67,7 +69,8 @@ class ArchitectureTest {
   void checkerUsesNoSocketAndNoClock() {
     noClasses()
         .that()
-        .resideInAnyPackage("org.lossmeter.recording..", "org.lossmeter.rules..")
+        .resideInAnyPackage(
+            "org.lossmeter.recording..", "org.lossmeter.result..", "org.lossmeter.rules..")
         .should()
         .dependOnClassesThat()
         .haveNameMatching(
@@ -138,10 +141,11 @@ class ArchitectureTest {
   void checkerDependsOnlyOnCommonCode() {
     noClasses()
         .that()
-        .resideInAnyPackage("org.lossmeter.recording..", "org.lossmeter.rules..")
+        .resideInAnyPackage(
+            "org.lossmeter.recording..", "org.lossmeter.result..", "org.lossmeter.rules..")
         .should()
         .dependOnClassesThat()
-        .haveNameMatching("org\\.lossmeter\\.(?!recording\\.|rules\\.|common\\.).*")
+        .haveNameMatching("org\\.lossmeter\\.(?!result\\.|recording\\.|rules\\.|common\\.).*")
         .check(CLASSES);
   }
 

@@ -72,7 +72,10 @@ public final class AdapterJars {
         .collect(Collectors.joining(File.pathSeparator));
   }
 
-  /** Refuses a third party's {@code adapter} whose jar is missing from the version. */
+  /**
+   * Refuses a third party's {@code adapter} that is in several jars, or in one that the version
+   * omits.
+   */
   public static synchronized void checkOrigin(Class<?> adapter) {
     if (adapter.getName().startsWith("org.lossmeter.")) {
       return;
@@ -80,6 +83,11 @@ public final class AdapterJars {
     Path origin =
         Path.of(URI.create(adapter.getProtectionDomain().getCodeSource().getLocation().toString()));
     try {
+      List<Path> jars = listJarsWith(adapter.getName().replace('.', '/') + ".class");
+      if (jars.size() > 1) {
+        throw new UsageException(
+            "the adapter " + adapter.getName() + " is in each of " + jars + "; keep one");
+      }
       if (Files.isRegularFile(origin) && !JARS_BY_DIGEST.containsKey(Sha256.computeHex(origin))) {
         throw new UsageException(
             origin
@@ -110,5 +118,17 @@ public final class AdapterJars {
     try (Stream<Path> files = Files.list(path)) {
       return files.filter(file -> file.toString().endsWith(".jar")).toList();
     }
+  }
+
+  private static List<Path> listJarsWith(String entryName) throws IOException {
+    List<Path> jars = new ArrayList<>();
+    for (Path path : JARS_BY_DIGEST.values()) {
+      try (JarFile jar = new JarFile(path.toFile())) {
+        if (jar.getEntry(entryName) != null) {
+          jars.add(path);
+        }
+      }
+    }
+    return jars;
   }
 }

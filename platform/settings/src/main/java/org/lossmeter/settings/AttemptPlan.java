@@ -1,12 +1,9 @@
 package org.lossmeter.settings;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
-import java.security.SecureRandom;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.settings.topology.Link;
 
@@ -19,22 +16,6 @@ public record AttemptPlan(
     List<ProcessPlan> processes,
     List<ProxyPlan> proxies,
     int controllerGeneration) {
-
-  /** Returns a plan on free loopback ports, without proxies. */
-  public static AttemptPlan createLoopback(TrialSettings settings) {
-
-    Endpoint unusedAgent = new Endpoint(LoopbackPorts.HOST, 1);
-    List<ProcessPlan> processes = new ArrayList<>();
-    for (Role role : Role.values()) {
-      for (int number = 1; number <= settings.countProcesses(role); number++) {
-        Endpoint address = LoopbackPorts.reservePort();
-        processes.add(new ProcessPlan(role.formatName(number), role, number, unusedAgent, address));
-      }
-    }
-    String attemptId = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
-    return new AttemptPlan(
-        attemptId, UUID.randomUUID().toString(), Map.of(), settings, processes, List.of(), 0);
-  }
 
   /** Omits {@code token}, which must not reach a log. */
   @Override

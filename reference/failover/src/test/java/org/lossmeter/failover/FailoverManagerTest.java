@@ -15,6 +15,7 @@ import org.lossmeter.adapter.ClusterAdmin;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.EventKinds;
+import org.lossmeter.network.LoopbackPlans;
 import org.lossmeter.process.EventLog;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.SettingsLoader;
@@ -25,7 +26,7 @@ class FailoverManagerTest {
   @Test
   void failsOverWhileCallToPrimaryHangsAndThenSwitchesOver() throws Exception {
     AttemptPlan plan =
-        AttemptPlan.createLoopback(
+        LoopbackPlans.createPlan(
             SettingsLoader.load(null, List.of("failover.detection_timeout=1s"), 2));
     HangingPrimaryAdmin admin = new HangingPrimaryAdmin();
 

@@ -19,6 +19,7 @@ import org.lossmeter.common.Event;
 import org.lossmeter.database.DatabaseServer;
 import org.lossmeter.network.Dialer;
 import org.lossmeter.network.LinkTable;
+import org.lossmeter.network.LoopbackPlans;
 import org.lossmeter.network.Resp;
 import org.lossmeter.process.EventLog;
 import org.lossmeter.process.ProcessContext;
@@ -49,7 +50,7 @@ final class BuiltinCluster implements AutoCloseable {
 
   BuiltinCluster(Path directory, String... overrides) throws IOException {
     this.directory = directory;
-    plan = AttemptPlan.createLoopback(SettingsLoader.load(null, List.of(overrides), 2));
+    plan = LoopbackPlans.createPlan(SettingsLoader.load(null, List.of(overrides), 2));
     context =
         new AdapterContext(
             plan, new Dialer(plan, "controller", new LinkTable()), LocalConfiguration.load(null));

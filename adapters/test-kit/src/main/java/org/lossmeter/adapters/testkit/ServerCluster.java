@@ -44,6 +44,7 @@ import org.lossmeter.common.Endpoint;
 import org.lossmeter.network.Dialer;
 import org.lossmeter.network.EventLoops;
 import org.lossmeter.network.LinkTable;
+import org.lossmeter.network.LoopbackPlans;
 import org.lossmeter.recording.ProbeCodec;
 import org.lossmeter.settings.AttachedCluster;
 import org.lossmeter.settings.AttemptPlan;
@@ -92,7 +93,7 @@ public final class ServerCluster implements AfterEachCallback {
     adapter.validate(settings);
     assumeThatCode(() -> adapter.checkMachine(settings, localConfiguration))
         .doesNotThrowAnyException();
-    AttemptPlan plan = AttemptPlan.createLoopback(settings);
+    AttemptPlan plan = LoopbackPlans.createPlan(settings);
     context =
         new AdapterContext(
             plan, new Dialer(plan, "controller", new LinkTable()), localConfiguration);

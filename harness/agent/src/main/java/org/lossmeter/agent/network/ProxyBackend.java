@@ -16,10 +16,10 @@ import org.lossmeter.network.Dialer;
 import org.lossmeter.network.LinkControl;
 import org.lossmeter.network.LinkProxy;
 import org.lossmeter.network.LinkTable;
+import org.lossmeter.network.ReservedPorts;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.ProxyPlan;
-import org.lossmeter.settings.ReservedPorts;
 import org.lossmeter.settings.Role;
 
 /**

@@ -16,6 +16,7 @@ import org.lossmeter.common.Endpoint;
 import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.control.Phase;
 import org.lossmeter.control.ProcessFailure;
+import org.lossmeter.network.LoopbackPlans;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Reason;
@@ -107,7 +108,7 @@ class AttemptPollTest {
   }
 
   private static AttemptPlan createPlan() {
-    AttemptPlan loopback = AttemptPlan.createLoopback(SettingsLoader.load(null, List.of(), 2));
+    AttemptPlan loopback = LoopbackPlans.createPlan(SettingsLoader.load(null, List.of(), 2));
     List<ProcessPlan> processes =
         loopback.processes().stream()
             .map(

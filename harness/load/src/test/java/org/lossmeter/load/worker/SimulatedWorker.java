@@ -11,6 +11,7 @@ import org.lossmeter.load.StreamReplay;
 import org.lossmeter.load.WorkerStatus;
 import org.lossmeter.load.stream.MarkFile;
 import org.lossmeter.load.stream.StreamNames;
+import org.lossmeter.network.LoopbackPlans;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessConfiguration;
@@ -41,7 +42,7 @@ final class SimulatedWorker {
     List<String> settings =
         new ArrayList<>(List.of("seed=1", "load.workers=1", "load.clients=10", "load.rate=1000"));
     settings.addAll(List.of(overrides));
-    AttemptPlan plan = AttemptPlan.createLoopback(SettingsLoader.load(null, settings, 2));
+    AttemptPlan plan = LoopbackPlans.createPlan(SettingsLoader.load(null, settings, 2));
     return createConfiguration(directory, plan, "worker-1", incarnation);
   }
 

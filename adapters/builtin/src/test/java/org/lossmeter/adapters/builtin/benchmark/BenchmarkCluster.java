@@ -15,6 +15,7 @@ import org.lossmeter.adapters.builtin.BuiltinAdapter;
 import org.lossmeter.common.Json;
 import org.lossmeter.network.Dialer;
 import org.lossmeter.network.LinkTable;
+import org.lossmeter.network.LoopbackPlans;
 import org.lossmeter.process.RoleProcessHandle;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.LocalConfiguration;
@@ -33,7 +34,7 @@ final class BenchmarkCluster implements AutoCloseable {
   BenchmarkCluster(Path directory, List<String> overrides) throws IOException {
     this.directory = Files.createDirectory(directory);
     plan =
-        AttemptPlan.createLoopback(
+        LoopbackPlans.createPlan(
             SettingsLoader.load(null, overrides, Runtime.getRuntime().availableProcessors()));
     context =
         new AdapterContext(

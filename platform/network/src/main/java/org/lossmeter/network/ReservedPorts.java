@@ -1,4 +1,4 @@
-package org.lossmeter.settings;
+package org.lossmeter.network;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;

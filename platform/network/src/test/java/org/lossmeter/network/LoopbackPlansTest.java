@@ -1,13 +1,17 @@
-package org.lossmeter.settings;
+package org.lossmeter.network;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.lossmeter.settings.SettingsFixtures.loadOverrides;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.lossmeter.common.Json;
+import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.ProcessPlan;
+import org.lossmeter.settings.SettingsLoader;
 
-class AttemptPlanTest {
-  private final AttemptPlan plan = AttemptPlan.createLoopback(loadOverrides("load.workers=400"));
+class LoopbackPlansTest {
+  private final AttemptPlan plan =
+      LoopbackPlans.createPlan(SettingsLoader.load(null, List.of("load.workers=400"), 8));
 
   @Test
   void assignsDistinctLoopbackPorts() {
