@@ -1,9 +1,11 @@
 package org.lossmeter.adapter;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import org.lossmeter.common.Event;
-import org.lossmeter.recording.TrialRecord;
+import org.lossmeter.recording.cause.LossCause;
+import org.lossmeter.recording.cause.LossMechanism;
+import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.TrialSettings;
 import org.lossmeter.settings.topology.DatabaseType;
@@ -63,11 +65,19 @@ public interface DatabaseAdapter extends DatabaseType {
   RowReader createRowReader(AdapterContext context);
 
   /**
-   * Returns a sentence for each mechanism of this database that the trial's observations and events
-   * show, and that can lose writes. The recording stores them, so that a result never depends on
-   * the adapter. They are reported only if writes were lost.
+   * Returns the ways in which {@code server} can lose writes under its reported settings, besides
+   * those that the {@code replication.*} and {@code failover.*} settings show. The recording stores
+   * them, and a report names one only if a round's observations show its mechanism at work.
    */
-  default List<String> explainLoss(TrialRecord trial, List<Event> events) {
+  default List<LossCause> listPossibleCauses(TrialSettings settings, ServerObservation server) {
     return List.of();
+  }
+
+  /**
+   * Returns the literal texts by which a server's log shows a mechanism. Only these texts are
+   * recorded, never the rest of a line.
+   */
+  default Map<String, LossMechanism> getLossLogTexts() {
+    return Map.of();
   }
 }

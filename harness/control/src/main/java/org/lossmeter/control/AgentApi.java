@@ -98,6 +98,7 @@ public interface AgentApi {
    */
   CompletableFuture<Void> finishWorkers(String attemptId);
 
+  /** Returns the local processes' events, with times relative to the arrival of the request. */
   CompletableFuture<List<Event>> readEvents(String attemptId);
 
   /**

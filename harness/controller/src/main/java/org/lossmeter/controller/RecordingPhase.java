@@ -92,7 +92,8 @@ final class RecordingPhase {
         rounds.stream()
             .flatMap(round -> round.reads().stream())
             .collect(Collectors.toMap(RoundRead::getName, RoundRead::rows));
-    CompletableFuture<List<Event>> events = context.agents().readEvents();
+    CompletableFuture<List<Event>> events =
+        context.agents().readEvents(context.clock().getMillis());
     return context
         .requestProcessReport()
         .thenApply(processes -> createRecord(seal, read, roles, processes))

@@ -3,16 +3,39 @@ package org.lossmeter.common;
 import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 
 /**
- * An observation that may explain a loss. Events never change a count and carry no timestamp.
+ * An observation that may explain a loss. Events never change a count.
  *
  * @param source the process that recorded the event; events of one source are in order
  * @param kind one of {@link EventKinds}
  * @param node the process that the event concerns, or an empty string
  */
 public record Event(String source, String kind, String node, Map<String, String> details) {
+  /** The key of the event's time in {@code details}. */
+  public static final String MILLIS = "millis";
+
+  private static final Pattern NUMBER = Pattern.compile("-?[0-9]{1,18}");
+
   public Event {
     details = Collections.unmodifiableMap(new TreeMap<>(details));
+  }
+
+  /** Returns the detail {@code key}, or {@code defaultValue} if it is missing or no number. */
+  public long readNumber(String key, long defaultValue) {
+    String text = details.getOrDefault(key, "");
+    return NUMBER.matcher(text).matches() ? Long.parseLong(text) : defaultValue;
+  }
+
+  public Event withMillis(long millis) {
+    Map<String, String> timed = new TreeMap<>(details);
+    timed.put(MILLIS, Long.toString(millis));
+    return new Event(source, kind, node, timed);
+  }
+
+  /** Adds {@code offsetMillis} to the event's time, if it has one. */
+  public Event shiftMillis(long offsetMillis) {
+    return details.containsKey(MILLIS) ? withMillis(readNumber(MILLIS, 0) + offsetMillis) : this;
   }
 }

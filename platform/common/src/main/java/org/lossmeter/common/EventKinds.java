@@ -33,5 +33,25 @@ public final class EventKinds {
   public static final String PROCESS_RESTART = "process_restart";
   public static final String CONTROLLER_TAKEOVER = "controller_takeover";
 
+  /**
+   * The worker that is the source received its first ack from the node, or the first after a gap.
+   */
+  public static final String ACKS_STARTED = "acks_started";
+
+  /** The last ack before a gap. Details: after_cancel, the acks that followed a cancel request. */
+  public static final String ACKS_STOPPED = "acks_stopped";
+
+  /** A worker's write latency in the window before a fault. Details: p50_micros, p99_micros. */
+  public static final String STEADY_LATENCY = "steady_latency";
+
+  /** The node's log has a message that its adapter knows. Details: mechanism, text. */
+  public static final String SERVER_LOG = "server_log";
+
+  /**
+   * A way in which the node can lose writes under its reported settings. Details: mechanism,
+   * observed, inferred, remedy, overrides.
+   */
+  public static final String POSSIBLE_CAUSE = "possible_cause";
+
   private EventKinds() {}
 }

@@ -2,6 +2,7 @@ package org.lossmeter.process;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,6 +10,8 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.Failures;
 import org.lossmeter.common.Json;
@@ -32,21 +35,36 @@ public final class EventLog {
     this.file = runtimeDirectory.resolve(FILE_NAME);
   }
 
-  /** Appends an event. A write error is only logged, because events never change a count. */
-  public synchronized void record(String kind, String node, Map<String, String> details) {
+  /** Appends an event that happens now. */
+  public void record(String kind, String node, Map<String, String> details) {
+    record(kind, node, details, System.nanoTime());
+  }
+
+  /**
+   * Appends an event that happened at {@code nanoTime}. A write error is only logged, because
+   * events never change a count.
+   */
+  public synchronized void record(
+      String kind, String node, Map<String, String> details, long nanoTime) {
     Event event = new Event(source, kind, node, details);
     LOGGER.debug("{} {} {}", kind, node, event.details());
-    // The leading line feed ends a line that an earlier incarnation left incomplete.
-    String line = "\n" + new String(Json.toBytes(event), UTF_8);
     try {
+      Uptime now = Uptime.readClock();
+      long ageMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - nanoTime);
+      Entry entry = new Entry(event, new Uptime(now.bootId(), now.millis() - ageMillis));
+      // The leading line feed ends a line that an earlier incarnation left incomplete.
+      String line = "\n" + new String(Json.toBytes(entry), UTF_8);
       Files.writeString(file, line, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
     } catch (IOException e) {
       LOGGER.warn("Cannot append the {} event to {}: {}", kind, file, Failures.describeFailure(e));
     }
   }
 
-  /** Returns the complete events of {@code file} in order; none if it does not exist. */
-  public static List<Event> read(Path file) throws IOException {
+  /**
+   * Returns the complete events of {@code file} in order; none if it does not exist. Their times
+   * count from {@code origin}. An event from before a reboot has no time.
+   */
+  public static List<Event> read(Path file, Uptime origin) throws IOException {
     List<Event> events = new ArrayList<>();
     if (!Files.exists(file)) {
       return events;
@@ -57,11 +75,18 @@ public final class EventLog {
             .filter(text -> !text.isEmpty())
             .toList()) {
       try {
-        events.add(Json.getMapper().readValue(line, Event.class));
+        Entry entry = Json.getMapper().readValue(line, Entry.class);
+        Uptime uptime = entry.uptime();
+        events.add(
+            uptime != null && uptime.bootId().equals(origin.bootId())
+                ? entry.event().withMillis(uptime.millis() - origin.millis())
+                : entry.event());
       } catch (IOException e) {
         LOGGER.warn("Skipping an incomplete event in {}: {}", file, line);
       }
     }
     return events;
   }
+
+  private record Entry(@JsonUnwrapped Event event, @Nullable Uptime uptime) {}
 }

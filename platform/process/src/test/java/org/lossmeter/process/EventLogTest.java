@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.lossmeter.common.Event;
@@ -21,7 +22,7 @@ class EventLogTest {
     Files.writeString(file, "\n{\"source\":\"sou", StandardOpenOption.APPEND);
     new EventLog("source", directory).record("second", "", Map.of());
 
-    assertThat(EventLog.read(file))
+    assertThat(EventLog.read(file, new Uptime("another boot", 0)))
         .containsExactly(
             new Event("source", "first", "database-1", Map.of("detail", "two\nlines")),
             new Event("source", "second", "", Map.of()));
@@ -29,6 +30,19 @@ class EventLogTest {
 
   @Test
   void readsNoEventsFromMissingFile() throws IOException {
-    assertThat(EventLog.read(directory.resolve(EventLog.FILE_NAME))).isEmpty();
+    assertThat(EventLog.read(directory.resolve(EventLog.FILE_NAME), Uptime.readClock())).isEmpty();
+  }
+
+  @Test
+  void timesBackdatedEventRelativeToOrigin() throws IOException {
+    Uptime origin = Uptime.readClock();
+    new EventLog("source", directory)
+        .record("kind", "", Map.of(), System.nanoTime() - TimeUnit.MINUTES.toNanos(1));
+    long elapsedMillis = Uptime.readClock().millis() - origin.millis();
+
+    Event event = EventLog.read(directory.resolve(EventLog.FILE_NAME), origin).get(0);
+
+    assertThat(event.readNumber(Event.MILLIS, 0) + 60_000)
+        .isBetween(-elapsedMillis - 10, elapsedMillis + 10);
   }
 }

@@ -17,6 +17,7 @@ import org.lossmeter.common.Event;
 import org.lossmeter.common.EventKinds;
 import org.lossmeter.network.LoopbackPlans;
 import org.lossmeter.process.EventLog;
+import org.lossmeter.process.Uptime;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.SettingsLoader;
 
@@ -36,7 +37,7 @@ class FailoverManagerTest {
       manager.requestSwitchover().get(20, TimeUnit.SECONDS);
     }
 
-    assertThat(EventLog.read(directory.resolve(EventLog.FILE_NAME)))
+    assertThat(EventLog.read(directory.resolve(EventLog.FILE_NAME), Uptime.readClock()))
         .filteredOn(event -> event.kind().equals(EventKinds.PROMOTION))
         .map(Event::node)
         .containsExactly("database-2", "database-3");

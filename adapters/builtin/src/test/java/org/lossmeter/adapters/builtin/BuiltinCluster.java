@@ -23,6 +23,7 @@ import org.lossmeter.network.LoopbackPlans;
 import org.lossmeter.network.Resp;
 import org.lossmeter.process.EventLog;
 import org.lossmeter.process.ProcessContext;
+import org.lossmeter.process.Uptime;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.ProcessConfiguration;
@@ -95,7 +96,8 @@ final class BuiltinCluster implements AutoCloseable {
   }
 
   List<String> readEventKinds(String node) throws IOException {
-    return EventLog.read(getRuntimeDirectory(node).resolve(EventLog.FILE_NAME)).stream()
+    return EventLog.read(getRuntimeDirectory(node).resolve(EventLog.FILE_NAME), Uptime.readClock())
+        .stream()
         .map(Event::kind)
         .toList();
   }

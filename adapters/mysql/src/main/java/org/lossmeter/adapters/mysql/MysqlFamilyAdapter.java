@@ -3,6 +3,7 @@ package org.lossmeter.adapters.mysql;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.Capability;
@@ -18,6 +19,9 @@ import org.lossmeter.adapters.server.ServerPrograms;
 import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.sql.SqlWriteClient;
 import org.lossmeter.common.UsageException;
+import org.lossmeter.recording.cause.LossCause;
+import org.lossmeter.recording.cause.LossMechanism;
+import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.TrialSettings;
@@ -123,6 +127,16 @@ abstract class MysqlFamilyAdapter implements DatabaseAdapter {
   @Override
   public RowReader createRowReader(AdapterContext context) {
     return new MysqlRowReader(context, flavor);
+  }
+
+  @Override
+  public List<LossCause> listPossibleCauses(TrialSettings settings, ServerObservation server) {
+    return MysqlLossCauses.listCauses(flavor, server);
+  }
+
+  @Override
+  public Map<String, LossMechanism> getLossLogTexts() {
+    return MysqlLossCauses.LOG_TEXTS;
   }
 
   UsageException createRefusal(String setting, String reason) {

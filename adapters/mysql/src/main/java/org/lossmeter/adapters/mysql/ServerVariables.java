@@ -31,7 +31,7 @@ record ServerVariables(Map<String, String> values, Map<String, String> serverNam
   static final String REPLICA_ENABLED = "rpl_semi_sync_replica_enabled";
 
   private static final String TIMEOUT = "rpl_semi_sync_source_timeout";
-  private static final String WAIT_NO_REPLICA = "rpl_semi_sync_source_wait_no_replica";
+  static final String WAIT_NO_REPLICA = "rpl_semi_sync_source_wait_no_replica";
   private static final String WAIT_COUNT = "rpl_semi_sync_source_wait_for_replica_count";
   private static final String SYNC_RELAY_LOG = "sync_relay_log";
 

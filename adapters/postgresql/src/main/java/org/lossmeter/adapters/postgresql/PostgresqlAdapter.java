@@ -1,5 +1,7 @@
 package org.lossmeter.adapters.postgresql;
 
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.Capability;
@@ -16,6 +18,9 @@ import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.sql.SqlWriteClient;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.recording.ProbeCodec;
+import org.lossmeter.recording.cause.LossCause;
+import org.lossmeter.recording.cause.LossMechanism;
+import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.settings.Action;
 import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.LocalConfiguration;
@@ -117,5 +122,15 @@ public final class PostgresqlAdapter implements DatabaseAdapter {
   public RowReader createRowReader(AdapterContext context) {
     return new PostgresqlRowReader(
         PostgresqlConnector.forAdministration(context), context.plan().attemptId());
+  }
+
+  @Override
+  public List<LossCause> listPossibleCauses(TrialSettings settings, ServerObservation server) {
+    return PostgresqlLossCauses.listCauses(settings, server);
+  }
+
+  @Override
+  public Map<String, LossMechanism> getLossLogTexts() {
+    return PostgresqlLossCauses.LOG_TEXTS;
   }
 }

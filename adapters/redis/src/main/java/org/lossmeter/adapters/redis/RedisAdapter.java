@@ -17,6 +17,8 @@ import org.lossmeter.adapters.server.ServerLauncher;
 import org.lossmeter.adapters.server.ServerPrograms;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.recording.ProbeCodec;
+import org.lossmeter.recording.cause.LossCause;
+import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.settings.Action;
 import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.LocalConfiguration;
@@ -112,6 +114,11 @@ public class RedisAdapter implements DatabaseAdapter {
   @Override
   public RowReader createRowReader(AdapterContext context) {
     return new RedisRowReader(context);
+  }
+
+  @Override
+  public List<LossCause> listPossibleCauses(TrialSettings settings, ServerObservation server) {
+    return RedisLossCauses.listCauses(settings, server);
   }
 
   static int computeMaxValueBytes(LoadSettings load) {

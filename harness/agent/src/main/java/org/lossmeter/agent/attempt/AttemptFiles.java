@@ -15,6 +15,7 @@ import org.lossmeter.control.FileArea;
 import org.lossmeter.control.FileTransfer;
 import org.lossmeter.control.FinalRows;
 import org.lossmeter.process.EventLog;
+import org.lossmeter.process.Uptime;
 import org.lossmeter.recording.RecordingWriter;
 
 /**
@@ -74,10 +75,11 @@ public final class AttemptFiles {
   }
 
   public List<Event> readEvents() throws IOException {
+    Uptime now = Uptime.readClock();
     List<Event> events = new ArrayList<>();
     for (String name : listArea(FileArea.LOGS)) {
       if (name.endsWith("/" + EventLog.FILE_NAME)) {
-        events.addAll(EventLog.read(resolveArea(FileArea.LOGS).resolve(name)));
+        events.addAll(EventLog.read(resolveArea(FileArea.LOGS).resolve(name), now));
       }
     }
     return events;

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -27,16 +28,19 @@ import org.lossmeter.agent.network.NetworkBackend;
 import org.lossmeter.agent.process.ClassArchive;
 import org.lossmeter.agent.process.HookRunner;
 import org.lossmeter.agent.process.Incarnation;
+import org.lossmeter.agent.process.LogTextScanner;
 import org.lossmeter.agent.process.ManagedProcess;
 import org.lossmeter.agent.process.OrphanWatchdog;
 import org.lossmeter.agent.process.ProcessLauncher;
 import org.lossmeter.agent.service.AgentContext;
 import org.lossmeter.common.Endpoint;
+import org.lossmeter.common.EventKinds;
 import org.lossmeter.control.ProcessFailure;
 import org.lossmeter.control.ProcessStatus;
 import org.lossmeter.load.ReservationRelease;
 import org.lossmeter.network.Dialer;
 import org.lossmeter.process.BlockingTasks;
+import org.lossmeter.recording.cause.LossMechanism;
 import org.lossmeter.settings.AttachedCluster;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.LocalConfiguration;
@@ -60,6 +64,7 @@ public final class Deployment {
   private final EventLoop loop;
   private final DatabaseAdapter adapter;
   private final NodeLauncher nodeLauncher;
+  private final LogTextScanner logScanner;
   private final Dialer dialer;
   private final Map<String, ManagedProcess> processes = new ConcurrentSkipListMap<>();
   private final List<CompletableFuture<Void>> releases = new CopyOnWriteArrayList<>();
@@ -100,6 +105,7 @@ public final class Deployment {
         new HookRunner(plan.attemptId(), files.getProcessFiles("hooks").getLogFile(), watchdog);
     this.adapter = Adapters.find(plan.settings().database().type());
     this.nodeLauncher = adapter.createNodeLauncher();
+    this.logScanner = new LogTextScanner(adapter.getLossLogTexts().keySet());
     this.dialer = network.createDialer(plan);
     this.faults = new FaultApplier(processes, links, nodeLauncher, plan.settings().seed());
     for (ProcessPlan process : plan.processes()) {
@@ -109,6 +115,8 @@ public final class Deployment {
 
   void startProcesses() throws IOException {
     network.startLinks(plan);
+    // Lines from before a restart of the agent must not get the current time.
+    processes.values().forEach(process -> logScanner.findNewTexts(process.getFiles().getLogFile()));
     processes.values().forEach(ManagedProcess::startSupervision);
     checkProcessStates();
     ClassArchive.startPendingDump();
@@ -233,8 +241,19 @@ public final class Deployment {
   private void checkProcessStates() {
     if (!stopped) {
       processes.values().forEach(ManagedProcess::checkProcessState);
+      processes.values().stream()
+          .filter(process -> process.getRole().isUnderTest())
+          .forEach(this::recordLogTexts);
       BlockingTasks.scheduleTask(
           "checking the process states", STATE_SAMPLE_INTERVAL, this::checkProcessStates);
+    }
+  }
+
+  private void recordLogTexts(ManagedProcess process) {
+    for (String text : logScanner.findNewTexts(process.getFiles().getLogFile())) {
+      LossMechanism mechanism = Objects.requireNonNull(adapter.getLossLogTexts().get(text));
+      process.recordEvent(
+          EventKinds.SERVER_LOG, Map.of("mechanism", mechanism.getLabel(), "text", text));
     }
   }
 

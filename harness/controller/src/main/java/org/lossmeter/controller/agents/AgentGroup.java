@@ -96,10 +96,15 @@ public final class AgentGroup {
     return timers.collectConfirmations(getHosts(workers), REPLY_TIMEOUT, AgentPort::finishWorkers);
   }
 
-  /** Returns the events of every agent that replies. */
-  public CompletableFuture<List<Event>> readEvents() {
+  /** Returns the events of every agent that replies, on the clock that reads {@code nowMillis}. */
+  public CompletableFuture<List<Event>> readEvents(long nowMillis) {
     return timers
         .collectReplies(getAll(), REPLY_TIMEOUT, AgentPort::readEvents)
-        .thenApply(replies -> replies.values().stream().flatMap(List::stream).toList());
+        .thenApply(
+            replies ->
+                replies.values().stream()
+                    .flatMap(List::stream)
+                    .map(event -> event.shiftMillis(nowMillis))
+                    .toList());
   }
 }

@@ -17,12 +17,21 @@ import org.lossmeter.recording.observation.LoadObservation;
  * counts of writes come from the ledger alone.
  */
 public final class LoadHistory {
-  private static final int MAX_SAMPLES = 600;
+  private static final int MIN_SAMPLE_LIMIT = 600;
+  private static final int MAX_SAMPLE_LIMIT = 12_000;
+  private static final int SAMPLES_PER_ROUND = 100;
+
+  private final int sampleLimit;
 
   private final Map<String, WorkerStatus> statusByWorker = new TreeMap<>();
   private final Map<String, WorkerStatus> statusByStream = new TreeMap<>();
   private List<LoadSample> samples = new ArrayList<>();
   private long sampleIntervalMillis = 100;
+
+  LoadHistory(int roundCount) {
+    sampleLimit =
+        Math.max(MIN_SAMPLE_LIMIT, Math.min(MAX_SAMPLE_LIMIT, SAMPLES_PER_ROUND * roundCount));
+  }
 
   void recordStatus(String worker, WorkerStatus status) {
     statusByWorker.put(worker, status);
@@ -86,13 +95,13 @@ public final class LoadHistory {
         && elapsedMillis - samples.get(samples.size() - 1).elapsedMillis() < sampleIntervalMillis) {
       return;
     }
-    if (samples.size() == MAX_SAMPLES) {
+    if (samples.size() == sampleLimit) {
       List<LoadSample> dense = samples;
       samples =
-          IntStream.range(0, MAX_SAMPLES / 2)
+          IntStream.range(0, sampleLimit / 2)
               .mapToObj(index -> dense.get(2 * index))
               .collect(Collectors.toCollection(ArrayList::new));
-      sampleIntervalMillis = 2 * (elapsedMillis - dense.get(0).elapsedMillis()) / MAX_SAMPLES;
+      sampleIntervalMillis = 2 * (elapsedMillis - dense.get(0).elapsedMillis()) / sampleLimit;
     }
     samples.add(createSample(elapsedMillis));
   }

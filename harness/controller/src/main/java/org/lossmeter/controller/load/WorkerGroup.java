@@ -45,7 +45,7 @@ public final class WorkerGroup {
   private final Timers timers;
   private final LoadClock clock;
   private final Map<String, WorkerApi> workers = new LinkedHashMap<>();
-  private final LoadHistory history = new LoadHistory();
+  private final LoadHistory history;
   private RateSchedule schedule = RateSchedule.UNCHANGED;
   private LoadObservation baseline = LoadObservation.ZERO;
 
@@ -57,6 +57,7 @@ public final class WorkerGroup {
     this.load = plan.settings().load();
     this.markerTimeout =
         plan.settings().harnessFaults().isEmpty() ? MARKER_TIMEOUT : HARNESS_FAULT_MARKER_TIMEOUT;
+    this.history = new LoadHistory(plan.settings().fault().count());
     this.timers = timers;
     this.clock = clock;
     plan.getProcesses(Role.WORKER)

@@ -3,13 +3,17 @@ package org.lossmeter.controller.shell;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.lossmeter.adapter.Adapters;
+import org.lossmeter.adapter.DatabaseAdapter;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.Polling;
@@ -26,6 +30,7 @@ import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RecordingWriter;
 import org.lossmeter.recording.SealEvidence;
 import org.lossmeter.recording.TrialRecord;
+import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.Role;
 
@@ -120,7 +125,7 @@ final class StoredRecording implements RecordingPort {
           StreamReplay sealed = replay.join();
           Recording recording =
               includeRows
-                  ? assembleRecording(trial, events, sealed, read.join())
+                  ? assembleRecording(trial, addPossibleCauses(trial, events), sealed, read.join())
                   : Recording.createInvalid(
                       trial, events, sealed.buildOutcomes(), sealed.buildMarkers());
           Map<String, ReadRows> rowsByRead = new TreeMap<>();
@@ -147,6 +152,18 @@ final class StoredRecording implements RecordingPort {
                         .getApi()
                         .commitRecording(plan.attemptId(), checksums)
                         .orTimeout(COMMIT_TIMEOUT_SECONDS, TimeUnit.SECONDS)));
+  }
+
+  /** The recording holds the adapter's knowledge, so that its result never needs the adapter. */
+  private List<Event> addPossibleCauses(TrialRecord trial, List<Event> events) {
+    DatabaseAdapter adapter = Adapters.find(plan.settings().database().type());
+    List<Event> all = new ArrayList<>(events);
+    for (ServerObservation server : Objects.requireNonNull(trial.observations()).servers()) {
+      adapter
+          .listPossibleCauses(plan.settings(), server)
+          .forEach(cause -> all.add(cause.toEvent(server.node())));
+    }
+    return all;
   }
 
   private static Recording assembleRecording(

@@ -10,7 +10,7 @@ import org.lossmeter.control.LoadSample;
 class LoadHistoryTest {
   @Test
   void samplesOfALongTrialAreBoundedAndCoverAllOfIt() {
-    LoadHistory history = new LoadHistory();
+    LoadHistory history = new LoadHistory(1);
     for (long millis = 0; millis <= 3_600_000; millis += 250) {
       history.recordSample(millis);
     }

@@ -22,6 +22,7 @@ final class ClientConnection implements WriteListener {
   private static final long CANCEL_TIMEOUT_MICROS = 2_000_000;
 
   private final OutcomeRecorder recorder;
+  private final AckObserver acks;
   private final LongSupplier clockMicros;
 
   /** Per write, oldest first: {@code sentMicros << CLIENT_INDEX_BITS | clientIndex}. */
@@ -36,9 +37,11 @@ final class ClientConnection implements WriteListener {
   private boolean unflushed;
   private int unflushedBytes;
 
-  ClientConnection(String node, OutcomeRecorder recorder, LongSupplier clockMicros) {
+  ClientConnection(
+      String node, OutcomeRecorder recorder, AckObserver acks, LongSupplier clockMicros) {
     this.node = node;
     this.recorder = recorder;
+    this.acks = acks;
     this.clockMicros = clockMicros;
   }
 
@@ -166,6 +169,8 @@ final class ClientConnection implements WriteListener {
     long write = inFlight.removeLong();
     if (outcome == Outcome.UNANSWERED && isStalled()) {
       recorder.countStalledWrite();
+    } else if (outcome == Outcome.ACKNOWLEDGED) {
+      acks.recordAck(node, write >> CLIENT_INDEX_BITS, nowMicros, cancelling);
     }
     recorder.recordOutcome(
         extractClientIndex(write), outcome, node, write >> CLIENT_INDEX_BITS, nowMicros);

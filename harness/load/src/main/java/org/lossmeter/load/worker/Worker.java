@@ -1,9 +1,12 @@
 package org.lossmeter.load.worker;
 
 import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -17,6 +20,7 @@ import org.lossmeter.load.WorkerApi;
 import org.lossmeter.load.WorkerStatus;
 import org.lossmeter.load.stream.ClientJournal;
 import org.lossmeter.load.stream.StreamNames;
+import org.lossmeter.process.EventLog;
 import org.lossmeter.process.ProcessContext;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.settings.AttemptPlan;
@@ -39,6 +43,7 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
   private final LedgerStream ledger;
   private final ClientJournal journal;
   private final OutcomeRecorder recorder;
+  private final AckObserver acks;
   private final ConnectionPool pool;
   private final LoadGenerator generator;
   private final CompletableFuture<WorkerStatus> stopped = new CompletableFuture<>();
@@ -59,7 +64,8 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
       WriteClient writeClient,
       EventLoop loop,
       Function<LedgerWriter.Listener, LedgerStream> ledgerFactory,
-      LongSupplier clockNanos)
+      LongSupplier clockNanos,
+      AckObserver.Listener events)
       throws IOException {
     AttemptPlan plan = configuration.plan();
     LoadSettings load = plan.settings().load();
@@ -84,6 +90,11 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
             assignment.computeWindowSizes(plan.settings().ledger().reservation()),
             ledger::appendEntry);
     this.recorder = new OutcomeRecorder(journal);
+    long originMicros = TimeUnit.NANOSECONDS.toMicros(originNanos);
+    this.acks =
+        new AckObserver(
+            (kind, node, details, micros) ->
+                events.recordEvent(kind, node, details, originMicros + micros));
     this.pool =
         new ConnectionPool(
             writeClient,
@@ -91,7 +102,7 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
             plan.settings().describeTopology().clientEndpoints(),
             (clientIds.length + load.clientsPerConnection() - 1) / load.clientsPerConnection(),
             connectionIndex -> cancelsOnTimeout(load, workerNumber, connectionIndex),
-            node -> new ClientConnection(node, recorder, this::readClockMicros));
+            node -> new ClientConnection(node, recorder, acks, this::readClockMicros));
     this.generator =
         new LoadGenerator(
             configuration,
@@ -117,13 +128,22 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
    */
   public static Worker start(ProcessContext context, WriteClient writeClient, EventLoop loop)
       throws IOException {
+    // A write to a busy disk must not block the event loop.
+    Executor eventWriter =
+        Executors.newSingleThreadExecutor(new DefaultThreadFactory("event-log", true));
+    EventLog eventLog = context.getEventLog();
     Worker worker =
         new Worker(
             context.getConfiguration(),
             writeClient,
             loop,
             listener -> LedgerStream.open(context, loop, listener),
-            System::nanoTime);
+            System::nanoTime,
+            (kind, node, details, micros) ->
+                eventWriter.execute(
+                    () ->
+                        eventLog.record(
+                            kind, node, details, TimeUnit.MICROSECONDS.toNanos(micros))));
     long intervalNanos =
         TickInterval.computeInterval(
                 context.getPlan().settings(), writeClient.getGroupCommitInterval())
@@ -181,6 +201,7 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
   public CompletableFuture<WorkerStatus> markBefore(String step) {
     sendDueWrites(readClockMicros());
     journal.markBefore(step, pool.countQueuedWrites(clientCount));
+    acks.handleMarker(step, readClockMicros());
     return CompletableFuture.completedFuture(createStatus());
   }
 
@@ -235,6 +256,7 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
     timeoutClock.recordTick(nowMicros);
     if (nowMicros - lastMaintenanceMicros >= MAINTENANCE_INTERVAL_MICROS) {
       pool.maintainConnections(nowMicros, timeoutClock);
+      acks.stopIdleRuns(nowMicros);
       lastMaintenanceMicros = nowMicros;
     }
     if (nowMicros >= nextBatchMicros) {

@@ -33,7 +33,12 @@ final class SimulatedWorker {
     timers.freezeTime();
     worker =
         new Worker(
-            configuration, database, timers.eventLoop(), ledger::attachListener, () -> nowNanos);
+            configuration,
+            database,
+            timers.eventLoop(),
+            ledger::attachListener,
+            () -> nowNanos,
+            (kind, node, details, micros) -> {});
   }
 
   /** Describes the only worker of a trial with 10 clients and 1,000 writes/s, unless overridden. */

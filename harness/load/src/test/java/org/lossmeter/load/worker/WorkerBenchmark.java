@@ -70,7 +70,8 @@ public final class WorkerBenchmark implements LedgerStream, WriteClient {
             this,
             new EmbeddedChannel().eventLoop(),
             listener -> this,
-            () -> nowNanos);
+            () -> nowNanos,
+            (kind, node, details, micros) -> {});
     runTicks(worker, 100);
     worker.startLoad(0);
     long startBytes = threads.getCurrentThreadAllocatedBytes();

@@ -1,0 +1,53 @@
+package org.lossmeter.adapters.postgresql;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.lossmeter.adapters.sql.SqlLossCauses;
+import org.lossmeter.recording.cause.LossCause;
+import org.lossmeter.recording.cause.LossMechanism;
+import org.lossmeter.recording.observation.ServerObservation;
+import org.lossmeter.settings.ReplicationMode;
+import org.lossmeter.settings.TrialSettings;
+
+/** How PostgreSQL loses writes, beyond what all replicated databases share. */
+final class PostgresqlLossCauses {
+  static final Map<String, LossMechanism> LOG_TEXTS =
+      Map.of(
+          "canceling wait for synchronous replication due to user request",
+          LossMechanism.CANCELLED_COMMIT);
+
+  private static final String COMMIT_OVERRIDE = "database.settings.synchronous_commit=on";
+
+  private PostgresqlLossCauses() {}
+
+  static List<LossCause> listCauses(TrialSettings settings, ServerObservation server) {
+    List<LossCause> causes = new ArrayList<>();
+    causes.add(
+        SqlLossCauses.describeCancelledCommit(
+            "PostgreSQL ends a commit's wait for a standby at a cancel request, and reports success with only a warning."));
+    String level = server.settings().getOrDefault(ServerParameters.SYNCHRONOUS_COMMIT, "");
+    String observed = "The servers reported synchronous_commit=" + level + ".";
+    if (level.equals("local") || level.equals("off")) {
+      causes.add(
+          new LossCause(
+              LossMechanism.ASYNC_REPLICATION,
+              observed,
+              "Commits did not wait for a standby, and a stale standby was promoted.",
+              "Set synchronous_commit=on, and name the standbys in synchronous_standby_names.",
+              settings.replication().mode() == ReplicationMode.ASYNC
+                  ? List.of(COMMIT_OVERRIDE, "replication.mode=semi-sync")
+                  : List.of(COMMIT_OVERRIDE)));
+    }
+    if (level.equals("off")) {
+      causes.add(
+          LossCause.of(
+              LossMechanism.UNSYNCED_COMMIT,
+              observed,
+              "The primary acknowledged commits before it wrote their WAL, and its crash dropped them.",
+              "Set synchronous_commit=on.",
+              COMMIT_OVERRIDE));
+    }
+    return causes;
+  }
+}

@@ -1,0 +1,39 @@
+package org.lossmeter.recording.cause;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Locale;
+
+/** A way to lose acknowledged writes. It explains a loss, and no rule reads it. */
+public enum LossMechanism {
+  CALIBRATION("writes dropped on purpose"),
+  REPLACED_DISK("primary restarted without its data"),
+  RESTARTED_PRIMARY("restarted primary resumed its role"),
+  CANCELLED_COMMIT("cancelled commit reported success"),
+  FORCED_SHUTDOWN("shutdown released waiting commits"),
+  NO_REPLICA_WAIT("no wait without a connected replica"),
+  FALLBACK("fallback to async replication"),
+  ASYNC_REPLICATION("async replication"),
+  TWO_PRIMARIES("two writable primaries"),
+  BACKLOG_DISCARDED("backlog discarded at promotion"),
+  STALE_CANDIDATE("stale replica chosen over a newer one"),
+  NO_QUORUM("promotion without a quorum"),
+  BACKLOG_LOST_AT_RESTART("backlog dropped at a replica's restart"),
+  UNSYNCED_REPLICA("replica confirmed before fsync"),
+  UNSYNCED_COMMIT("unsynced commits lost in a crash");
+
+  private final String title;
+
+  LossMechanism(String title) {
+    this.title = title;
+  }
+
+  public String getTitle() {
+    return title;
+  }
+
+  /** Returns the lowercase name used in files. */
+  @JsonValue
+  public String getLabel() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

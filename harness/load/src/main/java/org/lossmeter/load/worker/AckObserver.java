@@ -1,0 +1,107 @@
+package org.lossmeter.load.worker;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.EventKinds;
+import org.lossmeter.recording.Marker;
+
+/**
+ * Records, as events, when each node's acks start and stop, and the write latency before each
+ * fault. No count depends on it. Confined to the worker's event loop.
+ */
+final class AckObserver {
+  static final long MIN_GAP_MICROS = 80_000;
+
+  /** After this many gaps near the threshold it doubles, which bounds a slow load's events. */
+  static final int MAX_SHORT_GAP_COUNT = 500;
+
+  private static final int SIGNIFICANT_DIGITS = 2;
+
+  /** Takes an event that happened at {@code micros} on the worker's clock. Must not block. */
+  interface Listener {
+    void recordEvent(String kind, String node, Map<String, String> details, long micros);
+  }
+
+  /** The acks from one node since its last gap. */
+  private static final class Run {
+    final String node;
+    long lastMicros;
+    long afterCancelCount;
+
+    Run(String node) {
+      this.node = node;
+    }
+  }
+
+  private final Listener listener;
+  private final List<Run> runs = new ArrayList<>();
+  private final Map<String, Long> stopMicrosByNode = new HashMap<>();
+  private long gapMicros = MIN_GAP_MICROS;
+  private int shortGapCount;
+  private @Nullable Histogram windowMicros;
+
+  AckObserver(Listener listener) {
+    this.listener = listener;
+  }
+
+  void recordAck(String node, long sentMicros, long nowMicros, boolean afterCancel) {
+    stopIdleRuns(nowMicros);
+    Run run = findOrStartRun(node, nowMicros);
+    run.lastMicros = nowMicros;
+    run.afterCancelCount += afterCancel ? 1 : 0;
+    if (windowMicros != null) {
+      windowMicros.recordValue(Math.max(0, nowMicros - sentMicros));
+    }
+  }
+
+  void stopIdleRuns(long nowMicros) {
+    for (int index = runs.size() - 1; index >= 0; index--) {
+      if (nowMicros - runs.get(index).lastMicros >= gapMicros) {
+        Run run = runs.remove(index);
+        stopMicrosByNode.put(run.node, run.lastMicros);
+        listener.recordEvent(
+            EventKinds.ACKS_STOPPED,
+            run.node,
+            Map.of("after_cancel", Long.toString(run.afterCancelCount)),
+            run.lastMicros);
+      }
+    }
+  }
+
+  /** The latency window lasts from a window marker to the next marker. */
+  void handleMarker(String step, long nowMicros) {
+    Histogram finished = windowMicros;
+    windowMicros = step.endsWith(Marker.WINDOW_STEP) ? new Histogram(SIGNIFICANT_DIGITS) : null;
+    if (windowMicros == null && finished != null && finished.getTotalCount() > 0) {
+      listener.recordEvent(
+          EventKinds.STEADY_LATENCY,
+          "",
+          Map.of(
+              "p50_micros", Long.toString(finished.getValueAtPercentile(50)),
+              "p99_micros", Long.toString(finished.getValueAtPercentile(99))),
+          nowMicros);
+    }
+  }
+
+  private Run findOrStartRun(String node, long nowMicros) {
+    for (int index = 0; index < runs.size(); index++) {
+      if (runs.get(index).node.equals(node)) {
+        return runs.get(index);
+      }
+    }
+    Long stopMicros = stopMicrosByNode.get(node);
+    if (stopMicros != null
+        && nowMicros - stopMicros < 2 * gapMicros
+        && ++shortGapCount % MAX_SHORT_GAP_COUNT == 0) {
+      gapMicros *= 2;
+    }
+    listener.recordEvent(EventKinds.ACKS_STARTED, node, Map.of(), nowMicros);
+    Run run = new Run(node);
+    runs.add(run);
+    return run;
+  }
+}
