@@ -1,7 +1,6 @@
 # A full night: 12 faults x 25 repeats of 200 million writes each, plus a control and a calibration.
 # A trial takes 56 minutes. To see the machines that this needs:
 #   lossmeter campaign examples/night.yaml --dry-run
-seed: 1
 faults: all
 repeats: 25
 settings:

@@ -13,6 +13,7 @@ import org.lossmeter.common.Endpoint;
  *     choose
  * @param cores overrides the measured count, as {@code memoryBytes} does
  * @param resumeAttempts whether attempts that were running when the agent last died continue
+ * @param dataLimitBytes the limit on the database and ledger files of all stopped attempts
  */
 public record AgentOptions(
     Path dataDirectory,
@@ -24,7 +25,8 @@ public record AgentOptions(
     @Nullable Long memoryBytes,
     @Nullable Path credentialsDirectory,
     @Nullable Path localConfigurationFile,
-    boolean resumeAttempts) {
+    boolean resumeAttempts,
+    long dataLimitBytes) {
   public static final String LOOPBACK_HOST = "127.0.0.1";
 
   public AgentOptions {
@@ -44,6 +46,7 @@ public record AgentOptions(
         null,
         dataDirectory.resolve("credentials"),
         localConfigurationFile,
-        false);
+        false,
+        Long.MAX_VALUE);
   }
 }

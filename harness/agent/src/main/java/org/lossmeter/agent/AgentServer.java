@@ -21,6 +21,8 @@ import org.lossmeter.settings.LocalConfiguration;
 
 /** A listening agent. Closing it kills every process that it started. */
 public final class AgentServer implements AutoCloseable {
+  public static final String LOCK_FILE_NAME = "agent.lock";
+
   /** The previous agent of a killed campaign may still be stopping its processes. */
   private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(15);
 
@@ -49,7 +51,7 @@ public final class AgentServer implements AutoCloseable {
     LocalConfiguration.load(options.localConfigurationFile());
     lockFile =
         FileChannel.open(
-            Files.createDirectories(options.dataDirectory()).resolve("agent.lock"),
+            Files.createDirectories(options.dataDirectory()).resolve(LOCK_FILE_NAME),
             StandardOpenOption.CREATE,
             StandardOpenOption.WRITE);
     if (!Polling.waitUntil(LOCK_TIMEOUT, () -> lockFile.tryLock() != null)) {

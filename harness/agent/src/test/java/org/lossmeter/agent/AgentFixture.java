@@ -49,6 +49,7 @@ abstract class AgentFixture {
   AgentServer server;
   AgentClient client;
   AgentApi api;
+  long dataLimitBytes = Long.MAX_VALUE;
 
   @AfterEach
   final void closeAgent() throws IOException {
@@ -73,7 +74,8 @@ abstract class AgentFixture {
         null,
         null,
         localConfigurationFile,
-        /* resumeAttempts= */ true);
+        /* resumeAttempts= */ true,
+        dataLimitBytes);
   }
 
   final void startAgent() throws IOException {

@@ -71,6 +71,13 @@ final class AgentCommand implements Callable<Integer> {
   @Nullable Integer memoryGib;
 
   @Option(
+      names = "--data-limit",
+      paramLabel = "GB",
+      description =
+          "Limit on the database and ledger files kept from all runs. The oldest are deleted first.")
+  double dataLimitGigabytes = 50;
+
+  @Option(
       names = "--local-config",
       paramLabel = "FILE",
       description = "This machine's database binaries, adapter jars and hooks.")
@@ -134,6 +141,7 @@ final class AgentCommand implements Callable<Integer> {
         memoryGib == null ? null : (long) memoryGib << 30,
         credentialsDirectory,
         localConfigurationFile,
-        true);
+        true,
+        RunOptionsMixin.convertGigabytes("--data-limit", dataLimitGigabytes));
   }
 }

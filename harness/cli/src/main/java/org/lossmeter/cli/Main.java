@@ -41,6 +41,7 @@ import picocli.CommandLine.TypeConversionException;
       ReportCommand.class,
       VerifyCommand.class,
       LedgerCommand.class,
+      DataCommand.class,
       AgentCommand.class,
       CredentialsCommand.class,
       CompletionCommand.class,

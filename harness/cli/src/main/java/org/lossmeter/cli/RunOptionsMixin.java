@@ -3,33 +3,20 @@ package org.lossmeter.cli;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.AdapterJars;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.coordinator.RunOptions;
 import org.lossmeter.coordinator.attempt.Cancellation;
-import org.lossmeter.coordinator.fleet.FleetOptions;
-import org.lossmeter.settings.Inventory;
-import org.lossmeter.settings.InventoryLoader;
 import org.lossmeter.settings.LocalConfiguration;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that {@code trial} and {@code campaign} share. */
 final class RunOptionsMixin {
   private static final int INVENTORY_SIZING_CORES = 2;
 
-  @Option(
-      names = "--inventory",
-      paramLabel = "FILE",
-      description = "Run on the agents listed in this YAML file instead of on this machine.")
-  @Nullable Path inventoryFile;
-
-  @Option(
-      names = "--credentials",
-      paramLabel = "DIR",
-      description = "TLS credentials for the inventory's agents, from 'lossmeter credentials'.")
-  @Nullable Path credentialsDirectory;
+  @Mixin InventoryMixin inventory;
 
   @Option(
       names = "--local-config",
@@ -56,41 +43,26 @@ final class RunOptionsMixin {
    * this machine, because a coordinator on another one must resolve the same settings.
    */
   int getSizingCores() {
-    return inventoryFile == null
+    return inventory.inventoryFile == null
         ? Runtime.getRuntime().availableProcessors()
         : INVENTORY_SIZING_CORES;
   }
 
   RunOptions createOptions(Path outputDirectory, Cancellation cancellation, PrintWriter log)
       throws IOException {
-    if (Double.isNaN(dataBudgetGigabytes) || dataBudgetGigabytes < 0) {
-      throw new UsageException("--data-budget is " + dataBudgetGigabytes + "; expected 0 or more");
-    }
     return new RunOptions(
         outputDirectory,
-        createFleetOptions(),
+        inventory.createFleetOptions(localConfigurationFile),
         keepData,
-        (long) (dataBudgetGigabytes * 1e9),
+        convertGigabytes("--data-budget", dataBudgetGigabytes),
         cancellation,
         log::println);
   }
 
-  private FleetOptions createFleetOptions() throws IOException {
-    if (inventoryFile == null) {
-      if (credentialsDirectory != null) {
-        throw new UsageException("--credentials requires --inventory");
-      }
-      return new FleetOptions(List.of(), null, localConfigurationFile);
+  static long convertGigabytes(String option, double gigabytes) {
+    if (Double.isNaN(gigabytes) || gigabytes < 0) {
+      throw new UsageException(option + " is " + gigabytes + "; expected 0 or more");
     }
-    LocalConfiguration configuration = LocalConfiguration.load(localConfigurationFile);
-    if (localConfigurationFile != null
-        && configuration.clusters().isEmpty()
-        && configuration.adapterJars().isEmpty()) {
-      throw new UsageException(
-          "with --inventory, pass hooks and binary_directories in each agent's --local-config instead");
-    }
-    Inventory inventory = InventoryLoader.load(inventoryFile);
-    return new FleetOptions(
-        inventory.agents(), inventory.network(), credentialsDirectory, localConfigurationFile);
+    return (long) (gigabytes * 1e9);
   }
 }

@@ -2,6 +2,7 @@ package org.lossmeter.control;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Event;
@@ -40,6 +41,19 @@ public interface AgentApi {
 
   /** Kills the processes and refuses later commits. The plan, logs and recording stay. */
   CompletableFuture<Void> stopAttempt(long generation, String attemptId, boolean keepData);
+
+  /**
+   * Deletes a stopped attempt's data, except that of {@code processes}. Then applies the agent's
+   * data limit, and returns the attempts whose data that deleted, which may include this one.
+   */
+  CompletableFuture<List<String>> retainData(
+      long generation, String attemptId, Set<String> processes);
+
+  /** Notes that the attempt's run has ended, and that it stays only for its kept data. */
+  CompletableFuture<Void> archiveAttempt(long generation, String attemptId);
+
+  /** Returns the stopped attempts, newest first. */
+  CompletableFuture<List<KeptData>> listKeptData();
 
   CompletableFuture<Void> deleteAttempt(long generation, String attemptId);
 

@@ -3,9 +3,14 @@ package org.lossmeter.control;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.settings.AttemptPlan;
 
-/** An attempt that an agent holds. {@code plan} is null if it was never started. */
+/**
+ * An attempt that an agent holds. {@code plan} is null if it was never started.
+ *
+ * @param archived see {@link AgentApi#archiveAttempt}
+ */
 public record AttemptListing(
     String attemptId,
     @Nullable AttemptPlan plan,
     boolean active,
-    @Nullable String committedDigest) {}
+    @Nullable String committedDigest,
+    boolean archived) {}

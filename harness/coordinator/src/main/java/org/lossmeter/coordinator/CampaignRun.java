@@ -26,12 +26,17 @@ import org.lossmeter.settings.LocalConfiguration;
 
 /** Starts, resumes or estimates a campaign. */
 public final class CampaignRun {
+  private final CampaignSettings settings;
+
+  /** Lacks the trials' seeds if the campaign draws its own. */
   private final CampaignPlan plan;
+
   private final RunOptions options;
   private final CampaignLimits limits;
   private final Path directory;
 
   public CampaignRun(CampaignSettings settings, RunOptions options, CampaignLimits limits) {
+    this.settings = settings;
     this.plan = CampaignPlan.of(settings);
     this.options = options;
     // Concurrent trials on an attached cluster would suffer each other's faults.
@@ -65,7 +70,7 @@ public final class CampaignRun {
     checkOutputDirectory(resume, planDigest);
     OutputLock lock = OutputLock.acquire(directory);
     try (lock) {
-      CampaignIdentity fresh = CampaignIdentity.generate(planDigest);
+      CampaignIdentity fresh = CampaignIdentity.generate(planDigest, settings.chooseSeed());
       Optional<CampaignIdentity> saved = CampaignIdentity.readFrom(directory);
       if (saved.isEmpty() && options.fleet().isLocal()) {
         // Precedes the agent's files, so that the directory is resumable whenever it is not empty.
@@ -82,7 +87,14 @@ public final class CampaignRun {
         if (identity.equals(fresh)) {
           Preflight.checkMachines(
               plan.listRowSettings(), fleet.listAvailableMachines(), options.log());
-          options.log().accept("Starting campaign " + identity.campaignId() + ".");
+          options
+              .log()
+              .accept(
+                  "Starting campaign "
+                      + identity.campaignId()
+                      + " with seed "
+                      + identity.seed()
+                      + ".");
         } else {
           options.log().accept("Resuming the campaign of " + identity.startedAt() + ".");
         }
@@ -113,7 +125,9 @@ public final class CampaignRun {
                 options.cancellation(),
                 options.log()),
             new DataRetention(options.keepData(), options.dataBudgetBytes()));
-    return new CampaignScheduler(context, plan, limits).runTrials();
+    return new CampaignScheduler(
+            context, CampaignPlan.of(settings.withSeed(identity.seed())), limits)
+        .runTrials();
   }
 
   private void checkOutputDirectory(boolean resume, String planDigest) throws IOException {

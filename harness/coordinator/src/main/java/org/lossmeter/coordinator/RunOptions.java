@@ -24,12 +24,12 @@ public record RunOptions(
   static final String DATA_DIRECTORY_NAME = "data";
 
   /** Returns the data directory of the agent that a run without an inventory starts. */
-  private Path getLocalDataDirectory() {
+  public static Path resolveDataDirectory(Path outputDirectory) {
     return outputDirectory.toAbsolutePath().normalize().resolve(DATA_DIRECTORY_NAME);
   }
 
   Fleet openFleet() throws IOException {
-    Fleet opened = Fleet.open(fleet, getLocalDataDirectory(), log);
+    Fleet opened = Fleet.open(fleet, resolveDataDirectory(outputDirectory), log);
     cancellation.addListener(opened::prepareShutdown);
     return opened;
   }

@@ -17,9 +17,13 @@ public final class TrialReport {
    * the latter implies the former. The load plots appear if {@code metrics.json} already exists.
    */
   public static void write(Path trialDirectory, TrialResult result) throws IOException {
+    writeHtml(trialDirectory, result);
+    DurableFiles.replace(trialDirectory.resolve(TrialFiles.RESULT), result::writeJson);
+  }
+
+  public static void writeHtml(Path trialDirectory, TrialResult result) throws IOException {
     DurableFiles.replace(
         trialDirectory.resolve(TrialFiles.REPORT),
         HtmlRenderer.renderTrial(trialDirectory, result).getBytes(UTF_8));
-    DurableFiles.replace(trialDirectory.resolve(TrialFiles.RESULT), result::writeJson);
   }
 }

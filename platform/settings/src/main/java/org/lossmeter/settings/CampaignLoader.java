@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.lossmeter.common.UsageException;
@@ -17,22 +16,19 @@ import org.lossmeter.settings.yaml.Value;
 import org.lossmeter.settings.yaml.YamlFile;
 
 /**
- * Expands a campaign file into profiles x faults x repeats. The same file always gives the same
- * trials.
+ * Expands a campaign file into profiles x faults x repeats. The same file and seed always give the
+ * same trials.
  */
 public final class CampaignLoader {
   private static final int MAX_TRIALS = 100_000;
   private static final int MAX_FAULTS = 1_000;
-
-  /** Seeds stay exact in JSON readers that store numbers as doubles. */
-  private static final long SEED_BOUND = 1L << 48;
 
   private final List<PlannedTrial> trials = new ArrayList<>();
   private final Section campaign;
   private final SettingsLayer sharedSettings;
   private final List<SettingsLayer> sharedFaults;
   private final int sharedRepeats;
-  private final SplittableRandom seeds;
+
   private final int cores;
 
   private CampaignLoader(Section campaign, int cores) {
@@ -47,12 +43,6 @@ public final class CampaignLoader {
         readFaults(
             campaign.findValue("faults").orElse(YamlFile.parseText("faults", "defaults", "all")));
     this.sharedRepeats = campaign.getInt("repeats", 1, 1, MAX_TRIALS);
-    this.seeds =
-        new SplittableRandom(
-            campaign
-                .findValue("seed")
-                .map(seed -> seed.asLong(Long.MIN_VALUE, Long.MAX_VALUE))
-                .orElse(1L));
     this.cores = cores;
   }
 
@@ -74,6 +64,8 @@ public final class CampaignLoader {
   }
 
   private CampaignSettings expandCampaign(Value document) {
+    Optional<Long> seed =
+        campaign.findValue("seed").map(value -> value.asLong(Long.MIN_VALUE, Long.MAX_VALUE));
     int maxReruns = campaign.getInt("max_reruns", 2, 0, 10);
     Value profiles =
         campaign
@@ -84,7 +76,8 @@ public final class CampaignLoader {
     if (trials.isEmpty()) {
       throw document.createError("plans no trial, because its profiles or faults are empty");
     }
-    return new CampaignSettings(List.copyOf(trials), maxReruns);
+    CampaignSettings unseeded = new CampaignSettings(List.copyOf(trials), maxReruns, null);
+    return seed.map(unseeded::withSeed).orElse(unseeded);
   }
 
   private void addProfile(String name, Value value) {
@@ -112,9 +105,7 @@ public final class CampaignLoader {
             "cannot expect zero_loss, because database.calibration_loss drops writes");
       }
       for (int repeat = 0; repeat < repeats; repeat++) {
-        trials.add(
-            new PlannedTrial(
-                name, resolved.withSeed(seeds.nextLong(SEED_BOUND)), expectation.isPresent()));
+        trials.add(new PlannedTrial(name, resolved, expectation.isPresent()));
       }
     }
   }

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -23,6 +24,7 @@ import org.lossmeter.common.Json;
 import org.lossmeter.control.AttemptListing;
 import org.lossmeter.control.AttemptProgress;
 import org.lossmeter.control.AttemptStatus;
+import org.lossmeter.control.KeptData;
 import org.lossmeter.control.Phase;
 import org.lossmeter.process.BlockingTasks;
 import org.lossmeter.recording.LossBounds;
@@ -36,6 +38,7 @@ public final class Attempt {
   private static final String RUNNING_MARKER = "running";
 
   private static final String FAULT_MARKER = "fault-began";
+  private static final String ARCHIVE_MARKER = "archived";
   private static final String ROUND_LOSS_FILE = "round-loss.json";
 
   private final String attemptId;
@@ -47,7 +50,8 @@ public final class Attempt {
   private volatile State state = new State(List.of(), null, false);
   private volatile @Nullable Deployment deployment;
   private volatile @Nullable AttemptProgress progress;
-  private volatile long leaseEndNanos;
+  private volatile long leaseEndNanos = System.nanoTime();
+  private volatile boolean retentionDecided;
   private volatile LossBounds roundLoss = LossBounds.ZERO;
 
   /**
@@ -145,6 +149,28 @@ public final class Attempt {
     }
   }
 
+  public synchronized void retainData(Set<String> processes) throws IOException {
+    if (state.active()) {
+      throw new IOException("attempt " + attemptId + " is running, so its data cannot be deleted");
+    }
+    retentionDecided = true;
+    files.retainData(processes);
+  }
+
+  /** Returns whether a coordinator still polls the attempt, and has yet to decide on its data. */
+  public boolean isAwaitingRetention() {
+    return !retentionDecided && leaseEndNanos - System.nanoTime() > 0;
+  }
+
+  public void markArchived() throws IOException {
+    DurableFiles.replace(resolveMarker(ARCHIVE_MARKER), new byte[0]);
+  }
+
+  public KeptData measureFiles() {
+    AttemptPlan plan = state.plan();
+    return files.measureFiles(attemptId, plan == null ? Map.of() : plan.labels());
+  }
+
   public synchronized void recordFaultStart() throws IOException {
     requireActive();
     DurableFiles.replace(resolveMarker(FAULT_MARKER), new byte[0]);
@@ -203,7 +229,12 @@ public final class Attempt {
   }
 
   public AttemptListing getListing() {
-    return new AttemptListing(attemptId, state.plan(), state.active(), files.getCommittedDigest());
+    return new AttemptListing(
+        attemptId,
+        state.plan(),
+        state.active(),
+        files.getCommittedDigest(),
+        Files.exists(resolveMarker(ARCHIVE_MARKER)));
   }
 
   public AttemptStatus getStatus() {

@@ -5,8 +5,12 @@ import java.io.InputStream;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.agent.process.ProcessFiles;
 import org.lossmeter.common.DurableFiles;
@@ -14,6 +18,7 @@ import org.lossmeter.common.Event;
 import org.lossmeter.control.FileArea;
 import org.lossmeter.control.FileTransfer;
 import org.lossmeter.control.FinalRows;
+import org.lossmeter.control.KeptData;
 import org.lossmeter.process.EventLog;
 import org.lossmeter.process.Uptime;
 import org.lossmeter.recording.RecordingWriter;
@@ -47,6 +52,26 @@ public final class AttemptFiles {
 
   Path getDataDirectory() {
     return directory.resolve("data");
+  }
+
+  void retainData(Set<String> processes) throws IOException {
+    for (String name :
+        Objects.requireNonNullElse(getDataDirectory().toFile().list(), new String[0])) {
+      if (!processes.contains(name)) {
+        DirectoryDeletion.deleteDirectory(getDataDirectory().resolve(name));
+      }
+    }
+  }
+
+  KeptData measureFiles(String attemptId, Map<String, String> labels) {
+    long dataBytes = ProcessFiles.measureFile(getDataDirectory().toFile());
+    return new KeptData(
+        attemptId,
+        labels,
+        Duration.ofMillis(
+            Math.max(0, System.currentTimeMillis() - directory.toFile().lastModified())),
+        dataBytes,
+        ProcessFiles.measureFile(directory.toFile()) - dataBytes);
   }
 
   Path getStateFile() {

@@ -54,7 +54,7 @@ public record ProcessFiles(Path dataDirectory, Path runtimeDirectory) {
   }
 
   /** Unlike a file tree walk, this tolerates files that the process deletes meanwhile. */
-  private static long measureFile(File file) {
+  public static long measureFile(File file) {
     File[] children = file.listFiles();
     return children == null
         ? file.length()

@@ -6,9 +6,11 @@ import static org.lossmeter.process.BlockingTasks.runAsync;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.lossmeter.adapter.Adapters;
 import org.lossmeter.agent.AgentOptions;
@@ -26,7 +28,9 @@ import org.lossmeter.control.AttemptProgress;
 import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.control.BoundStep;
 import org.lossmeter.control.FileArea;
+import org.lossmeter.control.KeptData;
 import org.lossmeter.control.MachineInfo;
+import org.lossmeter.process.BlockingTasks;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.settings.AttachedCluster;
@@ -69,7 +73,15 @@ public final class AgentService implements AgentApi {
 
   @Override
   public CompletableFuture<Void> claim(long generation) {
-    return runAsync(() -> admitCoordinator(generation));
+    return runAsync(
+        () -> {
+          boolean newRun = generation > highestGeneration;
+          admitCoordinator(generation);
+          if (newRun) {
+            BlockingTasks.scheduleTask(
+                "applying the data limit", Duration.ZERO, attempts::applyDataLimit);
+          }
+        });
   }
 
   @Override
@@ -110,6 +122,26 @@ public final class AgentService implements AgentApi {
   @Override
   public CompletableFuture<Void> stopAttempt(long generation, String attemptId, boolean keepData) {
     return runAsync(() -> checkGeneration(generation).stopAttempt(attemptId, keepData));
+  }
+
+  @Override
+  public CompletableFuture<List<String>> retainData(
+      long generation, String attemptId, Set<String> processes) {
+    return callAsync(
+        () -> {
+          checkGeneration(generation).getAttempt(attemptId).retainData(processes);
+          return attempts.applyDataLimit();
+        });
+  }
+
+  @Override
+  public CompletableFuture<Void> archiveAttempt(long generation, String attemptId) {
+    return runAsync(() -> checkGeneration(generation).getAttempt(attemptId).markArchived());
+  }
+
+  @Override
+  public CompletableFuture<List<KeptData>> listKeptData() {
+    return callAsync(() -> attempts.listKeptData(attempt -> true));
   }
 
   @Override

@@ -4,10 +4,14 @@ import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.lossmeter.agent.AgentOptions;
@@ -15,6 +19,7 @@ import org.lossmeter.agent.attempt.Attempt;
 import org.lossmeter.agent.attempt.AttemptFiles;
 import org.lossmeter.agent.process.ClassArchive;
 import org.lossmeter.agent.process.OrphanWatchdog;
+import org.lossmeter.control.KeptData;
 import org.lossmeter.control.ProcessStatus;
 import org.lossmeter.process.BlockingTasks;
 import org.slf4j.Logger;
@@ -84,6 +89,38 @@ public final class AttemptRegistry {
     if (attemptId.matches(ID_PATTERN)) {
       FileUtils.deleteDirectory(directory.resolve(attemptId).toFile());
     }
+  }
+
+  /** Measures the stopped attempts that meet {@code condition}, and returns the newest first. */
+  List<KeptData> listKeptData(Predicate<Attempt> condition) {
+    return listAttempts().stream()
+        .filter(attempt -> !attempt.isActive() && condition.test(attempt))
+        .map(Attempt::measureFiles)
+        .sorted(Comparator.comparing(KeptData::age))
+        .toList();
+  }
+
+  /**
+   * Keeps the newest data that fits the limit, and returns the attempts whose data it deleted. It
+   * deletes no recording or log, which may be the only copy.
+   */
+  List<String> applyDataLimit() throws IOException {
+    List<String> prunedIds = new ArrayList<>();
+    long remainingBytes = context.options().dataLimitBytes();
+    for (KeptData data : listKeptData(attempt -> !attempt.isAwaitingRetention())) {
+      Attempt attempt = attempts.get(data.attemptId());
+      if (data.dataBytes() <= remainingBytes) {
+        remainingBytes -= data.dataBytes();
+      } else if (attempt != null) {
+        attempt.retainData(Set.of());
+        prunedIds.add(data.attemptId());
+        LOGGER.warn(
+            "deleted {} bytes of data of attempt {} for --data-limit",
+            data.dataBytes(),
+            data.attemptId());
+      }
+    }
+    return prunedIds;
   }
 
   public List<Attempt> listAttempts() {

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,10 @@ public final class AttemptAgents {
 
   public Replies<Void> stopAttempt(boolean keepData) {
     return runOperation(agents, api -> api.stopAttempt(fleet.getGeneration(), attemptId, keepData));
+  }
+
+  Replies<List<String>> retainData(Set<String> processes) {
+    return runOperation(agents, api -> api.retainData(fleet.getGeneration(), attemptId, processes));
   }
 
   public Replies<Void> deleteAttempt() {

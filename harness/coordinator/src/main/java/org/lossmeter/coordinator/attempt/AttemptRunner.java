@@ -5,8 +5,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -22,6 +24,7 @@ import org.lossmeter.coordinator.fleet.Replies;
 import org.lossmeter.coordinator.placement.Placement;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.Reason;
+import org.lossmeter.report.DataFiles;
 import org.lossmeter.report.TrialAnalyzer;
 import org.lossmeter.report.TrialFiles;
 import org.lossmeter.report.TrialReport;
@@ -113,21 +116,19 @@ public final class AttemptRunner {
   /** Ends the processes. On an unreachable machine they end when their lease expires. */
   public void stopProcesses(DataRetention retention, TrialResult result, boolean lossExpected)
       throws IOException {
-    Map<Endpoint, Long> bytesByAgent = new HashMap<>();
-    diskUsage.forEach(
-        (agent, usage) ->
-            usage.values().forEach(bytes -> bytesByAgent.merge(agent, bytes, Long::sum)));
-    long dataBytes = bytesByAgent.values().stream().reduce(0L, Long::sum);
-    boolean keepData = retention.decideRetention(directory, result, lossExpected, dataBytes);
-    if (keepData) {
-      bytesByAgent.forEach(context.fleet().getReservations()::deductDisk);
-      context
-          .log()
-          .accept(
-              "Keeping the data directories listed in " + directory.resolve(ProcessList.FILE_NAME));
-    }
+    Map<String, Long> bytesByProcess = new HashMap<>();
+    diskUsage.values().forEach(bytesByProcess::putAll);
+    Set<String> kept = retention.decideRetention(directory, result, lossExpected, bytesByProcess);
     long startMillis = state.getElapsedMillis();
-    logFailures(agents.stopAttempt(keepData), "Teardown");
+    logFailures(agents.stopAttempt(!kept.isEmpty()), "Teardown");
+    if (!kept.isEmpty()) {
+      retention.recordDecision(directory, bytesByProcess, retainData(kept));
+    }
+    List<String> retentionLines = DataFiles.describeRetention(directory);
+    if (!retentionLines.isEmpty()) {
+      retentionLines.forEach(context.log());
+      TrialReport.writeHtml(directory, result);
+    }
     if (metrics != null) {
       writeMetrics(metrics.withTeardownMillis(state.getElapsedMillis() - startMillis));
     }
@@ -145,6 +146,32 @@ public final class AttemptRunner {
 
   public @Nullable AttemptProgress getProgress() {
     return state.getProgress();
+  }
+
+  /** Returns the {@code requested} processes whose data also fits their agents' limits. */
+  private Set<String> retainData(Set<String> requested) {
+    Replies<List<String>> replies = agents.retainData(requested);
+    logFailures(replies, "Deleting data");
+    Set<String> kept = new HashSet<>();
+    diskUsage.forEach(
+        (agent, usage) -> {
+          List<String> prunedIds = replies.values().getOrDefault(agent, List.of());
+          if (!prunedIds.isEmpty()) {
+            context
+                .log()
+                .accept(
+                    "Agent %s deleted the data of attempts %s for its --data-limit."
+                        .formatted(agent, prunedIds));
+          }
+          usage.forEach(
+              (process, bytes) -> {
+                if (requested.contains(process) && !prunedIds.contains(info.attemptId())) {
+                  kept.add(process);
+                  context.fleet().getReservations().deductDisk(agent, bytes);
+                }
+              });
+        });
+    return kept;
   }
 
   private AttemptPlan preparePlan() throws IOException {

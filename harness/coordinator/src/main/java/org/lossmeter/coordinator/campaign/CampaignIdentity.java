@@ -19,27 +19,33 @@ import org.lossmeter.coordinator.fleet.StoredAttempt;
  * @param startedAt an ISO 8601 instant, in whole seconds
  * @param planDigest see {@link CampaignPlan#computeDigest()}
  */
-public record CampaignIdentity(String campaignId, String startedAt, String planDigest) {
+public record CampaignIdentity(String campaignId, String startedAt, String planDigest, long seed) {
   private static final String FILE_NAME = "identity.json";
   private static final String ID_LABEL = "campaign_id";
   private static final String STARTED_AT_LABEL = "campaign_started_at";
   private static final String PLAN_LABEL = "campaign_plan";
+  private static final String SEED_LABEL = "campaign_seed";
 
-  public static CampaignIdentity generate(String planDigest) {
+  public static CampaignIdentity generate(String planDigest, long seed) {
     return new CampaignIdentity(
         AttemptPlans.generateId(),
         Instant.now().truncatedTo(ChronoUnit.SECONDS).toString(),
-        planDigest);
+        planDigest,
+        seed);
   }
 
   public static Optional<CampaignIdentity> readFrom(Path campaignDirectory) throws IOException {
     return JsonFiles.readIfExists(campaignDirectory.resolve(FILE_NAME), CampaignIdentity.class);
   }
 
-  /** Returns the latest campaign with {@code planDigest} that has one of {@code attempts}. */
+  /**
+   * Returns the latest campaign with {@code planDigest} that has one of {@code attempts}. Data that
+   * an ended run kept does not count, or a nightly job would resume the previous night.
+   */
   public static Optional<CampaignIdentity> findLatest(
       Collection<StoredAttempt> attempts, String planDigest) {
     return attempts.stream()
+        .filter(attempt -> !attempt.archived())
         .map(attempt -> parseLabels(attempt.plan().labels()))
         .filter(identity -> identity.planDigest.equals(planDigest))
         .max(Comparator.comparing(CampaignIdentity::startedAt));
@@ -54,13 +60,22 @@ public record CampaignIdentity(String campaignId, String startedAt, String planD
   }
 
   Map<String, String> toLabels() {
-    return Map.of(ID_LABEL, campaignId, STARTED_AT_LABEL, startedAt, PLAN_LABEL, planDigest);
+    return Map.of(
+        ID_LABEL,
+        campaignId,
+        STARTED_AT_LABEL,
+        startedAt,
+        PLAN_LABEL,
+        planDigest,
+        SEED_LABEL,
+        Long.toString(seed));
   }
 
   private static CampaignIdentity parseLabels(Map<String, String> labels) {
     return new CampaignIdentity(
         labels.getOrDefault(ID_LABEL, ""),
         labels.getOrDefault(STARTED_AT_LABEL, ""),
-        labels.getOrDefault(PLAN_LABEL, ""));
+        labels.getOrDefault(PLAN_LABEL, ""),
+        Long.parseLong(labels.getOrDefault(SEED_LABEL, "0")));
   }
 }

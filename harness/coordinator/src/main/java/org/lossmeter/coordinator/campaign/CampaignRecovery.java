@@ -85,17 +85,15 @@ final class CampaignRecovery {
     return running.countAttempts() > 0;
   }
 
-  /** Deletes what the agents hold of collected attempts, except for kept data. */
+  /** Deletes what the agents hold of collected attempts, and archives those with kept data. */
   void deleteAgentFiles() {
-    Map<Endpoint, List<String>> attemptIdsByAgent = new HashMap<>();
+    Map<Endpoint, List<AttemptKey>> keysByAgent = new HashMap<>();
     listStoredAttempts()
         .forEach(
             (key, attempt) -> {
-              if (isCollected(key, attempt) && !isKept(key)) {
+              if (isCollected(key, attempt)) {
                 for (Endpoint agent : attempt.agents()) {
-                  attemptIdsByAgent
-                      .computeIfAbsent(agent, absent -> new ArrayList<>())
-                      .add(key.attemptId());
+                  keysByAgent.computeIfAbsent(agent, absent -> new ArrayList<>()).add(key);
                 }
               }
             });
@@ -103,22 +101,25 @@ final class CampaignRecovery {
         context
             .getFleet()
             .callAgents(
-                attemptIdsByAgent.keySet(),
+                keysByAgent.keySet(),
                 DELETE_TIMEOUT,
                 (agent, client) ->
-                    deleteAttempts(
-                        client.getApi(), attemptIdsByAgent.getOrDefault(agent, List.of())));
+                    releaseAttempts(client.getApi(), keysByAgent.getOrDefault(agent, List.of())));
     if (!replies.failures().isEmpty()) {
       context.logLine(replies.describeFailures("Clean-up"));
     }
   }
 
-  private CompletableFuture<Void> deleteAttempts(AgentApi api, List<String> attemptIds) {
+  private CompletableFuture<Void> releaseAttempts(AgentApi api, List<AttemptKey> keys) {
     CompletableFuture<Void> deletion = CompletableFuture.allOf();
-    for (String attemptId : attemptIds) {
+    long generation = context.getFleet().getGeneration();
+    for (AttemptKey key : keys) {
       deletion =
           deletion.thenCompose(
-              previous -> api.deleteAttempt(context.getFleet().getGeneration(), attemptId));
+              previous ->
+                  isKept(key)
+                      ? api.archiveAttempt(generation, key.attemptId())
+                      : api.deleteAttempt(generation, key.attemptId()));
     }
     return deletion;
   }

@@ -19,7 +19,11 @@ import org.lossmeter.settings.AttemptPlan;
  * @param active whether it still runs on any of {@code agents}
  */
 public record StoredAttempt(
-    AttemptPlan plan, List<Endpoint> agents, boolean active, @Nullable String committedDigest) {
+    AttemptPlan plan,
+    List<Endpoint> agents,
+    boolean active,
+    @Nullable String committedDigest,
+    boolean archived) {
   private static final Duration LISTING_TIMEOUT = Duration.ofMinutes(1);
 
   /** Asks every agent, and returns the attempts that were started, by attempt ID. */
@@ -39,7 +43,8 @@ public record StoredAttempt(
                           listing.plan(),
                           List.of(agent),
                           listing.active(),
-                          listing.committedDigest()),
+                          listing.committedDigest(),
+                          listing.archived()),
                       StoredAttempt::mergeWith);
                 }
               }
@@ -66,6 +71,7 @@ public record StoredAttempt(
         plan.controllerGeneration() >= other.plan.controllerGeneration() ? plan : other.plan,
         Stream.concat(agents.stream(), other.agents.stream()).toList(),
         active || other.active,
-        committedDigest != null ? committedDigest : other.committedDigest);
+        committedDigest != null ? committedDigest : other.committedDigest,
+        archived || other.archived);
   }
 }

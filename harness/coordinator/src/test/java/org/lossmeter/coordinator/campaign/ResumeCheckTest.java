@@ -44,6 +44,6 @@ class ResumeCheckTest {
         new TrialQueue(CampaignPlanTest.loadPlan("{faults: [pause], profiles: {a: {}}}"));
     queue.recordResult(
         new AttemptKey("0001-a-pause", 1, "id"), AttemptSummaries.createSummary(verdict));
-    CampaignFiles.writeJson(directory, queue.buildResult(CampaignIdentity.generate("plan")));
+    CampaignFiles.writeJson(directory, queue.buildResult(CampaignIdentity.generate("plan", 1)));
   }
 }

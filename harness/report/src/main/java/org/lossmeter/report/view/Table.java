@@ -6,11 +6,11 @@ import java.util.List;
 public record Table(List<Column> columns, List<List<String>> rows) {
   /** A column's title and alignment. */
   public record Column(String title, boolean rightAligned) {
-    static Column ofText(String title) {
+    public static Column ofText(String title) {
       return new Column(title, false);
     }
 
-    static Column ofNumbers(String title) {
+    public static Column ofNumbers(String title) {
       return new Column(title, true);
     }
   }

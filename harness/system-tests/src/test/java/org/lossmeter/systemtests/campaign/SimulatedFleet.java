@@ -133,7 +133,8 @@ final class SimulatedFleet implements AutoCloseable {
             cores * MEMORY_BYTES_PER_CORE,
             null,
             null,
-            false);
+            false,
+            Long.MAX_VALUE);
     AttemptRegistry registry = new AttemptRegistry(options, group);
     registries.add(registry);
     AgentApi service = new AgentService(options, registry);

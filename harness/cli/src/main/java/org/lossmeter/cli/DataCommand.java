@@ -1,0 +1,177 @@
+package org.lossmeter.cli;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.agent.AgentServer;
+import org.lossmeter.common.Endpoint;
+import org.lossmeter.common.Numbers;
+import org.lossmeter.common.UsageException;
+import org.lossmeter.control.AgentApi;
+import org.lossmeter.control.KeptData;
+import org.lossmeter.control.MachineInfo;
+import org.lossmeter.coordinator.RunOptions;
+import org.lossmeter.coordinator.campaign.OutputLock;
+import org.lossmeter.coordinator.fleet.Fleet;
+import org.lossmeter.coordinator.fleet.FleetOptions;
+import org.lossmeter.coordinator.fleet.Replies;
+import org.lossmeter.coordinator.fleet.StoredAttempt;
+import org.lossmeter.report.format.TextBuilder;
+import org.lossmeter.report.view.Table;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/**
+ * Works while a campaign runs on the agents: it claims none of them, and skips running attempts.
+ */
+@Command(
+    name = "data",
+    description = "Lists or prunes the data that finished attempts left behind.")
+final class DataCommand implements Callable<Integer> {
+  private static final Duration TIMEOUT = Duration.ofMinutes(5);
+
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "DIR",
+      description = "The output directory of a run without --inventory.")
+  @Nullable Path directory;
+
+  @Mixin InventoryMixin inventory;
+
+  @Option(
+      names = "--older-than",
+      paramLabel = "DURATION",
+      defaultValue = "0",
+      description = "Select only attempts that ended this long ago, such as 168h.")
+  Duration minimumAge = Duration.ZERO;
+
+  @Option(
+      names = "--attempt",
+      paramLabel = "ID",
+      description = "Select only the attempts whose ID starts with this.")
+  @Nullable String idPrefix;
+
+  @Option(names = "--prune", description = "Delete their database and ledger files.")
+  boolean prune;
+
+  @Option(
+      names = "--prune-all",
+      description =
+          "Also delete the agents' copies of their recordings and logs, which --resume needs.")
+  boolean pruneAll;
+
+  @Override
+  public Integer call() throws IOException {
+    FleetOptions options = inventory.createFleetOptions(null);
+    if (options.isLocal() == (directory == null)) {
+      throw new UsageException("data takes either DIR or --inventory");
+    }
+    if (directory == null) {
+      return visitAgents(options, Path.of(""));
+    }
+    if (!Files.isDirectory(directory)) {
+      throw new UsageException(directory + " is not a directory");
+    }
+    Path dataDirectory = RunOptions.resolveDataDirectory(directory);
+    if (!Files.exists(dataDirectory.resolve(AgentServer.LOCK_FILE_NAME))) {
+      StandardOutput.printText(directory + " holds no kept data.\n");
+      return ExitCode.OK;
+    }
+    OutputLock lock = OutputLock.acquire(directory);
+    try (lock) {
+      return visitAgents(options, dataDirectory);
+    }
+  }
+
+  private int visitAgents(FleetOptions options, Path dataDirectory) throws IOException {
+    try (Fleet fleet = Fleet.open(options, dataDirectory, System.err::println)) {
+      if (pruneAll) {
+        StoredAttempt.requireInactive(StoredAttempt.listAttempts(fleet).values().stream());
+      }
+      Replies<List<KeptData>> replies =
+          fleet.callAgents(
+              fleet.listAgents(), TIMEOUT, (agent, client) -> visitAgent(client.getApi()));
+      StandardOutput.printText(formatListing(replies.values(), options.isLocal()));
+      replies.requireAll("the data command");
+      return ExitCode.OK;
+    }
+  }
+
+  private CompletableFuture<List<KeptData>> visitAgent(AgentApi api) {
+    return api.listKeptData()
+        .thenApply(all -> all.stream().filter(this::isSelected).toList())
+        .thenCompose(
+            selected ->
+                prune || pruneAll
+                    ? pruneAttempts(api, selected)
+                    : CompletableFuture.completedFuture(selected));
+  }
+
+  private boolean isSelected(KeptData data) {
+    return data.age().compareTo(minimumAge) >= 0
+        && (idPrefix == null || data.attemptId().startsWith(idPrefix));
+  }
+
+  private CompletableFuture<List<KeptData>> pruneAttempts(AgentApi api, List<KeptData> selected) {
+    CompletableFuture<Long> chain = api.getMachine().thenApply(MachineInfo::generation);
+    for (KeptData data : selected) {
+      chain =
+          chain.thenCompose(
+              generation ->
+                  pruneAttempt(api, generation, data.attemptId()).thenApply(unused -> generation));
+    }
+    return chain.thenApply(unused -> selected);
+  }
+
+  private CompletableFuture<?> pruneAttempt(AgentApi api, long generation, String attemptId) {
+    return pruneAll
+        ? api.deleteAttempt(generation, attemptId)
+        : api.retainData(generation, attemptId, Set.of());
+  }
+
+  private String formatListing(Map<Endpoint, List<KeptData>> dataByAgent, boolean local) {
+    List<List<String>> rows = new ArrayList<>();
+    long totalBytes = 0;
+    for (Map.Entry<Endpoint, List<KeptData>> entry : dataByAgent.entrySet()) {
+      for (KeptData data : entry.getValue()) {
+        totalBytes += data.dataBytes() + (prune && !pruneAll ? 0 : data.otherBytes());
+        rows.add(
+            List.of(
+                local ? "local" : entry.getKey().toString(),
+                data.attemptId(),
+                data.labels().getOrDefault("campaign_started_at", "-"),
+                data.labels().getOrDefault("trial", "-"),
+                data.age().toHours() + "h",
+                Numbers.formatBytes(data.dataBytes()),
+                Numbers.formatBytes(data.otherBytes())));
+      }
+    }
+    TextBuilder text = new TextBuilder();
+    if (!rows.isEmpty()) {
+      text.addTable(
+          new Table(
+              List.of(
+                  Table.Column.ofText("Agent"),
+                  Table.Column.ofText("Attempt"),
+                  Table.Column.ofText("Campaign"),
+                  Table.Column.ofText("Trial"),
+                  Table.Column.ofNumbers("Age"),
+                  Table.Column.ofNumbers("Data"),
+                  Table.Column.ofNumbers("Recording, logs")),
+              rows));
+    }
+    text.addLine((prune || pruneAll ? "Deleted: " : "Total: ") + Numbers.formatBytes(totalBytes));
+    return text.toString();
+  }
+}
