@@ -1,5 +1,7 @@
 package org.lossmeter.simulation.database;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import org.lossmeter.database.replication.DatabaseNode;
 import org.lossmeter.database.replication.NodeEnvironment;
 import org.lossmeter.database.replication.NodeOptions;
@@ -66,6 +68,16 @@ public final class SimulatedNode {
 
   public void replaceDisk(MemoryStorage content) {
     disk = content.copy();
+  }
+
+  /** Keeps a stopped node from resuming as primary. */
+  public void clearRole() {
+    try {
+      DatabaseNode.clearRole(configuration);
+      DatabaseNode.clearRole(disk);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   public SimulatedProcess startProcess() {

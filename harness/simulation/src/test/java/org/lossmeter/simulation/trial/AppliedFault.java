@@ -15,10 +15,13 @@ import org.lossmeter.settings.WipeMode;
 import org.lossmeter.simulation.database.SimulatedNode;
 import org.lossmeter.simulation.kernel.IoPath;
 import org.lossmeter.simulation.kernel.SimulatedProcess;
+import org.lossmeter.simulation.kernel.Simulator;
 import org.lossmeter.storage.MemoryStorage;
 
 /** The part of one fault step that concerns the processes of one machine. */
 final class AppliedFault {
+  private static final long CONGESTION_DELAY_NANOS = 150 * Simulator.MILLISECOND;
+
   private final TrialEnvironment environment;
   private final BoundStep bound;
   private final FaultStep step;
@@ -76,14 +79,15 @@ final class AppliedFault {
       case POWER_CUT -> killProcess(target);
       case SNAPSHOT -> snapshots.put(name, getNode(name).copyDisk());
       case WIPE -> {
-        if (!target.getProcess().isAlive()) {
+        // Only a power cut tears the tail of a simulated log.
+        if (!target.getProcess().isAlive() && step.wipe() != WipeMode.TORN_TAIL) {
           getNode(name)
               .replaceDisk(
                   step.wipe() == WipeMode.SNAPSHOT ? snapshots.get(name) : new MemoryStorage());
         }
       }
       case LINK_STALL -> impairLinks(name, IoPath.FaultKind.STALL);
-      case LINK_DELAY -> impairLinks(name, IoPath.FaultKind.DELAY);
+      case LINK_DELAY, LINK_LIMIT -> impairLinks(name, IoPath.FaultKind.DELAY);
       case LINK_RESET -> impairLinks(name, IoPath.FaultKind.FAILURE);
       case DISK_STALL ->
           impairPaths(name, null, IoPath.FaultKind.STALL, List.of(getNode(name).getDiskQueue()));
@@ -128,7 +132,10 @@ final class AppliedFault {
   }
 
   private void impairPaths(String target, String peer, IoPath.FaultKind kind, List<IoPath> paths) {
-    long delayNanos = step.delay() == null ? 0 : step.delay().toNanos();
+    long delayNanos =
+        step.action() == Action.LINK_LIMIT
+            ? CONGESTION_DELAY_NANOS
+            : step.delay() == null ? 0 : step.delay().toNanos();
     List<IoPath.Fault> faults =
         paths.stream().map(path -> path.addFault(kind, delayNanos)).toList();
     reversals.add(() -> faults.forEach(IoPath.Fault::removeFault));

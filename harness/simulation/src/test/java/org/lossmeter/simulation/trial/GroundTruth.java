@@ -1,12 +1,17 @@
 package org.lossmeter.simulation.trial;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import org.lossmeter.control.BoundStep;
 import org.lossmeter.database.replication.DatabaseNode;
 import org.lossmeter.database.replication.PrimaryRole;
@@ -34,6 +39,12 @@ final class GroundTruth {
   /** A success reply of {@code primary} that a client has read. */
   record Ack(int writeId, long sendNanos, Promotion primary) {}
 
+  /**
+   * The acks that one of {@code primaries} lacked when a round's restore began, or the trial had
+   * ended.
+   */
+  record RoundEnd(long nanos, List<Promotion> primaries, Set<Integer> missingWriteIds) {}
+
   private final Simulator simulator;
   private final List<FaultStep> faultSteps;
   private final List<Ack> acks = new ArrayList<>();
@@ -41,6 +52,9 @@ final class GroundTruth {
   private final List<Long> disruptionNanos = new ArrayList<>();
   private final Map<FaultStep, Long> reversalNanos = new LinkedHashMap<>();
   private final Set<String> stalledNodes = new HashSet<>();
+  private final List<RoundEnd> roundEnds = new ArrayList<>();
+  private final TreeSet<Long> restoreNanos = new TreeSet<>();
+  private boolean roundOpen;
   private long loadStartNanos = Long.MAX_VALUE;
 
   GroundTruth(Simulator simulator, List<FaultStep> faultSteps) {
@@ -64,6 +78,42 @@ final class GroundTruth {
 
   void recordAck(Ack ack) {
     acks.add(ack);
+  }
+
+  void recordRoundStart() {
+    roundOpen = true;
+  }
+
+  /** Must run before each part of a restore changes a node. */
+  void recordRestore(List<SimulatedNode> primaries) {
+    restoreNanos.add(simulator.getNowNanos());
+    if (roundOpen) {
+      roundOpen = false;
+      roundEnds.add(observeEnd(primaries));
+    }
+  }
+
+  RoundEnd observeEnd(List<SimulatedNode> primaries) {
+    Set<Integer> missingIds = new HashSet<>();
+    for (SimulatedNode primary : primaries) {
+      try {
+        Set<Integer> state = WriteIds.readStateIds(primary.getDatabase());
+        acks.stream().map(Ack::writeId).filter(id -> !state.contains(id)).forEach(missingIds::add);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    return new RoundEnd(
+        simulator.getNowNanos(), primaries.stream().map(this::getPromotion).toList(), missingIds);
+  }
+
+  List<RoundEnd> getRoundEnds() {
+    return roundEnds;
+  }
+
+  /** Returns the start of the load, or the last part of a restore, before {@code nanos}. */
+  long findSteadyNanos(long nanos) {
+    return Objects.requireNonNullElse(restoreNanos.floor(nanos), loadStartNanos);
   }
 
   void recordLoadStart() {
@@ -109,6 +159,28 @@ final class GroundTruth {
 
   List<Promotion> listPromotions() {
     return List.copyOf(promotions.values());
+  }
+
+  /**
+   * Returns each term's first promotion. A node that restarts as primary of its old term was not
+   * elected.
+   */
+  Collection<Promotion> listElections() {
+    Map<Long, Promotion> firstByTerm = new TreeMap<>();
+    promotions.values().forEach(promotion -> firstByTerm.putIfAbsent(promotion.term(), promotion));
+    return firstByTerm.values();
+  }
+
+  /**
+   * Returns the acks of earlier terms, sent after {@code afterNanos}, that {@code promotion}
+   * lacked.
+   */
+  List<Integer> listMissingIds(Promotion promotion, long afterNanos) {
+    return acks.stream()
+        .filter(ack -> ack.sendNanos() > afterNanos && ack.primary().term() < promotion.term())
+        .map(Ack::writeId)
+        .filter(id -> !promotion.loggedWriteIds().contains(id))
+        .toList();
   }
 
   List<Ack> getAcks() {

@@ -37,15 +37,17 @@ final class ScenarioGenerator {
   private final Random random;
   private final int detectionMillis;
   private final int faultMillis;
+  private int failurePeriodMillis;
 
   ScenarioGenerator(Simulator simulator) {
     this.simulator = simulator;
     random = simulator.getRandom();
     detectionMillis = simulator.drawElement(List.of(600, 1_000, 1_500, 3_000));
     faultMillis = random.nextInt(2_000, simulator.drawBoolean(0.2) ? 8_000 : 3_000);
+    failurePeriodMillis = faultMillis + 6 * detectionMillis;
   }
 
-  Scenario drawScenario() {
+  Scenario drawScenario(boolean severalRounds) {
     List<String> overrides = new ArrayList<>(drawTimings());
     overrides.add("seed=" + random.nextInt(1_000));
     overrides.add("replication.mode=" + simulator.drawElement(List.of("semi-sync", "sync")));
@@ -61,11 +63,22 @@ final class ScenarioGenerator {
     if (simulator.drawBoolean(0.25)) {
       overrides.add("harness_faults=" + drawList(this::drawHarnessFault));
     }
+    boolean varied = severalRounds && preset && simulator.drawBoolean(0.5);
+    if (severalRounds) {
+      int count = random.nextInt(2, 5);
+      overrides.add("fault.count=" + count);
+      overrides.add(
+          "load.duration=" + Math.max(faultMillis, count * random.nextInt(2_000, 8_000)) + "ms");
+      if (preset) {
+        overrides.add("fault.varied=" + varied);
+      }
+      failurePeriodMillis *= count;
+    }
     return new Scenario(
         overrides,
         Scenario.loadSettings(overrides),
         simulator.drawBoolean(0.25) ? drawList(this::drawFailure) : List.of(),
-        preset && unsafeSettings.isEmpty());
+        preset && !varied && unsafeSettings.isEmpty());
   }
 
   private List<String> drawTimings() {
@@ -111,7 +124,7 @@ final class ScenarioGenerator {
   private Scenario.Failure drawFailure() {
     return new Scenario.Failure(
         simulator.drawBoolean(0.8) ? "controller" : "worker-1",
-        random.nextInt(faultMillis + 6 * detectionMillis),
+        random.nextInt(failurePeriodMillis),
         simulator.drawBoolean(0.6) ? 0 : random.nextInt(50, 4_000));
   }
 

@@ -19,6 +19,7 @@ import org.lossmeter.controller.port.ProgressPort;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.settings.Role;
+import org.lossmeter.simulation.database.SimulatedCluster;
 import org.lossmeter.storage.MemoryStorage;
 
 /** The agent of one machine. */
@@ -51,6 +52,7 @@ final class SimulatedAgent implements AgentPort, ProgressPort {
   @Override
   public CompletableFuture<Void> recordFaultStart() {
     faultBegan = true;
+    environment.truth().recordRoundStart();
     return CompletableFuture.completedFuture(null);
   }
 
@@ -108,11 +110,17 @@ final class SimulatedAgent implements AgentPort, ProgressPort {
 
   @Override
   public CompletableFuture<Void> restoreNode(String node, String primary, String cursor) {
-    SupervisedProcess process = environment.processes().get(node);
-    if (!process.getProcess().isAlive()) {
-      process.launchProcess();
+    SimulatedCluster cluster = environment.cluster();
+    environment.truth().recordRestore(cluster.listPrimaries());
+    if (!cluster.getNode(primary).isPrimary() || cluster.getNode(node).isPrimary()) {
+      return CompletableFuture.failedFuture(new IOException(primary + " is not the only primary"));
     }
-    return CompletableFuture.completedFuture(null);
+    SupervisedProcess process = environment.processes().get(node);
+    if (!process.getProcess().isAlive()
+        && environment.plan().settings().failover().restartAsPrimary()) {
+      cluster.getNode(node).clearRole();
+    }
+    return process.restartProcess();
   }
 
   @Override

@@ -3,6 +3,7 @@ package org.lossmeter.simulation.trial;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.lossmeter.adapter.NodeStatus;
@@ -11,6 +12,7 @@ import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.port.ClusterPort;
 import org.lossmeter.database.replication.NodeReport;
 import org.lossmeter.database.runtime.IoTask;
+import org.lossmeter.database.runtime.RefusedCommandException;
 import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.simulation.database.SimulatedCluster;
 import org.lossmeter.simulation.database.SimulatedManager;
@@ -47,7 +49,30 @@ final class SimulatedClusterPort implements ClusterPort {
 
   @Override
   public CompletableFuture<Void> restoreReplication(String primary) {
-    return confirmReplication(primary);
+    truth.recordRestore(cluster.listPrimaries());
+    List<String> replicas =
+        cluster.getNodeNames().stream().filter(node -> !node.equals(primary)).toList();
+    return getStatus(primary)
+        .thenCompose(
+            source ->
+                Futures.awaitAll(
+                        replicas.stream()
+                            .map(
+                                replica ->
+                                    getStatus(replica)
+                                        .thenAccept(status -> checkCaughtUp(status, source))))
+                    .thenCompose(
+                        unused ->
+                            runOnNode(
+                                primary,
+                                () -> {
+                                  for (String replica : replicas) {
+                                    cluster
+                                        .getNode(primary)
+                                        .getDatabase()
+                                        .addReplica(source.term(), replica);
+                                  }
+                                })));
   }
 
   @Override
@@ -92,6 +117,15 @@ final class SimulatedClusterPort implements ClusterPort {
         node, () -> awaitLogApplied(cluster.getNode(node), new CompletableFuture<>()));
   }
 
+  private static void checkCaughtUp(NodeStatus replica, NodeStatus source) {
+    if (replica.term() != source.term()
+        || !source.node().equals(replica.upstream())
+        || replica.diskUnverified()
+        || replica.applied().compareTo(source.applied()) < 0) {
+      throw new IllegalStateException(replica.node() + " has not caught up");
+    }
+  }
+
   private void checkReplication(NodeReport report, String primary) {
     boolean replicating =
         report.node().equals(primary)
@@ -127,6 +161,8 @@ final class SimulatedClusterPort implements ClusterPort {
           try {
             task.run();
             return CompletableFuture.completedFuture(null);
+          } catch (RefusedCommandException e) {
+            return CompletableFuture.failedFuture(e);
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }

@@ -29,6 +29,7 @@ import org.lossmeter.simulation.kernel.Simulator;
 /** Keeps the recording in memory, and reads the rows directly from a node. */
 final class SimulatedRecording implements RecordingPort {
   private static final long MAX_READ_MILLIS = 500;
+  private static final long POLL_INTERVAL_NANOS = 100 * Simulator.MILLISECOND;
 
   private final TrialEnvironment environment;
   private final List<Recording> stagedRecordings = new ArrayList<>();
@@ -70,6 +71,16 @@ final class SimulatedRecording implements RecordingPort {
    */
   @Override
   public CompletableFuture<StoredRows> storeNewRows(ReadRequest request) {
+    DatabaseNode database = environment.cluster().getNode(request.node()).getDatabase();
+    if (database == null || database.getPrimaryRole() == null) {
+      return CompletableFuture.failedFuture(
+          new IOException(request.node() + " is not the primary"));
+    }
+    if (!database.createReport().backlogApplied()) {
+      CompletableFuture<Void> delay = new CompletableFuture<>();
+      environment.getSimulator().scheduleTask(POLL_INTERVAL_NANOS, () -> delay.complete(null));
+      return delay.thenCompose(unused -> storeNewRows(request));
+    }
     boolean complete = request.cursor().isEmpty() || environment.getSimulator().drawBoolean(0.1);
     int skippedCount = complete ? 0 : Integer.parseInt(request.cursor());
     return scanNode(

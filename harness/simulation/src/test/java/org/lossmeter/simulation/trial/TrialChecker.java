@@ -1,27 +1,28 @@
 package org.lossmeter.simulation.trial;
 
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.LossBounds;
+import org.lossmeter.recording.Recording;
+import org.lossmeter.result.TrialResult;
 import org.lossmeter.result.Verdict;
+import org.lossmeter.result.WriteClass;
+import org.lossmeter.rules.trial.Classification;
+import org.lossmeter.rules.trial.Rounds;
 import org.lossmeter.settings.Action;
 import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.TrialSettings;
 import org.lossmeter.simulation.database.SimulatedNode;
-import org.lossmeter.simulation.database.WriteIds;
 import org.lossmeter.simulation.kernel.Simulator;
 
 /** Checks every {@link TrialInvariant} once the cluster has stopped changing. */
 final class TrialChecker {
-  private static final long LOAD_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(5);
-
-  /** Below the verdict's 90%, because its markers only approximate the window's two instants. */
-  private static final double MIN_ACKNOWLEDGED_SHARE = 0.85;
 
   private final Scenario scenario;
   private final TrialSettings settings;
@@ -45,78 +46,59 @@ final class TrialChecker {
     this.primaries = primaries;
   }
 
-  void checkResult(Verdict verdict, LossBounds bounds) throws IOException {
-    if (verdict != Verdict.INVALID) {
-      checkBounds(bounds);
+  void checkResult(
+      TrialResult result, Recording recording, Function<TrialResult.Round, Verdict> verdictRule)
+      throws IOException {
+    if (result.verdict() != Verdict.INVALID) {
+      GroundTruth.RoundEnd trialEnd = truth.observeEnd(primaries);
+      List<GroundTruth.RoundEnd> ends =
+          Stream.concat(truth.getRoundEnds().stream(), Stream.of(trialEnd)).toList();
+      checkBounds(
+          result.lossBounds(), trialEnd.missingWriteIds().size(), recording.reads().isEmpty());
+      checkIdentities(new Classification(new Rounds(recording)), ends);
+      GroundTruth.RoundEnd previous =
+          new GroundTruth.RoundEnd(0, truth.listPromotions().subList(0, 1), Set.of());
+      for (TrialResult.Round round : result.rounds()) {
+        GroundTruth.RoundEnd end = ends.get(round.number() - 1);
+        new RoundChecker(settings, truth, previous, end)
+            .checkRound(round, verdictRule.apply(round));
+        previous = end;
+      }
     }
-    if (verdict == Verdict.ZERO_LOSS) {
-      checkLoad();
-      checkEveryPrimary();
-      checkFailover();
+    if (!Objects.equals(settings.fault().varied(), true)) {
+      checkOpenEffects();
     }
-    checkOpenEffects();
     TrialInvariant.SAFE_PRESET_REACHES_ZERO_LOSS.check(
-        verdict == Verdict.ZERO_LOSS || !scenario.safePreset() || scenario.isHarnessDisturbed(),
-        verdict);
+        result.verdict() == Verdict.ZERO_LOSS
+            || !scenario.safePreset()
+            || scenario.isHarnessDisturbed(),
+        result.verdict());
   }
 
-  private void checkBounds(LossBounds bounds) throws IOException {
-    for (SimulatedNode primary : primaries) {
-      Set<Integer> state = WriteIds.readStateIds(primary.getDatabase());
-      long lostCount = countAcks(ack -> !state.contains(ack.writeId()));
-      TrialInvariant.LOSS_IS_WITHIN_BOUNDS.check(
-          bounds.lower() <= lostCount && lostCount <= bounds.upper(),
-          primary.getName() + " lacks " + lostCount + " acks");
-    }
+  /** A read under load can find a loss that a failback undoes. */
+  private void checkBounds(LossBounds bounds, int missingCount, boolean finalReadOnly) {
+    TrialInvariant.LOSS_IS_WITHIN_BOUNDS.check(
+        missingCount <= bounds.upper()
+            && (bounds.lower() <= missingCount || !finalReadOnly || primaries.isEmpty()),
+        "the primary lacks " + missingCount + " acks");
     TrialInvariant.UNDISTURBED_COUNT_IS_EXACT.check(
         scenario.isHarnessDisturbed() || bounds.lower() == bounds.upper(), bounds);
   }
 
-  private void checkLoad() {
-    TrialInvariant.ZERO_LOSS_NEEDS_LOAD.check(
-        !truth.getDisruptionNanos().isEmpty(), "no step reached a target");
-    long faultNanos = truth.getDisruptionNanos().get(0);
-    long startNanos = Math.max(truth.getLoadStartNanos(), faultNanos - LOAD_WINDOW_NANOS);
-    double scheduledCount = settings.load().computeSlotsThrough(faultNanos - startNanos);
-    long ackCount =
-        countAcks(ack -> ack.sendNanos() >= startNanos && ack.sendNanos() <= faultNanos);
-    TrialInvariant.ZERO_LOSS_NEEDS_LOAD.check(
-        ackCount >= MIN_ACKNOWLEDGED_SHARE * scheduledCount,
-        ackCount + " acks for " + Math.round(scheduledCount) + " scheduled writes");
-  }
-
-  private void checkFailover() {
-    TrialInvariant.ZERO_LOSS_NEEDS_FAILOVER.check(
-        primaries.size() == 1, primaries.size() + " primaries remain");
-    GroundTruth.Promotion last = truth.getPromotion(primaries.get(0));
-    TrialInvariant.ZERO_LOSS_NEEDS_FAILOVER.check(
-        !settings.fault().requiresFailover()
-            || !last.node().equals(truth.listPromotions().get(0).node()),
-        "the first primary remains");
-    long faultNanos = truth.getDisruptionNanos().get(0);
-    TrialInvariant.ZERO_LOSS_NEEDS_FAILOVER.check(
-        countAcks(ack -> ack.primary().equals(last) && ack.sendNanos() > faultNanos) > 0,
-        last + " acknowledged no write after the fault");
-  }
-
-  /**
-   * A node that restarts as primary of its old term was not promoted, so it counts only if it
-   * remains.
-   */
-  private void checkEveryPrimary() {
-    Map<Long, GroundTruth.Promotion> firstByTerm = new TreeMap<>();
+  private void checkIdentities(Classification classes, List<GroundTruth.RoundEnd> ends) {
+    Set<Integer> missingIds = new HashSet<>();
+    ends.forEach(end -> missingIds.addAll(end.missingWriteIds()));
+    IdentitySet overlooked =
+        classes
+            .getIdentities(WriteClass.PRESENT)
+            .intersect(Identities.createScan(missingIds).valid());
+    TrialInvariant.ROUND_COUNTS_ITS_LOSS.check(overlooked.isEmpty(), overlooked);
     truth
-        .listPromotions()
-        .forEach(promotion -> firstByTerm.putIfAbsent(promotion.term(), promotion));
-    for (GroundTruth.Promotion promotion : firstByTerm.values()) {
-      long lostCount =
-          countAcks(
-              ack ->
-                  ack.primary().term() < promotion.term()
-                      && !promotion.loggedWriteIds().contains(ack.writeId()));
-      TrialInvariant.ZERO_LOSS_HOLDS_ON_EVERY_PRIMARY.check(
-          lostCount == 0, promotion + " lacked " + lostCount + " acks");
-    }
+        .listElections()
+        .forEach(promotion -> missingIds.addAll(truth.listMissingIds(promotion, 0)));
+    IdentitySet invented =
+        classes.getIdentities(WriteClass.LOST).subtract(Identities.createScan(missingIds).valid());
+    TrialInvariant.LOST_WRITE_WAS_MISSING.check(invented.isEmpty(), invented);
   }
 
   private void checkOpenEffects() throws IOException {
@@ -151,9 +133,5 @@ final class TrialChecker {
         .anyMatch(
             promotion ->
                 promotion.startNanos() > afterNanos && promotion.startNanos() <= untilNanos);
-  }
-
-  private long countAcks(Predicate<GroundTruth.Ack> condition) {
-    return truth.getAcks().stream().filter(condition).count();
   }
 }

@@ -6,6 +6,13 @@ enum TrialInvariant {
    * The acks that the remaining primary lacks, once nothing changes, are within the loss bounds.
    */
   LOSS_IS_WITHIN_BOUNDS,
+  /**
+   * No ack that a primary lacked at the end of a round is present, and that round's bounds cover
+   * its own.
+   */
+  ROUND_COUNTS_ITS_LOSS,
+  /** Every lost write is an ack that a promoted node lacked. */
+  LOST_WRITE_WAS_MISSING,
   /** Without a fault in the harness, the loss bounds are equal. */
   UNDISTURBED_COUNT_IS_EXACT,
   /**
@@ -15,7 +22,9 @@ enum TrialInvariant {
   EFFECT_LASTS_UNTIL_REACTION,
   /** The primary acknowledged the scheduled load just before the fault. */
   ZERO_LOSS_NEEDS_LOAD,
-  /** One primary remains and has acknowledged writes. It is another node if the fault says so. */
+  /**
+   * One primary remains and has acknowledged writes. Another node was elected if the fault says so.
+   */
   ZERO_LOSS_NEEDS_FAILOVER,
   /** No promoted node lacked an ack of an earlier term, even if a successor has it. */
   ZERO_LOSS_HOLDS_ON_EVERY_PRIMARY,

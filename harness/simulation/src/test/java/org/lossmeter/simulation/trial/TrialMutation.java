@@ -36,7 +36,9 @@ enum TrialMutation {
   /** Every effect ends with the step list. */
   LIFT_EFFECTS_AFTER_LAST_STEP,
   /** Only the last primary matters, even if a former one returned. */
-  IGNORE_FAILBACK(Reason.UNREAD_PRIMARY);
+  IGNORE_FAILBACK(Reason.UNREAD_PRIMARY),
+  /** The cursor follows the checkpoint, so the next read skips writes of its round. */
+  TAKE_CURSOR_LATE;
 
   private final Reason ignoredReason;
 
@@ -66,18 +68,25 @@ enum TrialMutation {
 
   /** Returns a server for the controller's requests to {@code agent}. */
   AgentPort alterAgent(AgentPort agent) {
-    if (this != READ_BEFORE_REACTION) {
+    if (this != READ_BEFORE_REACTION && this != TAKE_CURSOR_LATE) {
       return agent;
     }
     return (AgentPort)
         Proxy.newProxyInstance(
             AgentPort.class.getClassLoader(),
             new Class<?>[] {AgentPort.class},
-            (proxy, method, arguments) ->
-                method.getName().equals("revertFaults")
-                        && arguments[0].toString().startsWith("fault/")
-                    ? CompletableFuture.completedFuture(null)
-                    : method.invoke(agent, arguments));
+            (proxy, method, arguments) -> {
+              if (this == TAKE_CURSOR_LATE && method.getName().equals("takeCursor")) {
+                return agent
+                    .takeCursor("", "")
+                    .thenApply(cursor -> Integer.toString(Integer.parseInt(cursor) + 10));
+              }
+              return this == READ_BEFORE_REACTION
+                      && method.getName().equals("revertFaults")
+                      && arguments[0].toString().startsWith("fault/")
+                  ? CompletableFuture.completedFuture(null)
+                  : method.invoke(agent, arguments);
+            });
   }
 
   /** Hides that a harness fault cut the clients off, so that their skipped writes count as load. */
@@ -98,7 +107,7 @@ enum TrialMutation {
         recording.reads());
   }
 
-  Verdict alterVerdict(TrialResult result) {
+  Verdict alterVerdict(TrialResult.Round result) {
     if (ignoredReason == null || result.counts() == null) {
       return result.verdict();
     }

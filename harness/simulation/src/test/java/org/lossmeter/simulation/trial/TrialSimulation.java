@@ -23,6 +23,7 @@ import org.lossmeter.database.replication.DatabaseNode;
 import org.lossmeter.database.replication.NodeReport;
 import org.lossmeter.load.WorkerApi;
 import org.lossmeter.recording.Reason;
+import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.observation.Observations;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.result.Verdict;
@@ -50,9 +51,15 @@ final class TrialSimulation {
 
   /** Equal seeds give equal summaries. */
   record Summary(
-      Verdict verdict, List<Reason> reasons, long eventCount, int ackCount, int promotionCount) {}
+      Verdict verdict,
+      List<Reason> reasons,
+      List<Verdict> roundVerdicts,
+      long eventCount,
+      int ackCount,
+      int promotionCount) {}
 
   private final long seed;
+  private final boolean severalRounds;
   private final TrialMutation mutation;
   private final Simulator simulator;
   private final Scenario scenario;
@@ -64,11 +71,12 @@ final class TrialSimulation {
   private final Map<String, SimulatedWorker> workers = new HashMap<>();
   private TrialResult result;
 
-  private TrialSimulation(long seed, TrialMutation mutation) {
+  private TrialSimulation(long seed, boolean severalRounds, TrialMutation mutation) {
     this.seed = seed;
+    this.severalRounds = severalRounds;
     this.mutation = mutation;
     simulator = new Simulator(seed);
-    scenario = new ScenarioGenerator(simulator).drawScenario();
+    scenario = new ScenarioGenerator(simulator).drawScenario(severalRounds);
     TrialSettings settings = scenario.settings();
     int maxLatencyMillis = simulator.drawElement(List.of(1, 5, 30));
     cluster =
@@ -98,8 +106,8 @@ final class TrialSimulation {
   }
 
   /** A failure's message names the seed, the violated invariant and the scenario. */
-  static Summary runSeed(long seed, TrialMutation mutation) {
-    TrialSimulation simulation = new TrialSimulation(seed, mutation);
+  static Summary runSeed(long seed, boolean severalRounds, TrialMutation mutation) {
+    TrialSimulation simulation = new TrialSimulation(seed, severalRounds, mutation);
     try {
       return simulation.runTrial();
     } catch (IOException | RuntimeException | AssertionError e) {
@@ -119,21 +127,23 @@ final class TrialSimulation {
   private Summary runTrial() throws IOException {
     startProcesses();
     runUntil(() -> recording.getCommitted() != null);
-    result = Reconciler.reconcile(mutation.alterRecording(recording.getCommitted()));
+    Recording committed = mutation.alterRecording(recording.getCommitted());
+    result = Reconciler.reconcile(committed);
     runUntilUnchanged();
-    Verdict verdict = mutation.alterVerdict(result);
+
     new TrialChecker(scenario, truth, cluster.listPrimaries(), this::replayTrial)
-        .checkResult(verdict, result.lossBounds());
+        .checkResult(result, committed, mutation::alterVerdict);
     return new Summary(
-        verdict,
+        result.verdict(),
         result.reasons(),
+        result.rounds().stream().map(TrialResult.Round::verdict).toList(),
         simulator.getEventCount(),
         truth.getAcks().size(),
         truth.listPromotions().size() - 1);
   }
 
   private GroundTruth replayTrial(long cutNanos, long untilNanos) throws IOException {
-    TrialSimulation replay = new TrialSimulation(seed, mutation);
+    TrialSimulation replay = new TrialSimulation(seed, severalRounds, mutation);
     replay.simulator.scheduleTask(cutNanos, replay::isolateController);
     replay.startProcesses();
     replay.runUntil(() -> replay.simulator.getNowNanos() >= untilNanos);

@@ -1,0 +1,85 @@
+package org.lossmeter.simulation.trial;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.lossmeter.result.TrialResult;
+import org.lossmeter.result.Verdict;
+import org.lossmeter.settings.TrialSettings;
+
+/** Checks one round's result against what happened between the previous round's end and its own. */
+record RoundChecker(
+    TrialSettings settings,
+    GroundTruth truth,
+    GroundTruth.RoundEnd previous,
+    GroundTruth.RoundEnd end) {
+  private static final long LOAD_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** Below the verdict's 90%, because its markers only approximate the window's two instants. */
+  private static final double MIN_ACKNOWLEDGED_SHARE = 0.85;
+
+  void checkRound(TrialResult.Round round, Verdict verdict) {
+    long missingCount =
+        countAcks(
+            ack ->
+                ack.sendNanos() > previous.nanos()
+                    && end.missingWriteIds().contains(ack.writeId()));
+    TrialInvariant.ROUND_COUNTS_ITS_LOSS.check(
+        missingCount <= round.lossBounds().upper(),
+        "round " + round.number() + " lost " + missingCount + " acks");
+    if (verdict == Verdict.ZERO_LOSS) {
+      Optional<Long> faultNanos =
+          truth.getDisruptionNanos().stream().filter(this::isInRound).findFirst();
+      TrialInvariant.ZERO_LOSS_NEEDS_LOAD.check(faultNanos.isPresent(), "no step reached a target");
+      checkLoad(faultNanos.orElseThrow());
+      checkEveryPrimary();
+      checkFailover(faultNanos.orElseThrow());
+    }
+  }
+
+  private void checkLoad(long faultNanos) {
+    long startNanos = Math.max(truth.findSteadyNanos(faultNanos), faultNanos - LOAD_WINDOW_NANOS);
+    double scheduledCount = settings.load().computeSlotsThrough(faultNanos - startNanos);
+    long ackCount =
+        countAcks(ack -> ack.sendNanos() >= startNanos && ack.sendNanos() <= faultNanos);
+    TrialInvariant.ZERO_LOSS_NEEDS_LOAD.check(
+        ackCount >= MIN_ACKNOWLEDGED_SHARE * scheduledCount,
+        ackCount + " acks for " + Math.round(scheduledCount) + " scheduled writes");
+  }
+
+  private void checkFailover(long faultNanos) {
+    TrialInvariant.ZERO_LOSS_NEEDS_FAILOVER.check(
+        end.primaries().size() == 1, end.primaries() + " remain");
+    GroundTruth.Promotion last = end.primaries().get(0);
+    TrialInvariant.ZERO_LOSS_NEEDS_FAILOVER.check(
+        !settings.fault().requiresFailover()
+            || truth.listElections().stream()
+                .anyMatch(
+                    promotion ->
+                        isInRound(promotion.startNanos())
+                            && !promotion.node().equals(previous.primaries().get(0).node())),
+        "the first primary was never replaced");
+    TrialInvariant.ZERO_LOSS_NEEDS_FAILOVER.check(
+        countAcks(ack -> ack.primary().equals(last) && ack.sendNanos() > faultNanos) > 0,
+        last + " acknowledged no write after the fault");
+  }
+
+  private void checkEveryPrimary() {
+    for (GroundTruth.Promotion promotion : truth.listElections()) {
+      if (isInRound(promotion.startNanos())) {
+        List<Integer> missingIds = truth.listMissingIds(promotion, previous.nanos());
+        TrialInvariant.ZERO_LOSS_HOLDS_ON_EVERY_PRIMARY.check(
+            missingIds.isEmpty(), promotion + " lacked " + missingIds.size() + " acks");
+      }
+    }
+  }
+
+  private boolean isInRound(long nanos) {
+    return nanos > previous.nanos() && nanos <= end.nanos();
+  }
+
+  private long countAcks(Predicate<GroundTruth.Ack> condition) {
+    return truth.getAcks().stream().filter(condition).count();
+  }
+}
