@@ -1,16 +1,15 @@
 # How often each preset exposes plain async, and whether safe semi-sync survives 300 rounds of it.
 # The load is light and the timeouts are short, so that a round takes about half its default time.
 seed: 1
+repeats: 12
 faults: all
 settings:
-  load: {clients: 20, rate: 2_000, duration: 10s, timeout: 2s}
-  failover: {detection_timeout: 1s, deadline: 15s}
-  fault.count: 25
+  load: {clients: 20, rate: 2_000, duration: 5s, timeout: 2s}
+  failover: {detection_timeout: 1500ms, deadline: 15s}
 
 profiles:
   semi-sync:
-    repeats: 13
+    settings: {fault.count: 26}
   async:
     expect: loss
-    repeats: 2
-    settings: {replication.mode: async}
+    settings: {fault.count: 5, replication.mode: async}

@@ -226,6 +226,26 @@ class LinkProxyTest {
   }
 
   @Test
+  void stallCountsTheBytesThatWereAlreadyInFlight() throws IOException {
+    links
+        .addRule(
+            new LinkRule(
+                "latency",
+                Set.of(TARGET),
+                Set.of(DIALER),
+                LinkRule.Kind.DELAY,
+                Duration.ofHours(1)))
+        .join();
+    sendText(sockets.get(TARGET), "probe");
+    await().until(() -> links.getAffectedCount("latency").join() == 5);
+
+    links.addRule(createRule(LinkRule.Kind.STALL, TARGET, DIALER)).join();
+
+    assertThat(links.getAffectedCount("fault").join()).isEqualTo(5);
+    assertThat(links.getAffectedCount("latency").join()).isEqualTo(5);
+  }
+
+  @Test
   void stallDefersNewConnection() throws IOException {
     links.addRule(createRule(LinkRule.Kind.STALL, TARGET, DIALER)).join();
     try (Socket client = connectTo(proxy.getPort())) {

@@ -5,6 +5,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.util.ReferenceCountUtil;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -71,6 +72,15 @@ abstract class LinkQueue {
 
   /** Applies {@code newImpairment}, also to the bytes that are already queued. */
   final void setImpairment(Impairment newImpairment) {
+    long queuedByteCount =
+        segments.stream()
+            .map(Segment::bytes)
+            .filter(Objects::nonNull)
+            .mapToLong(ByteBuf::readableBytes)
+            .sum();
+    newImpairment.counters().stream()
+        .filter(counter -> !impairment.counters().contains(counter))
+        .forEach(counter -> counter.addAndGet(queuedByteCount));
     impairment = newImpairment;
     cancelTimer();
     deliverDueSegments();

@@ -1,0 +1,12 @@
+# The eight further presets, under a light load and short timeouts.
+seed: 1
+faults: extended
+settings:
+  load: {clients: 20, rate: 2_000, duration: 5s, timeout: 2s}
+  failover: {detection_timeout: 1500ms, deadline: 15s}
+profiles:
+  semi-sync:
+    settings: {fault.count: 20}
+  async:
+    settings: {fault.count: 10, replication.mode: async}
+    expect: loss
