@@ -5,38 +5,93 @@
 WITH outcomes AS (
   SELECT * FROM read_csv('outcomes.csv', types = ['INTEGER', 'BIGINT', 'BIGINT', 'VARCHAR', 'VARCHAR'])
 ),
-ranges AS (
-  SELECT client_id, first_sequence, last_sequence, 0 AS in_state, 0 AS in_log FROM outcomes
+markers AS (
+  SELECT * FROM read_csv('markers.csv', types = ['INTEGER', 'VARCHAR', 'BIGINT', 'BIGINT'])
+),
+trial AS (
+  SELECT content, (content ->> '$.settings.load.clients')::INTEGER AS slots FROM read_text('trial.json')
+),
+clients AS (
+  SELECT client_id, client_id % (SELECT slots FROM trial) AS slot, max(last_sequence) AS last_sequence
+  FROM outcomes GROUP BY client_id
+),
+-- The reads under load. A trial with one round has none, and no reads.csv.
+reads AS (
+  SELECT entry ->> 'name' AS name, entry ->> 'since' AS since
+  FROM (SELECT unnest(json_extract(content, '$.observations.rounds[*].read')
+                   || json_extract(content, '$.observations.rounds[*].intermediate_reads[*]')) AS entry FROM trial)
+),
+read_rows AS (
+  SELECT string_split(unnest(string_split(content, chr(10))), ',') AS field FROM read_text('reads*.csv')
+),
+-- A cut is a client's last write before a read. A client whose successor has the marker had died by then.
+cuts AS (
+  SELECT name, c.client_id,
+         coalesce(max(m.before) FILTER (m.client_id = c.client_id), max(c.last_sequence)) AS cut
+  FROM reads JOIN markers m ON m.step = name
+  JOIN clients c ON c.slot = m.client_id % (SELECT slots FROM trial) AND c.client_id <= m.client_id
+  GROUP BY ALL
+),
+-- What each read is compared with, and what it returned. The final read has an empty name.
+ranges (name, source, client_id, first_sequence, last_sequence) AS (
+  SELECT '', 'compared', client_id, 1, last_sequence FROM clients
   UNION ALL
-  SELECT *, 1, 0 FROM read_csv('state.csv', types = ['INTEGER', 'BIGINT', 'BIGINT'])
+  SELECT '', 'state', * FROM read_csv('state.csv', types = ['INTEGER', 'BIGINT', 'BIGINT'])
   UNION ALL
-  SELECT *, 0, 1 FROM read_csv('log.csv', types = ['INTEGER', 'BIGINT', 'BIGINT'])
+  SELECT '', 'log', * FROM read_csv('log.csv', types = ['INTEGER', 'BIGINT', 'BIGINT'])
+  UNION ALL
+  SELECT r.name, 'compared', c.client_id, coalesce(previous.cut, 0) + 1, c.cut
+  FROM reads r JOIN cuts c ON c.name = r.name
+  LEFT JOIN cuts previous ON previous.name = r.since AND previous.client_id = c.client_id
+  UNION ALL
+  SELECT field[1], field[2], field[3]::INTEGER, field[4]::BIGINT, field[5]::BIGINT
+  FROM read_rows WHERE field[2] IN ('state', 'log')
+),
+read_segments AS (
+  SELECT name, client_id, boundary,
+         lead(boundary) OVER ascending AS next_boundary,
+         sum(sum(if(source = 'compared', delta, 0))) OVER ascending > 0 AS is_compared,
+         sum(sum(if(source = 'state', delta, 0))) OVER ascending > 0 AS in_state,
+         sum(sum(if(source = 'log', delta, 0))) OVER ascending > 0 AS in_log
+  FROM (SELECT *, unnest([first_sequence, last_sequence + 1]) AS boundary, unnest([1, -1]) AS delta FROM ranges)
+  GROUP BY name, client_id, boundary
+  WINDOW ascending AS (PARTITION BY name, client_id ORDER BY boundary)
 ),
 boundaries AS (
-  SELECT client_id, first_sequence AS boundary, in_state, in_log FROM ranges
+  SELECT client_id, unnest([boundary, next_boundary]) AS boundary, unnest([1, -1]) AS delta, name, in_log
+  FROM read_segments WHERE is_compared AND NOT in_state
   UNION ALL
-  SELECT client_id, last_sequence + 1, -in_state, -in_log FROM ranges
+  SELECT client_id, unnest([first_sequence, last_sequence + 1]), 0, '', false FROM outcomes
 ),
--- The writes from one boundary to the next share their outcome and their presence.
+-- The writes from one boundary to the next share their outcome, and the reads that lack them.
 segments AS (
-  SELECT client_id,
-         boundary,
+  SELECT client_id, boundary,
          lead(boundary) OVER ascending - boundary AS writes,
-         sum(sum(in_state)) OVER ascending > 0 AS is_present,
-         sum(sum(in_log)) OVER ascending > 0 AS is_logged
+         sum(sum(delta)) OVER ascending > 0 AS ever_absent,
+         sum(sum(if(in_log, 0, delta))) OVER ascending > 0 AS ever_missing,
+         sum(sum(if(name = '', delta, 0))) OVER ascending > 0 AS finally_absent,
+         sum(sum(if(name = '' AND NOT in_log, delta, 0))) OVER ascending > 0 AS finally_missing
   FROM boundaries
   GROUP BY client_id, boundary
   WINDOW ascending AS (PARTITION BY client_id ORDER BY boundary)
+),
+-- A write that may have been acknowledged must be in every read. The final read decides the others.
+classes AS (
+  SELECT outcome, writes,
+         outcome IN ('acknowledged', 'uncovered') AS is_promised,
+         if(is_promised, ever_absent, finally_absent) AS is_absent,
+         if(is_promised, ever_missing, finally_missing) AS is_missing
+  FROM segments s
+  ASOF JOIN outcomes o ON s.client_id = o.client_id AND s.boundary >= o.first_sequence
+  WHERE s.boundary <= o.last_sequence
 )
 SELECT outcome,
        sum(writes) AS issued,
-       sum(if(is_present, writes, 0)) AS present,
+       sum(if(is_absent, 0, writes)) AS present,
        issued - present AS absent,
-       sum(if(is_logged AND NOT is_present, writes, 0)) AS log_only,
+       sum(if(is_absent AND NOT is_missing, writes, 0)) AS log_only,
        if(outcome = 'acknowledged', absent - log_only, 0) AS lost,
-       if(outcome IN ('acknowledged', 'uncovered'), absent, 0) AS upper_bound
-FROM segments s
-ASOF JOIN outcomes o ON s.client_id = o.client_id AND s.boundary >= o.first_sequence
-WHERE s.boundary <= o.last_sequence
+       sum(if(is_absent AND is_promised, writes, 0)) AS upper_bound
+FROM classes
 GROUP BY outcome
 ORDER BY outcome;

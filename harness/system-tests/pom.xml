@@ -14,6 +14,12 @@
   <dependencies>
     <dependency>
       <groupId>org.lossmeter</groupId>
+      <artifactId>lossmeter-rules</artifactId>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.lossmeter</groupId>
       <artifactId>lossmeter-cli</artifactId>
       <scope>test</scope>
     </dependency>

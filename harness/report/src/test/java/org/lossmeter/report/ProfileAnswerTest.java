@@ -84,6 +84,15 @@ class ProfileAnswerTest {
   }
 
   @Test
+  void withholdsYesWhileServerSettingIsUnknown() throws IOException {
+    campaign.setServer("1.0", "unknown");
+    campaign.addAttempts(CLEAN);
+    assertThat(buildReport().result().profiles())
+        .extracting(ProfileAnswer::answer)
+        .containsExactly(Answer.NOT_YET);
+  }
+
+  @Test
   void withholdsYesWhileControlLostNothing() throws IOException {
     campaign.addAttempts(CLEAN).planTrial("control", Expectation.LOSS).addAttempts(CLEAN);
 

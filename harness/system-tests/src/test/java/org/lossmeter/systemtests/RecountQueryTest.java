@@ -29,6 +29,7 @@ import org.lossmeter.recording.SealEvidence;
 import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.report.TrialAnalyzer;
 import org.lossmeter.result.Counts;
+import org.lossmeter.rules.trial.RoundsModel;
 import org.lossmeter.rules.trial.VerdictRules;
 
 /** Runs the documented DuckDB query, which shares no code with the reconciler. */
@@ -84,6 +85,17 @@ class RecountQueryTest {
     RecordingWriter.commit(directory, RecordingWriter.writeFiles(recording, directory));
 
     assertQueryAgrees(directory);
+  }
+
+  @Test
+  void agreesWithReconcilerOnRandomRounds() throws Exception {
+    for (int seed = 0; seed < 12; seed++) {
+      Path recordingDirectory = directory.resolve("seed-" + seed);
+      RecordingWriter.commit(
+          recordingDirectory,
+          RecordingWriter.writeFiles(new RoundsModel(seed).recording, recordingDirectory));
+      assertQueryAgrees(recordingDirectory);
+    }
   }
 
   private static RowScan generateScan(Random random) {

@@ -1,0 +1,135 @@
+package org.lossmeter.rules.campaign;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.common.Json;
+import org.lossmeter.recording.Invalidity;
+import org.lossmeter.recording.LossBounds;
+import org.lossmeter.recording.Outcome;
+import org.lossmeter.recording.ReadRows;
+import org.lossmeter.recording.Reason;
+import org.lossmeter.result.Answer;
+import org.lossmeter.result.AttemptSummary;
+import org.lossmeter.result.CampaignRow;
+import org.lossmeter.result.Expectation;
+import org.lossmeter.result.ProfileSummary;
+import org.lossmeter.result.TrialResult;
+import org.lossmeter.result.TrialSummary;
+import org.lossmeter.result.Verdict;
+import org.lossmeter.rules.trial.Reconciler;
+import org.lossmeter.rules.trial.RoundsBuilder;
+
+/** How a campaign counts the rounds of its attempts. */
+class RoundCampaignTest {
+  private static final int ROUND_COUNT = 120;
+
+  private final List<TrialSummary> trials = new ArrayList<>();
+
+  @Test
+  void inconclusiveRoundsAreNoEvidenceAndDoNotPreventYes() {
+    IntStream.range(0, 3).forEach(index -> addTrial(runRounds(2).reconcile()));
+    CampaignRow row = assertCampaign(Verdict.ZERO_LOSS, Answer.YES);
+    assertThat(row.totals().failovers()).isEqualTo(354);
+    assertThat(row.totals().inconclusiveRounds()).isEqualTo(6);
+    assertThat(row.lossProbabilityBound()).isEqualTo(ConfidenceBound.computeUpperBound(0, 354));
+    assertThat(row.trialLossProbabilityBound()).isEqualTo(ConfidenceBound.computeUpperBound(0, 3));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"12,ZERO_LOSS", "13,INCONCLUSIVE"})
+  void trialNeedsNinetyPercentOfItsRounds(int missedCount, Verdict expected) {
+    addTrial(runRounds(missedCount).reconcile());
+    assertCampaign(expected, Answer.NOT_YET);
+  }
+
+  @Test
+  void rerunKeepsTheRoundsBeforeAnEarlyEnd() {
+    addTrial(
+        new RoundsBuilder(ROUND_COUNT, 1).addCleanRounds(30).reconcile(), runRounds(0).reconcile());
+    assertThat(assertCampaign(Verdict.ZERO_LOSS, Answer.NOT_YET).totals().failovers())
+        .isEqualTo(150);
+  }
+
+  @Test
+  void roundWithUpperBoundAboveZeroCountsAsLossInTheBound() {
+    RoundsBuilder builder = runRounds(0);
+    addTrial(builder.reconcile(builder.sendWrites(1, Outcome.UNCOVERED)), runRounds(0).reconcile());
+    assertThat(assertCampaign(Verdict.INCONCLUSIVE, Answer.NOT_YET).lossProbabilityBound())
+        .isEqualTo(ConfidenceBound.computeUpperBound(1, 240));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void lossBeforeLedgerFailureSurvivesRerun(boolean recorded) {
+    RoundsBuilder builder = new RoundsBuilder(ROUND_COUNT, 1);
+    builder.invalidity = new Invalidity(Reason.LEDGER_MAJORITY_LOST, "");
+    if (recorded) {
+      builder.finishRound(builder.createRows(builder.injectFault()), false);
+    } else {
+      builder.invalidity = builder.invalidity.withRoundLoss(new LossBounds(10, 10));
+    }
+    addTrial(Reconciler.reconcile(builder.build(ReadRows.empty())), runRounds(0).reconcile());
+    assertThat(assertCampaign(Verdict.INCONCLUSIVE, Answer.NO).lossBounds())
+        .isEqualTo(new LossBounds(10, 10));
+  }
+
+  @Test
+  void cleanRoundsOfInvalidAttemptAreNoEvidence() {
+    RoundsBuilder builder = runRounds(0);
+    builder.invalidity = new Invalidity(Reason.LEDGER_MAJORITY_LOST, "");
+    addTrial(Reconciler.reconcile(builder.build(ReadRows.empty())), runRounds(0).reconcile());
+    assertThat(assertCampaign(Verdict.ZERO_LOSS, Answer.NOT_YET).totals().failovers())
+        .isEqualTo(ROUND_COUNT);
+  }
+
+  private static RoundsBuilder runRounds(int missedCount) {
+    RoundsBuilder builder =
+        new RoundsBuilder(ROUND_COUNT, 1).addCleanRounds(ROUND_COUNT - missedCount);
+    builder.effectCount = 0;
+    return builder.addCleanRounds(missedCount);
+  }
+
+  private void addTrial(TrialResult... results) {
+    List<AttemptSummary> attempts =
+        Stream.of(results)
+            .map(
+                result -> {
+                  ObjectNode summary = Json.getMapper().valueToTree(result);
+                  summary
+                      .retain("verdict", "reasons", "reason_details", "counts", "loss_bounds")
+                      .put("build_version", "test")
+                      .put("settings_digest", "digest")
+                      .putPOJO("evidence", AttemptRules.assessAttempt(result, null));
+                  return Json.fromBytes(Json.toBytes(summary), AttemptSummary.class);
+                })
+            .toList();
+    trials.add(
+        new TrialSummary(
+            "night",
+            "trial-" + trials.size(),
+            "safe",
+            "kill-9",
+            Expectation.ZERO_LOSS,
+            "digest",
+            "test",
+            attempts));
+  }
+
+  private CampaignRow assertCampaign(Verdict verdict, Answer answer) {
+    List<ProfileSummary> profiles = Pooling.groupProfiles(trials, Function.identity());
+    assertThat(profiles).hasSize(1);
+    assertThat(CampaignRules.decideVerdict(profiles)).isEqualTo(verdict);
+    assertThat(new AnswerRules(profiles, 0.01).decideAnswer(profiles.get(0))).isEqualTo(answer);
+    return profiles.get(0).rows().get(0);
+  }
+}

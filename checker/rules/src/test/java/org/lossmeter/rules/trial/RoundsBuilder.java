@@ -1,0 +1,247 @@
+package org.lossmeter.rules.trial;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.lossmeter.common.Json;
+import org.lossmeter.recording.IdentitySet;
+import org.lossmeter.recording.Invalidity;
+import org.lossmeter.recording.Marker;
+import org.lossmeter.recording.Outcome;
+import org.lossmeter.recording.Outcomes;
+import org.lossmeter.recording.ReadRows;
+import org.lossmeter.recording.Recording;
+import org.lossmeter.recording.RowScan;
+import org.lossmeter.recording.SealEvidence;
+import org.lossmeter.recording.TrialRecord;
+import org.lossmeter.recording.observation.LoadObservation;
+import org.lossmeter.recording.observation.NodeRole;
+import org.lossmeter.recording.observation.Observations;
+import org.lossmeter.recording.observation.ReadObservation;
+import org.lossmeter.recording.observation.RoleObservation;
+import org.lossmeter.recording.observation.RoundObservation;
+import org.lossmeter.recording.observation.ServerObservation;
+import org.lossmeter.recording.observation.StepEffect;
+import org.lossmeter.recording.observation.StepObservation;
+import org.lossmeter.recording.observation.UnplannedFault;
+import org.lossmeter.result.TrialResult;
+
+/** Builds a recording event by event. Each round has complete evidence unless a test removes it. */
+public final class RoundsBuilder {
+  private static final List<String> NODES = List.of("database-1", "database-2", "database-3");
+
+  public final Outcomes outcomes = new Outcomes();
+  public final List<Marker> markers = new ArrayList<>();
+  public final List<UnplannedFault> unplannedFaults = new ArrayList<>();
+  public final Map<String, ReadRows> reads = new HashMap<>();
+  public long effectCount = 1;
+  public String earlyEnd;
+  public Invalidity invalidity;
+
+  private final int plannedCount;
+  private final int[] clientIds;
+  private final List<RoleObservation> roles = new ArrayList<>();
+  private final List<RoundObservation> rounds = new ArrayList<>();
+  private final List<ReadObservation> intermediateReads = new ArrayList<>();
+  private final Map<String, Long> acksByNode = new HashMap<>();
+  private int primaryIndex;
+  private long term;
+  private long millis;
+  private long sentCount;
+  private String previousRead;
+  private StepObservation step;
+  private LoadObservation windowStart;
+  private LoadObservation faultStart;
+  private LoadObservation promotion;
+
+  public RoundsBuilder(int plannedCount, int clientCount) {
+    this.plannedCount = plannedCount;
+    clientIds = IntStream.rangeClosed(1, clientCount).toArray();
+    promoteNode(0);
+  }
+
+  public IdentitySet sendWrites(int count, Outcome outcome) {
+    IdentitySet writes = new IdentitySet();
+    IntStream.range(0, clientIds.length)
+        .forEach(slot -> writes.addRanges(sendWrites(slot, count, outcome)));
+    return writes;
+  }
+
+  public IdentitySet sendWrites(int slot, int count, Outcome outcome) {
+    long first = findLastSequence(clientIds[slot]) + 1;
+    outcomes.add(clientIds[slot], first, first + count - 1, outcome, getPrimary());
+    sentCount += count;
+    if (outcome == Outcome.ACKNOWLEDGED) {
+      acksByNode.merge(getPrimary(), (long) count, Long::sum);
+    }
+    IdentitySet writes = new IdentitySet();
+    writes.add(clientIds[slot], first, first + count - 1);
+    return writes;
+  }
+
+  public void replaceClient(int slot) {
+    clientIds[slot] += clientIds.length;
+  }
+
+  /** Each client gets 10 acks before the fault, and 10 from the next node. Returns the former. */
+  public IdentitySet injectFault() {
+    windowStart = markStep(Marker.qualifyStep(rounds.size() + 1, Marker.WINDOW_STEP));
+    IdentitySet window = sendWrites(10, Outcome.ACKNOWLEDGED);
+    faultStart = markStep(Marker.qualifyStep(rounds.size() + 1, Marker.REFERENCE_STEP));
+    step =
+        new StepObservation(
+            Marker.REFERENCE_STEP,
+            "signal",
+            List.of(getPrimary()),
+            List.of(),
+            millis,
+            millis,
+            StepObservation.Status.APPLIED,
+            "",
+            List.of(StepEffect.ofProcess(getPrimary(), effectCount)));
+    promoteNode(1);
+    sendWrites(10, Outcome.ACKNOWLEDGED);
+    return window;
+  }
+
+  /** Promotes the node at {@code offset} from the primary; -1 is its predecessor. */
+  public void promoteNode(int offset) {
+    primaryIndex = Math.floorMod(primaryIndex + offset, NODES.size());
+    term++;
+    millis += 1_000;
+    NODES.forEach(
+        node ->
+            roles.add(new RoleObservation(millis, node, NodeRole.REPLICA, term, "1", null, false)));
+    roles.add(new RoleObservation(millis, getPrimary(), NodeRole.PRIMARY, term, "1", null, false));
+    promotion = observeLoad();
+  }
+
+  /** Returns the rows of a primary that has every write so far, except {@code absent}. */
+  public ReadRows createRows(IdentitySet... absent) {
+    RowScan scan = RowScan.of(outcomes.getIssued().subtract(IdentitySet.unionAll(List.of(absent))));
+    return new ReadRows(scan, scan);
+  }
+
+  public void readIntermediatePrimary(ReadRows rows, boolean complete) {
+    intermediateReads.add(recordRead(rows, complete));
+  }
+
+  public void finishRound(ReadRows rows, boolean complete) {
+    ReadObservation read = recordRead(rows, complete);
+    previousRead = read.name();
+    addRound(read);
+  }
+
+  public RoundsBuilder addCleanRounds(int count) {
+    for (int index = 0; index < count; index++) {
+      injectFault();
+      finishRound(createRows(), false);
+    }
+    return this;
+  }
+
+  /** The final read also serves a round that is not finished. */
+  public Recording build(ReadRows finalRows) {
+    if (step != null) {
+      addRound(new ReadObservation(getPrimary(), millis + 1_000, millis + 2_000));
+    }
+    JsonNode settings =
+        Json.getMapper()
+            .valueToTree(
+                Map.of(
+                    "failover",
+                    Map.of("settle_time", "1s"),
+                    "fault",
+                    Map.of("count", plannedCount),
+                    "load",
+                    Map.of("clients", clientIds.length)));
+    List<ServerObservation> servers =
+        NODES.stream().map(node -> new ServerObservation(node, "1.0", new TreeMap<>())).toList();
+    Observations observed =
+        new Observations(
+            roles,
+            rounds,
+            List.of(),
+            unplannedFaults,
+            servers,
+            servers,
+            false,
+            observeLoad(),
+            earlyEnd);
+    TrialRecord trial =
+        new TrialRecord(
+            TrialRecord.FORMAT_VERSION,
+            "test",
+            "a1",
+            Map.of(),
+            "kill-9",
+            1,
+            settings,
+            Map.of(),
+            invalidity,
+            new SealEvidence(1, List.of(), 2_000, 40),
+            null,
+            null,
+            null,
+            true,
+            null,
+            observed);
+    return new Recording(
+        trial, List.of(), outcomes, markers, finalRows.state(), finalRows.log(), reads);
+  }
+
+  public TrialResult reconcile(IdentitySet... finallyAbsent) {
+    return Reconciler.reconcile(build(createRows(finallyAbsent)));
+  }
+
+  private ReadObservation recordRead(ReadRows rows, boolean complete) {
+    String name = Marker.formatReadName(rounds.size() + 1, intermediateReads.size());
+    markStep(name);
+    reads.put(name, rows);
+    millis += 100;
+    return new ReadObservation(
+        getPrimary(), millis - 100, millis, name, complete ? null : previousRead);
+  }
+
+  private void addRound(ReadObservation read) {
+    rounds.add(
+        new RoundObservation(
+            List.of(step),
+            true,
+            step.endMillis(),
+            windowStart,
+            faultStart,
+            promotion,
+            observeLoad(),
+            read,
+            intermediateReads,
+            null));
+    intermediateReads.clear();
+    step = null;
+  }
+
+  private LoadObservation markStep(String name) {
+    for (int clientId : clientIds) {
+      markers.add(
+          new Marker(clientId, name, findLastSequence(clientId), findLastSequence(clientId)));
+    }
+    millis += 1_000;
+    return observeLoad();
+  }
+
+  private long findLastSequence(int clientId) {
+    return outcomes.getIssued().getRanges(clientId).getCardinality();
+  }
+
+  private LoadObservation observeLoad() {
+    return new LoadObservation(millis, sentCount, sentCount, 0, 0, 0, acksByNode);
+  }
+
+  private String getPrimary() {
+    return NODES.get(primaryIndex);
+  }
+}

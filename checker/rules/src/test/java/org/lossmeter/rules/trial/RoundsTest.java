@@ -1,0 +1,144 @@
+package org.lossmeter.rules.trial;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+import static org.lossmeter.result.Verdict.INCONCLUSIVE;
+import static org.lossmeter.result.Verdict.LOSS;
+import static org.lossmeter.result.Verdict.ZERO_LOSS;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.recording.IdentitySet;
+import org.lossmeter.recording.Marker;
+import org.lossmeter.recording.Outcome;
+import org.lossmeter.recording.ReadRows;
+import org.lossmeter.recording.Reason;
+import org.lossmeter.recording.observation.UnplannedFault;
+import org.lossmeter.result.Anomaly;
+import org.lossmeter.result.LossWindow;
+import org.lossmeter.result.TrialResult;
+import org.lossmeter.result.Verdict;
+
+/** Each test alters the second of three rounds. */
+class RoundsTest {
+  private static final String SECOND_READ = Marker.formatReadName(2, 0);
+
+  private final RoundsBuilder builder = new RoundsBuilder(3, 2).addCleanRounds(1);
+
+  @Test
+  void writeThatRejoinBringsBackStaysLostWithWindowOfItsRound() {
+    builder.finishRound(builder.createRows(builder.injectFault()), false);
+    TrialResult result = assertVerdicts(ZERO_LOSS, LOSS, ZERO_LOSS);
+    assertThat(result.anomalies())
+        .extracting(Anomaly::kind, Anomaly::count)
+        .containsExactly(tuple(Anomaly.Kind.REAPPEARED, 20L));
+    assertThat(result.rounds().get(1).lostByNode()).isEqualTo(Map.of("database-2", 20L));
+    assertThat(result.lossWindows())
+        .hasSize(2)
+        .allSatisfy(
+            window -> {
+              assertThat(window.round()).isEqualTo(2);
+              assertThat(window.ranges())
+                  .containsExactly(new LossWindow.LostRange(21, 30, -9L, 0L));
+            });
+  }
+
+  @Test
+  void oldWriteThatFinalReadLacksLeavesNoLaterRoundClean() {
+    IdentitySet old = builder.sendWrites(1, Outcome.ACKNOWLEDGED);
+    builder.addCleanRounds(1).injectFault();
+    assertThat(builder.reconcile(old).rounds())
+        .extracting(TrialResult.Round::verdict)
+        .containsExactly(ZERO_LOSS, LOSS, INCONCLUSIVE);
+  }
+
+  @Test
+  void rowAfterTheCutIsNoEvidenceForOrAgainstItsWrite() {
+    builder.addCleanRounds(1);
+    IdentitySet inFlight = builder.sendWrites(1, Outcome.UNANSWERED);
+    builder.reads.put(SECOND_READ, builder.createRows());
+    builder.injectFault();
+    assertThat(builder.reconcile(inFlight).verdict()).isEqualTo(ZERO_LOSS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void failbackNeedsReadOfTheSuccessor(boolean read) {
+    builder.injectFault();
+    if (read) {
+      builder.readIntermediatePrimary(builder.createRows(), false);
+    }
+    builder.promoteNode(-1);
+    builder.sendWrites(1, Outcome.ACKNOWLEDGED);
+    builder.finishRound(builder.createRows(), false);
+    assertThat(assertVerdicts(ZERO_LOSS, read ? ZERO_LOSS : INCONCLUSIVE, ZERO_LOSS).reasons())
+        .isEqualTo(read ? List.of() : List.of(Reason.UNREAD_PRIMARY));
+  }
+
+  @Test
+  void cutWithoutEveryClientGivesNeitherLossNorCleanRound() {
+    builder.addCleanRounds(1);
+    builder.markers.removeIf(marker -> marker.clientId() == 2 && marker.step().equals(SECOND_READ));
+    builder.reads.put(SECOND_READ, ReadRows.empty());
+    assertThat(assertVerdicts(ZERO_LOSS, INCONCLUSIVE, ZERO_LOSS).reasons())
+        .contains(Reason.UNREAD_PRIMARY);
+  }
+
+  @Test
+  void readWithoutRecordedRowsGivesNeitherLossNorCleanRound() {
+    builder.addCleanRounds(1).reads.remove(SECOND_READ);
+    assertThat(assertVerdicts(ZERO_LOSS, INCONCLUSIVE, ZERO_LOSS).reasons())
+        .containsExactly(Reason.UNREAD_PRIMARY);
+  }
+
+  @Test
+  void promotionBetweenRoundsIsUnplanned() {
+    builder.promoteNode(1);
+    builder.addCleanRounds(1);
+    assertThat(assertVerdicts(ZERO_LOSS, INCONCLUSIVE, ZERO_LOSS).reasonDetails())
+        .containsExactly(
+            "in 1 of 3 rounds, first in round 2: database-3 was promoted before the fault");
+  }
+
+  @Test
+  void unplannedFaultWithoutRoundAffectsEveryRound() {
+    builder
+        .addCleanRounds(1)
+        .unplannedFaults
+        .add(new UnplannedFault(UnplannedFault.Kind.EXITED, "database-1", ""));
+    assertVerdicts(INCONCLUSIVE, INCONCLUSIVE, INCONCLUSIVE);
+  }
+
+  @Test
+  void earlyEndKeepsFinishedRoundsButIsNoZeroLoss() {
+    builder.earlyEnd = "the restore failed";
+    TrialResult result = builder.reconcile();
+    assertThat(result.verdict()).isEqualTo(INCONCLUSIVE);
+    assertThat(result.reasonDetails()).containsExactly("1 of 3 rounds ran: the restore failed");
+    assertThat(result.rounds()).extracting(TrialResult.Round::verdict).containsExactly(ZERO_LOSS);
+  }
+
+  @Test
+  void listsOnlyTheLargestWindowsOfManyRounds() {
+    RoundsBuilder wide = new RoundsBuilder(2, TrialResult.MAX_LISTED_WINDOWS);
+    IdentitySet small = wide.sendWrites(1, Outcome.ACKNOWLEDGED);
+    wide.injectFault();
+    wide.finishRound(wide.createRows(small), false);
+    TrialResult result = wide.reconcile(small, wide.injectFault());
+    assertThat(result.lossWindows()).hasSize(10_000).allMatch(window -> window.round() == 2);
+    assertThat(result.omittedLossWindows())
+        .isEqualTo(new LossWindow.OmittedWindows(10_000, 10_000));
+  }
+
+  /** Adds a clean last round. */
+  private TrialResult assertVerdicts(Verdict... expected) {
+    builder.injectFault();
+    TrialResult result = builder.reconcile();
+    assertThat(result.rounds()).extracting(TrialResult.Round::verdict).containsExactly(expected);
+    assertThat(result.verdict()).isEqualTo(expected[1]);
+    return result;
+  }
+}
