@@ -1,13 +1,15 @@
 package org.lossmeter.recording;
 
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
-import java.util.NavigableMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.BinaryOperator;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class IdentitySet {
   /** Holds no empty value, so that equal sets have equal maps. */
-  private final NavigableMap<Integer, RangeSet> rangesByClient = new TreeMap<>();
+  private final Map<Integer, RangeSet> rangesByClient = new HashMap<>();
 
   public void add(int clientId, long first, long last) {
     RangeSet ranges = getRanges(clientId);
@@ -50,7 +52,7 @@ public final class IdentitySet {
 
   /** Returns the IDs of the clients that have a member, in ascending order. */
   public int[] getClientIds() {
-    return rangesByClient.keySet().stream().mapToInt(Integer::intValue).toArray();
+    return rangesByClient.keySet().stream().mapToInt(Integer::intValue).sorted().toArray();
   }
 
   public long getCardinality() {
@@ -79,7 +81,7 @@ public final class IdentitySet {
 
   /** Replaces {@link Stream#flatMap}, whose iterator would buffer all ranges of a client. */
   private final class RangeCursor {
-    private final Iterator<Integer> clientIds = rangesByClient.keySet().iterator();
+    private final Iterator<Integer> clientIds = Arrays.stream(getClientIds()).iterator();
     private Iterator<RangeSet.Range> ranges = Collections.emptyIterator();
     private int clientId;
 
@@ -108,7 +110,7 @@ public final class IdentitySet {
   }
 
   public IdentitySet union(IdentitySet other) {
-    Set<Integer> clientIds = new TreeSet<>(rangesByClient.keySet());
+    Set<Integer> clientIds = new HashSet<>(rangesByClient.keySet());
     clientIds.addAll(other.rangesByClient.keySet());
     return combineWith(other, clientIds, RangeSet::union);
   }
@@ -180,6 +182,6 @@ public final class IdentitySet {
 
   @Override
   public String toString() {
-    return rangesByClient.toString();
+    return new TreeMap<>(rangesByClient).toString();
   }
 }

@@ -10,6 +10,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +73,17 @@ public final class Outcomes {
   /** Returns every write that has an outcome. Callers must not modify the set. */
   public IdentitySet getIssued() {
     return issued;
+  }
+
+  /** Returns the writes that {@code node} acknowledged. Callers must not modify the set. */
+  public IdentitySet getAcks(String node) {
+    return groups.getOrDefault(new Group(Outcome.ACKNOWLEDGED, node), new IdentitySet());
+  }
+
+  /** Returns the size of {@code writes} for each client that issued any, in order of client ID. */
+  public LongStream countByClient(IdentitySet writes) {
+    return Arrays.stream(issued.getClientIds())
+        .mapToLong(clientId -> writes.getRanges(clientId).getCardinality());
   }
 
   /** Returns the writes with {@code outcome}, over all nodes. */

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.lossmeter.common.Event;
 
 /**
@@ -45,6 +46,15 @@ public record Recording(
       RowScan state,
       RowScan log) {
     this(trial, events, outcomes, markers, state, log, Map.of());
+  }
+
+  /** Returns the rows of the reads under load and of the final read. */
+  public List<ReadRows> listRows() {
+    return Stream.concat(reads.values().stream(), Stream.of(new ReadRows(state, log))).toList();
+  }
+
+  public IdentitySet unionRows(Function<ReadRows, IdentitySet> selector) {
+    return IdentitySet.unionAll(listRows().stream().map(selector).toList());
   }
 
   public Recording withReads(Map<String, ReadRows> newReads) {

@@ -3,7 +3,9 @@ package org.lossmeter.recording;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.Durations;
 import org.lossmeter.recording.observation.Observations;
 
 /**
@@ -50,6 +52,12 @@ public record TrialRecord(
   /** Format 1 holds no observations. */
   public boolean hasFormat1() {
     return formatVersion == FIRST_FORMAT_VERSION;
+  }
+
+  /** Returns the duration setting at the JSON pointer {@code path} in milliseconds, if recorded. */
+  public Optional<Long> findMillis(String path) {
+    return Optional.ofNullable(settings.at(path).textValue())
+        .map(text -> Durations.parse(text).toMillis());
   }
 
   public int countPlannedRounds() {

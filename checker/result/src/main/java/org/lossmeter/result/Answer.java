@@ -9,6 +9,12 @@ public enum Answer {
   NOT_YET,
   NO;
 
+  /** The loss probability bound that a yes requires unless the user chooses another. */
+  public static final double DEFAULT_TARGET = 0.01;
+
+  /** The lowest supported target, which takes 300,000 failovers without loss. */
+  public static final double MIN_TARGET = 1e-5;
+
   /** Returns the lowercase name used in files. */
   @JsonValue
   public String getLabel() {

@@ -21,6 +21,26 @@ public record ProfileSummary(
     List<CampaignRow> rows,
     List<Objection> objections) {
 
+  /** Takes the profile's name, variant, expectation and build from its {@code rows}. */
+  public static ProfileSummary of(
+      List<CampaignRow> rows,
+      @Nullable ServerSummary servers,
+      List<TrialSummary> trials,
+      CampaignTotals totals,
+      List<Objection> objections) {
+    CampaignRow row = rows.get(0);
+    return new ProfileSummary(
+        row.profile(),
+        row.variant(),
+        row.expectation(),
+        row.buildVersion(),
+        servers,
+        trials,
+        totals,
+        rows,
+        objections);
+  }
+
   public boolean isUnderTest() {
     return expectation == Expectation.ZERO_LOSS;
   }

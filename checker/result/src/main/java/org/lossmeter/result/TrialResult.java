@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Json;
@@ -155,7 +157,10 @@ public record TrialResult(
         List.of());
   }
 
-  /** Adds the listings of {@code lostByRound} to the decisions about a valid trial. */
+  /**
+   * Adds the listings of {@code lostByRound} to the decisions about a valid trial. {@code findAcks}
+   * maps a round number and a node to its acks.
+   */
   public static TrialResult createValid(
       Recording recording,
       Verdict verdict,
@@ -165,6 +170,7 @@ public record TrialResult(
       List<Round> rounds,
       List<Anomaly> anomalies,
       List<IdentitySet> lostByRound,
+      BiFunction<Integer, String, IdentitySet> findAcks,
       List<Counts> countsByClient) {
     int[] clientIds = recording.outcomes().getIssued().getClientIds();
     List<ClientCounts> clients =
@@ -176,7 +182,10 @@ public record TrialResult(
             .map(
                 round ->
                     round.withLostByNode(
-                        countLostByNode(recording, lostByRound.get(round.number() - 1))))
+                        countLostByNode(
+                            recording,
+                            lostByRound.get(round.number() - 1),
+                            node -> findAcks.apply(round.number(), node))))
             .toList();
     Map<String, Long> lostByNode = new TreeMap<>();
     completed.forEach(
@@ -204,14 +213,15 @@ public record TrialResult(
         clients);
   }
 
-  private static Map<String, Long> countLostByNode(Recording recording, IdentitySet lost) {
+  private static Map<String, Long> countLostByNode(
+      Recording recording, IdentitySet lost, Function<String, IdentitySet> findAcks) {
     Map<String, Long> lostByNode = new TreeMap<>();
     recording
         .outcomes()
         .getIdentitiesByNode(Outcome.ACKNOWLEDGED)
+        .keySet()
         .forEach(
-            (node, acknowledged) ->
-                lostByNode.put(node, lost.intersect(acknowledged).getCardinality()));
+            node -> lostByNode.put(node, lost.intersect(findAcks.apply(node)).getCardinality()));
     lostByNode.values().removeIf(count -> count == 0);
     return lostByNode;
   }

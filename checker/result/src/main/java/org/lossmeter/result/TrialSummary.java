@@ -1,10 +1,12 @@
 package org.lossmeter.result;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +87,22 @@ public record TrialSummary(
             .map(AttemptEvidence::seed)
             .toList();
     return seeds.size() - Set.copyOf(seeds).size();
+  }
+
+  /** Merges the copies of each trial. {@code selector} chooses between two copies of an attempt. */
+  public static List<TrialSummary> mergeCopies(
+      List<TrialSummary> trials, BinaryOperator<AttemptSummary> selector) {
+    List<TrialSummary> merged = new ArrayList<>();
+    for (List<TrialSummary> copies :
+        Lists.groupBy(trials, trial -> List.of(trial.campaignId(), trial.trialId())).values()) {
+      Map<String, AttemptSummary> attemptsById = new LinkedHashMap<>();
+      for (AttemptSummary attempt : listAttempts(copies)) {
+        String id = Objects.requireNonNullElse(attempt.attemptId(), attempt.directory());
+        attemptsById.merge(id, attempt, selector);
+      }
+      merged.add(copies.get(0).withAttempts(List.copyOf(attemptsById.values())));
+    }
+    return merged;
   }
 
   public static Set<String> listCampaignIds(List<TrialSummary> trials) {

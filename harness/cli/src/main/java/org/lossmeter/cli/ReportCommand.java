@@ -19,7 +19,7 @@ import org.lossmeter.report.CampaignResult;
 import org.lossmeter.report.ReportFormat;
 import org.lossmeter.report.Verification;
 import org.lossmeter.report.view.Phrases;
-import org.lossmeter.rules.campaign.ConfidenceBound;
+import org.lossmeter.result.Answer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -91,12 +91,12 @@ final class ReportCommand implements Callable<Integer> {
     Matcher matcher = PERCENTAGE.matcher(bound);
     double probability =
         matcher.matches() ? new BigDecimal(matcher.group(1)).movePointLeft(2).doubleValue() : 0;
-    if (probability < ConfidenceBound.MIN_TARGET || probability >= 1) {
+    if (probability < Answer.MIN_TARGET || probability >= 1) {
       throw new UsageException(
           "--bound is '"
               + bound
               + "'; expected a percentage from "
-              + Phrases.formatPercent(ConfidenceBound.MIN_TARGET)
+              + Phrases.formatPercent(Answer.MIN_TARGET)
               + " to below 100%, such as 1%");
     }
     return probability;

@@ -13,8 +13,8 @@ import org.lossmeter.recording.observation.Observations;
 import org.lossmeter.recording.observation.ReadObservation;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.RoundObservation;
-import org.lossmeter.rules.trial.FaultRules;
 import org.lossmeter.rules.trial.RoleHistory;
+import org.lossmeter.rules.trial.RoundRules;
 import org.lossmeter.rules.trial.StepRules;
 
 /**
@@ -49,7 +49,7 @@ public final class EvidenceSummaries {
     RoleHistory history = new RoleHistory(observations.roles());
     List<FaultEvidence> rounds =
         IntStream.rangeClosed(1, Math.max(1, observations.rounds().size()))
-            .mapToObj(number -> FaultRules.assessFault(observations, history, number))
+            .mapToObj(number -> RoundRules.assessFault(observations, history, number))
             .toList();
     return new FaultEvidence(
         rounds.stream().allMatch(FaultEvidence::completed),

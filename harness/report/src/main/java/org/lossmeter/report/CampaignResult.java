@@ -8,13 +8,13 @@ import org.lossmeter.report.campaign.Findings;
 import org.lossmeter.report.campaign.Headline;
 import org.lossmeter.report.campaign.Warnings;
 import org.lossmeter.report.view.ProfileView;
+import org.lossmeter.result.Answer;
 import org.lossmeter.result.CampaignRow;
 import org.lossmeter.result.CampaignTotals;
 import org.lossmeter.result.ProfileSummary;
 import org.lossmeter.result.TrialSummary;
 import org.lossmeter.result.Verdict;
 import org.lossmeter.rules.campaign.CampaignRules;
-import org.lossmeter.rules.campaign.ConfidenceBound;
 import org.lossmeter.rules.campaign.RowRules;
 
 /**
@@ -44,13 +44,9 @@ public record CampaignResult(
   public static final int FORMAT_VERSION = 2;
 
   public CampaignResult {
-    if (!(targetBound >= ConfidenceBound.MIN_TARGET && targetBound < 1)) {
+    if (!(targetBound >= Answer.MIN_TARGET && targetBound < 1)) {
       throw new IllegalArgumentException(
-          "targetBound is "
-              + targetBound
-              + "; expected "
-              + ConfidenceBound.MIN_TARGET
-              + " to below 1");
+          "targetBound is " + targetBound + "; expected " + Answer.MIN_TARGET + " to below 1");
     }
     findings = List.copyOf(findings);
     rows = List.copyOf(rows);
@@ -63,7 +59,7 @@ public record CampaignResult(
   /** Computes the result of {@code trials} for the default target bound. */
   public static CampaignResult of(
       List<CampaignInfo> campaigns, Map<String, JsonNode> settings, List<TrialSummary> trials) {
-    return of(campaigns, settings, trials, ConfidenceBound.DEFAULT_TARGET);
+    return of(campaigns, settings, trials, Answer.DEFAULT_TARGET);
   }
 
   static CampaignResult of(

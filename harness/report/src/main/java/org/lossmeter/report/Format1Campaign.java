@@ -12,6 +12,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Json;
 import org.lossmeter.report.view.Phrases;
+import org.lossmeter.result.Answer;
 import org.lossmeter.result.AttemptEvidence;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.CampaignRow;
@@ -22,7 +23,6 @@ import org.lossmeter.result.TrialResult;
 import org.lossmeter.result.TrialSummary;
 import org.lossmeter.result.Verdict;
 import org.lossmeter.rules.campaign.AttemptRules;
-import org.lossmeter.rules.campaign.ConfidenceBound;
 
 /** Migrates a {@code campaign.json} of format 1, whose entries lack an attempt's evidence. */
 final class Format1Campaign {
@@ -67,7 +67,7 @@ final class Format1Campaign {
 
   private static CampaignResult parsePublished(JsonNode document) {
     ObjectNode completed = document.deepCopy();
-    completed.put("target_bound", ConfidenceBound.DEFAULT_TARGET);
+    completed.put("target_bound", Answer.DEFAULT_TARGET);
 
     for (JsonNode trial : completed.path("trials")) {
       setProperty(trial, "campaign_id", document.requiredAt("/campaigns/0/campaign_id"));

@@ -77,7 +77,11 @@ class RecordedTrialTest {
                 .readTree(runCommand(3, "analyze", TRIAL, "--format", "json").readStdout());
 
     assertThat(result.remove("rounds"))
-        .containsExactly(result.deepCopy().retain("verdict", "reasons", "counts"));
+        .map(round -> ((ObjectNode) round).retain("verdict", "reasons", "counts", "loss_bounds"))
+        .containsExactly(result.deepCopy().retain("verdict", "reasons", "counts", "loss_bounds"));
+    for (JsonNode window : result.get("loss_windows")) {
+      assertThat(((ObjectNode) window).remove("round").asInt()).isOne();
+    }
     for (JsonNode counts : result.findValues("counts")) {
       for (Outcome outcome : Outcome.values()) {
         assertThat(((ObjectNode) counts).remove(outcome.getLabel() + "_log_only").asLong())

@@ -47,9 +47,7 @@ public record AnswerRules(List<ProfileSummary> profiles, double targetBound) {
         .toList();
   }
 
-  /**
-   * Returns whether further attempts without loss can give a yes, which needs every server setting.
-   */
+  /** Returns whether further clean attempts can give a yes, which needs every server setting. */
   public boolean canReachYes(ProfileSummary profile) {
     return profile.isUnderTest()
         && (profile.servers() == null || profile.servers().listUnknownSettings().isEmpty())

@@ -67,9 +67,7 @@ public final class AttemptRules {
         || rounds.conclusive() * 100L >= Math.max(1L, rounds.planned()) * MIN_CONCLUSIVE_PERCENT;
   }
 
-  /**
-   * Returns whether the attempt rules out zero loss whatever a rerun finds, without being a loss.
-   */
+  /** Returns whether the attempt is no loss, but rules out zero loss whatever a rerun finds. */
   public static boolean isUnresolved(AttemptSummary attempt) {
     LossBounds bounds =
         attempt.counts() == null ? attempt.evidence().roundLoss() : attempt.lossBounds();
@@ -116,15 +114,6 @@ public final class AttemptRules {
     Status passed = lost > 0 ? Status.PASSED : Status.NOTHING_PLANTED;
     Status status = wrong > 0 || unplantedLost > 0 ? Status.FAILED : passed;
     return new CalibrationOutcome(status, planted, lost, indeterminate, wrong, unplantedLost);
-  }
-
-  public static CalibrationOutcome addCalibrations(
-      CalibrationOutcome sum, CalibrationOutcome next) {
-    return assessCalibration(
-        sum.planted() + next.planted(),
-        sum.plantedLost() + next.plantedLost(),
-        sum.plantedIndeterminate() + next.plantedIndeterminate(),
-        sum.unplantedLost() + next.unplantedLost());
   }
 
   private static boolean mayHideLoss(List<Reason> reasons, @Nullable LossBounds bounds) {

@@ -5,16 +5,8 @@ import java.math.MathContext;
 import java.math.RoundingMode;
 import org.apache.commons.statistics.distribution.BetaDistribution;
 
-/**
- * The exact (Clopper-Pearson) one-sided 95% upper bound on the probability that a failover loses
- * writes.
- */
+/** The exact (Clopper-Pearson) one-sided 95% upper bound on the probability of loss. */
 public final class ConfidenceBound {
-  /** The bound that reports aim for unless the user chooses another. */
-  public static final double DEFAULT_TARGET = 0.01;
-
-  /** The lowest supported target, which takes 300,000 failovers without loss. */
-  public static final double MIN_TARGET = 1e-5;
 
   private static final double CONFIDENCE = 0.95;
 

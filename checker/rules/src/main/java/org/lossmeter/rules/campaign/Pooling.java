@@ -5,7 +5,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BinaryOperator;
@@ -16,6 +15,7 @@ import org.lossmeter.common.Lists;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.CampaignRow;
 import org.lossmeter.result.ProfileSummary;
+import org.lossmeter.result.RowKey;
 import org.lossmeter.result.ServerSummary;
 import org.lossmeter.result.TrialSummary;
 
@@ -47,17 +47,7 @@ public final class Pooling {
         Comparator.comparing((AttemptSummary attempt) -> attempt.counts() != null)
             .thenComparing(AttemptRules::hasMissingAck)
             .thenComparing(AttemptRules::isUnresolved);
-    List<TrialSummary> merged = new ArrayList<>();
-    for (List<TrialSummary> copies :
-        Lists.groupBy(trials, trial -> List.of(trial.campaignId(), trial.trialId())).values()) {
-      Map<String, AttemptSummary> attemptsById = new LinkedHashMap<>();
-      for (AttemptSummary attempt : TrialSummary.listAttempts(copies)) {
-        String id = Objects.requireNonNullElse(attempt.attemptId(), attempt.directory());
-        attemptsById.merge(id, attempt, BinaryOperator.maxBy(byEvidence));
-      }
-      merged.add(copies.get(0).withAttempts(List.copyOf(attemptsById.values())));
-    }
-    return merged;
+    return TrialSummary.mergeCopies(trials, BinaryOperator.maxBy(byEvidence));
   }
 
   /**
@@ -131,33 +121,20 @@ public final class Pooling {
   private static ProfileSummary createProfile(Variant variant, @Nullable Integer number) {
     List<TrialSummary> trials = variant.trials();
     Set<String> campaignIds = TrialSummary.listCampaignIds(trials);
-    Map<RowRules.Key, List<TrialSummary>> groups = new LinkedHashMap<>();
+    Map<RowKey, List<TrialSummary>> groups = new LinkedHashMap<>();
+    String build = variant.environment().buildVersion();
     variant.planned().stream()
         .filter(trial -> campaignIds.contains(trial.campaignId()))
-        .forEach(trial -> groups.putIfAbsent(createKey(trial, false), new ArrayList<>()));
+        .forEach(trial -> groups.putIfAbsent(RowKey.of(trial, number, build), new ArrayList<>()));
     for (TrialSummary trial : trials) {
+      RowKey key = RowKey.of(trial, number, build);
       trial.addToGroups(
-          groups,
-          createKey(trial, false),
-          attempt -> createKey(trial, AttemptRules.hasUnplannedLoss(attempt)));
+          groups, key, attempt -> key.withUnplanned(AttemptRules.hasUnplannedLoss(attempt)));
     }
-    TrialSummary first = trials.get(0);
-    String build = variant.environment().buildVersion();
     List<CampaignRow> rows = new ArrayList<>();
-    groups.forEach((key, group) -> rows.add(RowRules.createRow(first, number, build, key, group)));
-    return new ProfileSummary(
-        first.profile(),
-        number,
-        first.expectation(),
-        build,
-        variant.environment().servers(),
-        trials,
-        RowRules.sumTrials(trials),
-        rows,
-        CampaignRules.checkProfile(trials));
-  }
-
-  private static RowRules.Key createKey(TrialSummary trial, boolean unplanned) {
-    return new RowRules.Key(trial.fault(), trial.settingsDigest(), unplanned);
+    groups.forEach((key, group) -> rows.add(RowRules.createRow(key, group)));
+    ServerSummary servers = variant.environment().servers();
+    return ProfileSummary.of(
+        rows, servers, trials, RowRules.sumTrials(trials), CampaignRules.checkProfile(trials));
   }
 }

@@ -7,14 +7,13 @@ import org.lossmeter.recording.LossBounds;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.CampaignRow;
 import org.lossmeter.result.CampaignTotals;
+import org.lossmeter.result.RowKey;
 import org.lossmeter.result.TrialSummary;
 import org.lossmeter.result.Verdict;
 import org.lossmeter.rules.trial.VerdictRules;
 
 /** Counts the evidence of a row. Only a conclusive round is evidence against loss. */
 public final class RowRules {
-  /** An unplanned row holds the attempts whose loss had an unplanned fault, and so is no sample. */
-  record Key(String fault, String settingsDigest, boolean unplanned) {}
 
   private RowRules() {}
 
@@ -28,12 +27,7 @@ public final class RowRules {
   }
 
   /** Each unresolved round, and each unresolved attempt without one, counts as a loss. */
-  static CampaignRow createRow(
-      TrialSummary planned,
-      @Nullable Integer variant,
-      String build,
-      Key key,
-      List<TrialSummary> trials) {
+  static CampaignRow createRow(RowKey key, List<TrialSummary> trials) {
     CampaignTotals totals = sumTrials(trials);
     int unresolved = 0;
     int suspectTrials = 0;
@@ -51,25 +45,16 @@ public final class RowRules {
     if (totals.counts() != null) {
       bounds = VerdictRules.computeLossBounds(totals.counts()).add(bounds);
     }
-    boolean sample = totals.countConclusive() > 0 && !key.unplanned();
+    // An unplanned row holds only losses, and so is no sample.
+    if (totals.countConclusive() == 0 || key.unplanned()) {
+      return key.createRow(trials, totals, bounds, null, null, null);
+    }
     int cleanRounds = totals.countConclusive() - totals.countWithLoss();
     int cleanFailovers = totals.failovers() - totals.failoversWithLoss();
-    return new CampaignRow(
-        planned.profile(),
-        variant,
-        key.fault(),
-        planned.expectation(),
-        key.settingsDigest(),
-        build,
-        key.unplanned(),
-        totals,
-        bounds,
-        TrialSummary.findWorstWindow(trials),
-        sample ? computeBound(totals.countWithLoss() + unresolved, cleanRounds) : null,
-        sample ? computeBound(totals.failoversWithLoss() + unresolved, cleanFailovers) : null,
-        sample ? computeBound(suspectTrials, cleanTrials) : null,
-        TrialSummary.countRoundsPerTrial(trials),
-        TrialSummary.countRepeatedSeeds(trials));
+    Double roundBound = computeBound(totals.countWithLoss() + unresolved, cleanRounds);
+    Double failoverBound = computeBound(totals.failoversWithLoss() + unresolved, cleanFailovers);
+    Double trialBound = computeBound(suspectTrials, cleanTrials);
+    return key.createRow(trials, totals, bounds, roundBound, failoverBound, trialBound);
   }
 
   private static @Nullable Double computeBound(int lossCount, int cleanCount) {

@@ -4,8 +4,6 @@ import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
-import java.util.stream.Stream;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.ReadRows;
@@ -19,7 +17,7 @@ import org.lossmeter.result.WriteClass;
 /** Compares the reads with each other and with the ledger. */
 public final class AnomalyFinder {
   private final Map<Kind, IdentitySet> identities = new EnumMap<>(Kind.class);
-  private final List<ReadRows> allRows;
+
   private final Map<Kind, long[]> countsByRound = new EnumMap<>(Kind.class);
   final List<Anomaly> anomalies;
 
@@ -27,10 +25,9 @@ public final class AnomalyFinder {
     Recording recording = rounds.recording;
     IdentitySet state = recording.state().valid();
     IdentitySet log = recording.log().valid();
-    ReadRows finalRows = new ReadRows(recording.state(), recording.log());
-    allRows = Stream.concat(recording.reads().values().stream(), Stream.of(finalRows)).toList();
-    IdentitySet anyState = unionRows(rows -> rows.state().valid());
-    IdentitySet anyRow = anyState.union(unionRows(rows -> rows.log().valid()));
+    IdentitySet lost = classes.getIdentities(WriteClass.LOST);
+    IdentitySet anyState = recording.unionRows(rows -> rows.state().valid());
+    IdentitySet anyRow = anyState.union(recording.unionRows(rows -> rows.log().valid()));
     // A commit that waits for a replica is logged, but neither visible nor answered.
     // Format 1 read after a replicated barrier write, when no commit could still be waiting.
     IdentitySet waiting =
@@ -42,9 +39,7 @@ public final class AnomalyFinder {
     if (recording.trial().hasCompleteLog()) {
       identities.put(Kind.STATE_ONLY, state.subtract(log));
     }
-    identities.put(
-        Kind.DUPLICATE,
-        unionRows(rows -> rows.state().duplicates().union(rows.log().duplicates())));
+    identities.put(Kind.DUPLICATE, recording.unionRows(ReadRows::findDuplicates));
     identities.put(Kind.UNEXPECTED, anyRow.subtract(recording.outcomes().getIssued()));
     identities.put(
         Kind.REJECTED_PRESENT, anyState.intersect(classes.getIdentities(Outcome.REJECTED)));
@@ -63,11 +58,10 @@ public final class AnomalyFinder {
         found.addRanges(read.covered().intersect(readState));
       }
     }
-    identities.put(
-        Kind.REAPPEARED, returned.union(state).intersect(classes.getIdentities(WriteClass.LOST)));
+    identities.put(Kind.REAPPEARED, returned.union(state).intersect(lost));
     identities.put(Kind.DISAPPEARED, disappeared.union(found.subtract(state)));
     identities.forEach((kind, set) -> countsByRound.put(kind, rounds.countByRound(set).toArray()));
-    anomalies = Anomaly.listAnomalies(identities, allRows);
+    anomalies = Anomaly.listAnomalies(identities, recording.listRows());
   }
 
   /** Returns a new map of the identities of each kind but {@link Kind#CORRUPT}. */
@@ -85,9 +79,5 @@ public final class AnomalyFinder {
         reasons.add(Deficiency.ANOMALY, count, anomaly.kind().getLabel());
       }
     }
-  }
-
-  private IdentitySet unionRows(Function<ReadRows, IdentitySet> selector) {
-    return IdentitySet.unionAll(allRows.stream().map(selector).toList());
   }
 }

@@ -13,9 +13,7 @@ import org.lossmeter.recording.Outcomes;
 import org.lossmeter.result.Counts;
 import org.lossmeter.result.WriteClass;
 
-/**
- * Assigns each issued write to exactly one {@link WriteClass}. Callers must not modify its sets.
- */
+/** Assigns each issued write to one {@link WriteClass}. Callers must not modify its sets. */
 public final class Classification {
   private final Map<Outcome, IdentitySet> identitiesByOutcome = new EnumMap<>(Outcome.class);
   private final Outcomes outcomes;
@@ -39,8 +37,7 @@ public final class Classification {
       absent.addRanges(absentFromRead);
       missing.addRanges(absentFromRead.subtract(read.rows().log().valid()));
     }
-    // A write that may have been acknowledged stays absent. Any other may still have been in
-    // flight.
+    // A write that may have been acknowledged stays absent. Any other may have been in flight.
     IdentitySet promised = acknowledged.union(getIdentities(Outcome.UNCOVERED));
     absent = absent.intersect(promised);
     missing = missing.intersect(promised);

@@ -1,20 +1,23 @@
 package org.lossmeter.rules.trial;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import org.lossmeter.common.Durations;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Marker;
+import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.observation.ReadObservation;
 import org.lossmeter.recording.observation.RoleObservation;
+import org.lossmeter.recording.observation.RoundObservation;
+import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.result.Deficiency;
 import org.lossmeter.result.Reasons;
 
 /** Decides whether the node that a round read is the settled result of a failover. */
-record FailoverRules(RoundEvidence round, RoleHistory history, Reasons reasons) {
+record FailoverRules(RoundRules round, RoleHistory history, Reasons reasons) {
 
   void checkFailover(long faultMillis) {
     ReadObservation read = round.observed().read();
@@ -22,46 +25,49 @@ record FailoverRules(RoundEvidence round, RoleHistory history, Reasons reasons) 
       reasons.add(Deficiency.NO_READ);
       return;
     }
-    JsonNode settings = round.rounds().recording.trial().settings();
-    checkPromotion(read.node(), settings.at("/fault/requires_failover").asBoolean(true));
-    String settleTime = settings.at("/failover/settle_time").textValue();
-    if (settleTime == null || !hasSettled(read, Durations.parse(settleTime).toMillis())) {
+    TrialRecord trial = round.rounds().recording.trial();
+    checkPromotion(read, trial.settings().at("/fault/requires_failover").asBoolean(true));
+    if (!hasSettled(read, trial.findMillis("/failover/settle_time").orElse(null))) {
       reasons.add(Deficiency.UNSETTLED, read.node());
     }
     checkReads(read, history.listSuccession(faultMillis, read.endMillis()));
-    String timeout = settings.at("/failover/detection_timeout").asText("0");
-    if (history.mayHidePrimary(
-        faultMillis, read.endMillis(), Durations.parse(timeout).toMillis())) {
+    long detectionMillis = trial.findMillis("/failover/detection_timeout").orElse(0L);
+    if (history.mayHidePrimary(faultMillis, read.endMillis(), detectionMillis)) {
       reasons.add(Deficiency.HIDDEN_PRIMARY);
     }
   }
 
-  private void checkPromotion(String node, boolean requiresFailover) {
-    boolean recovery =
-        history.findOldPrimary(round.observed()).stream().anyMatch(old -> old.node().equals(node));
-    if (recovery && requiresFailover) {
+  /** A round that ends on its old primary had a failover only if another node served in between. */
+  private void checkPromotion(ReadObservation read, boolean requiresFailover) {
+    RoundObservation observed = round.observed();
+    StepObservation reference = observed.findReferenceStep().orElseThrow();
+    List<String> succession = history.listSuccession(reference.startMillis(), read.endMillis());
+    String node = read.node();
+    boolean recovery = succession.indexOf(node) == 0;
+    Predicate<String> served = other -> !other.equals(node) && hasAck(other, List.of(reference));
+    if (recovery && requiresFailover && succession.stream().noneMatch(served)) {
       reasons.add(Deficiency.SAME_PRIMARY, node);
-    } else if (round.observed().countAcksAfterPromotion(node) <= 0
-        || round.getAcks(node).isEmpty()) {
+    } else if (observed.countAcksAfterPromotion(node) <= 0 || round.getAcks(node).isEmpty()) {
       reasons.add(Deficiency.NO_ACK_AFTER_PROMOTION, node);
-    } else if (recovery && !hasAckAfterLastMarker(round.getAcks(node))) {
+    } else if (recovery && !hasAck(node, observed.steps())) {
       reasons.add(Deficiency.NO_ACK_AFTER_RECOVERY, node);
     }
   }
 
-  /** A late ack of a write from before the fault does not show that its node recovered. */
-  private boolean hasAckAfterLastMarker(IdentitySet acks) {
+  /** Returns whether {@code node} acknowledged a write that was sent after all of {@code steps}. */
+  private boolean hasAck(String node, List<StepObservation> steps) {
+    IdentitySet acks = round.getAcks(node);
     Map<Integer, Long> lastMarkers =
-        round.observed().steps().stream()
+        steps.stream()
             .flatMap(step -> round.getMarkers(step.name()).values().stream())
             .collect(Collectors.toMap(Marker::clientId, Marker::after, Math::max));
     return lastMarkers.entrySet().stream()
         .anyMatch(marker -> acks.getRanges(marker.getKey()).getMaximum() > marker.getValue());
   }
 
-  private boolean hasSettled(ReadObservation read, long settleMillis) {
+  private boolean hasSettled(ReadObservation read, @Nullable Long settleMillis) {
     Long fromMillis = round.observed().effectsEndMillis();
-    if (fromMillis == null) {
+    if (fromMillis == null || settleMillis == null) {
       return false;
     }
     Optional<RoleObservation> settled =

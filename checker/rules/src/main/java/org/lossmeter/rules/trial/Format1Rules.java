@@ -12,7 +12,7 @@ final class Format1Rules {
   private Format1Rules() {}
 
   static void checkEvidence(TrialRecord trial, Counts counts, Reasons reasons) {
-    FaultRules.checkFault(trial.faultEvidence(), reasons);
+    RoundRules.checkFault(trial.faultEvidence(), reasons);
     FailoverEvidence failover = trial.failover();
     if (failover == null) {
       reasons.add(Deficiency.NO_FAILOVER_EVIDENCE);

@@ -12,7 +12,7 @@ import org.lossmeter.result.Deficiency;
 import org.lossmeter.result.Reasons;
 
 /** Decides whether a round's fault hit a primary under load. */
-record LoadRules(RoundEvidence round, Reasons reasons) {
+record LoadRules(RoundRules round, Reasons reasons) {
   private static final int MIN_ACK_PERCENT = 90;
   private static final int MIN_OFFERED_PERCENT = 97;
   private static final long MAX_IDLE_MILLIS = 500;
@@ -66,9 +66,7 @@ record LoadRules(RoundEvidence round, Reasons reasons) {
     }
   }
 
-  /**
-   * The harness must have kept up and stayed connected from the window's start to the promotion.
-   */
+  /** The harness must keep up and stay connected from the window's start to the promotion. */
   void checkHarness() {
     LoadObservation start = round.observed().windowStart();
     LoadObservation end = round.observed().promotion();

@@ -1,19 +1,16 @@
 package org.lossmeter.rules.trial;
 
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import org.lossmeter.common.Numbers;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.LossBounds;
-import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.RoundObservation;
+import org.lossmeter.result.Anomaly;
 import org.lossmeter.result.Counts;
 import org.lossmeter.result.Deficiency;
 import org.lossmeter.result.Reasons;
@@ -22,9 +19,7 @@ import org.lossmeter.result.TrialResult.Round;
 import org.lossmeter.result.Verdict;
 import org.lossmeter.result.WriteClass;
 
-/**
- * Computes a trial's result, except its causes. Zero loss needs zero loss in every planned round.
- */
+/** Computes a trial's result. Zero loss needs zero loss in every planned round. */
 public final class Reconciler {
   private Reconciler() {}
 
@@ -46,25 +41,28 @@ public final class Reconciler {
       String detail = earlyEnd == null ? "" : ": " + earlyEnd;
       reasons.add(Deficiency.ROUNDS_UNFINISHED, results.size(), plannedCount, detail);
     }
-    int[] clientIds = recording.outcomes().getIssued().getClientIds();
-    List<Counts> clients =
-        classes.countWrites(
-            writes ->
-                Arrays.stream(clientIds).mapToLong(id -> writes.getRanges(id).getCardinality()));
+    List<Counts> clients = classes.countWrites(recording.outcomes()::countByClient);
     Counts counts = clients.stream().reduce(Counts.ZERO, Counts::add);
     Verdict verdict = VerdictRules.decideVerdict(counts, reasons.listReasons());
     LossBounds bounds = VerdictRules.computeLossBounds(counts);
     List<IdentitySet> lost = rounds.splitByRound(classes.getIdentities(WriteClass.LOST));
+    List<Anomaly> found = finder.anomalies;
     return TrialResult.createValid(
-        recording, verdict, reasons, counts, bounds, results, finder.anomalies, lost, clients);
+        recording,
+        verdict,
+        reasons,
+        counts,
+        bounds,
+        results,
+        found,
+        lost,
+        rounds::getAcks,
+        clients);
   }
 
   private static List<Round> decideRounds(
       Rounds rounds, Classification classes, AnomalyFinder finder) {
-    Map<String, List<IdentitySet>> acksByNode = new HashMap<>();
-    Map<String, IdentitySet> acks =
-        rounds.recording.outcomes().getIdentitiesByNode(Outcome.ACKNOWLEDGED);
-    acks.forEach((node, writes) -> acksByNode.put(node, rounds.splitByRound(writes)));
+
     List<Round> results = new ArrayList<>();
     for (Counts counts : classes.countWrites(rounds::countByRound)) {
       int number = results.size() + 1;
@@ -78,7 +76,7 @@ public final class Reconciler {
       if (rounds.recording.trial().hasFormat1()) {
         Format1Rules.checkEvidence(rounds.recording.trial(), counts, reasons);
       } else {
-        new RoundEvidence(rounds, number, observed, acksByNode).checkEvidence(reasons);
+        new RoundRules(rounds, number, observed).checkEvidence(reasons);
       }
       Verdict verdict = VerdictRules.decideVerdict(counts, reasons.listReasons());
       LossBounds bounds = VerdictRules.computeLossBounds(counts);

@@ -1,16 +1,15 @@
 package org.lossmeter.rules.trial;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Timeline;
 import org.lossmeter.recording.observation.NodeRole;
+import org.lossmeter.recording.observation.RoleIndex;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.RoundObservation;
 
@@ -22,34 +21,20 @@ import org.lossmeter.recording.observation.RoundObservation;
  */
 public final class RoleHistory {
   /** The cluster after one observation. {@code primaries} holds each writable node's promotion. */
-  private record State(
-      long millis,
-      List<RoleObservation> primaries,
-      boolean electing,
-      @Nullable Long gapStartMillis,
-      long earlierTerm) {}
+  private record State(long millis, List<RoleObservation> primaries, RoleIndex.Entry facts) {}
 
   private final Timeline<State> states = new Timeline<>(State::millis);
   private final Timeline<RoleObservation> promotions = new Timeline<>(RoleObservation::millis);
-  private final Timeline<RoleObservation> changes = new Timeline<>(RoleObservation::millis);
-  private final Map<String, RoleObservation> latest = new TreeMap<>();
+  final RoleIndex roles;
 
   /** {@code observations} is ordered by time. */
   public RoleHistory(List<RoleObservation> observations) {
-    Map<String, RoleObservation> lastObserved = new TreeMap<>();
+    roles = new RoleIndex(observations);
     Map<String, RoleObservation> promotionByNode = new TreeMap<>();
     Map<String, RoleObservation> writable = new TreeMap<>();
-    Long gapStartMillis = null;
-    long highestTerm = 0;
-    for (RoleObservation role : observations) {
-      latest.put(role.node(), role);
+    for (RoleIndex.Entry entry : roles.listEntries()) {
+      RoleObservation role = entry.role();
       writable.remove(role.node());
-      if (role.role() != NodeRole.UNOBSERVED) {
-        RoleObservation previous = lastObserved.put(role.node(), role);
-        if (previous != null && !previous.hasSameState(role)) {
-          changes.add(role);
-        }
-      }
       if (role.role() == NodeRole.REPLICA) {
         promotionByNode.remove(role.node());
       } else if (role.role() == NodeRole.PRIMARY) {
@@ -63,28 +48,17 @@ public final class RoleHistory {
         }
         writable.put(role.node(), promotion);
       }
-      boolean gap = latest.values().stream().anyMatch(last -> last.role() == NodeRole.UNOBSERVED);
-      gapStartMillis = gap ? Objects.requireNonNullElse(gapStartMillis, role.millis()) : null;
-      boolean electing = latest.values().stream().anyMatch(RoleObservation::electing);
-      List<RoleObservation> primaries = List.copyOf(writable.values());
-      states.add(new State(role.millis(), primaries, electing, gapStartMillis, highestTerm));
-      highestTerm = Math.max(highestTerm, role.role() == NodeRole.PRIMARY ? role.term() : 0);
+      states.add(new State(role.millis(), List.copyOf(writable.values()), entry));
     }
   }
 
   public Set<String> listNodes() {
-    return Collections.unmodifiableSet(latest.keySet());
+    return roles.listNodes();
   }
 
   /** Returns the promotions after {@code afterMillis}, up to and including {@code untilMillis}. */
   public List<RoleObservation> listPromotions(long afterMillis, long untilMillis) {
     return promotions.listBetween(afterMillis, untilMillis);
-  }
-
-  /** Returns whether the state of {@code node} changed between the two times. */
-  boolean hasChanged(String node, long afterMillis, long untilMillis) {
-    return changes.listBetween(afterMillis, untilMillis).stream()
-        .anyMatch(change -> change.node().equals(node));
   }
 
   /** Returns the promotion of each node that is writable at {@code millis}. */
@@ -99,9 +73,7 @@ public final class RoleHistory {
         .map(state -> state.primaries().get(0));
   }
 
-  /**
-   * Returns the primary at the reference step. An earlier promotion is no reaction to that step.
-   */
+  /** Returns the primary at the reference step. An earlier promotion is no reaction to it. */
   public Optional<RoleObservation> findOldPrimary(RoundObservation round) {
     return round.findReferenceStep().flatMap(step -> findLastPrimary(step.startMillis()));
   }
@@ -120,11 +92,12 @@ public final class RoleHistory {
     for (int index = 0; index < interval.size(); index++) {
       State state = interval.get(index);
       RoleObservation primary = state.primaries().size() == 1 ? state.primaries().get(0) : null;
-      if (state.electing() || !(state.primaries().isEmpty() || Objects.equals(primary, settled))) {
+      boolean electing = state.facts().electing();
+      if (electing || !(state.primaries().isEmpty() || Objects.equals(primary, settled))) {
         settled = null;
       }
       RoleObservation candidate =
-          state.electing() || state.gapStartMillis() != null ? null : primary;
+          electing || state.facts().gapStartMillis() != null ? null : primary;
       if (!Objects.equals(candidate, stable)) {
         stable = candidate;
         stableSinceMillis = Math.max(fromMillis, state.millis());
@@ -147,7 +120,8 @@ public final class RoleHistory {
     for (State state : states.listBetween(fromMillis, untilMillis)) {
       for (RoleObservation primary : state.primaries()) {
         int lastIndex = succession.lastIndexOf(primary.node());
-        boolean tookOver = state.primaries().size() == 1 || primary.term() > state.earlierTerm();
+        boolean tookOver =
+            state.primaries().size() == 1 || primary.term() > state.facts().earlierTerm();
         if (lastIndex < 0 || (tookOver && lastIndex < succession.size() - 1)) {
           succession.add(primary.node());
         }
@@ -163,7 +137,7 @@ public final class RoleHistory {
   boolean mayHidePrimary(long fromMillis, long untilMillis, long maxGapMillis) {
     RoleObservation first = findLastPrimary(fromMillis).orElse(null);
     if (first == null || first.term() == 0) {
-      return hasLongGap(fromMillis, untilMillis, maxGapMillis);
+      return roles.measureLongestGap(fromMillis, untilMillis) > maxGapMillis;
     }
     TreeMap<Long, String> nodeByTerm = new TreeMap<>(Map.of(first.term(), first.node()));
     listPromotions(fromMillis, untilMillis).stream()
@@ -174,16 +148,5 @@ public final class RoleHistory {
     boolean singleFailover =
         termCount == 3 && !nodeByTerm.lastEntry().getValue().equals(first.node());
     return termCount > nodeByTerm.size() && !singleFailover;
-  }
-
-  private boolean hasLongGap(long fromMillis, long untilMillis, long maxGapMillis) {
-    Long startMillis = null;
-    for (State state : states.listInForce(fromMillis, untilMillis)) {
-      if (startMillis != null && state.millis() - startMillis > maxGapMillis) {
-        return true;
-      }
-      startMillis = state.gapStartMillis();
-    }
-    return startMillis != null && untilMillis - startMillis > maxGapMillis;
   }
 }

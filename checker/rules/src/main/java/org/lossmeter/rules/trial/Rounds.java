@@ -39,6 +39,7 @@ public final class Rounds {
   final List<Read> reads = new ArrayList<>();
   private final List<IdentitySet> roundEnds = new ArrayList<>();
   private final Map<String, IdentitySet> settledCuts = new HashMap<>();
+  private final Map<String, List<IdentitySet>> acksByNode = new HashMap<>();
 
   public Rounds(Recording recording) {
     this.recording = recording;
@@ -55,6 +56,11 @@ public final class Rounds {
   /** Returns the part of {@code writes} in each round. A round ends at its cut, except the last. */
   public List<IdentitySet> splitByRound(IdentitySet writes) {
     return writes.splitAt(roundEnds.subList(0, Math.max(0, roundEnds.size() - 1)));
+  }
+
+  IdentitySet getAcks(int number, String node) {
+    IdentitySet acks = recording.outcomes().getAcks(node);
+    return acksByNode.computeIfAbsent(node, absent -> splitByRound(acks)).get(number - 1);
   }
 
   LongStream countByRound(IdentitySet writes) {

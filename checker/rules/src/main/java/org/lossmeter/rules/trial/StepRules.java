@@ -81,7 +81,7 @@ public record StepRules(RoleHistory history, List<StepObservation> steps, long e
   /** The target's state changed before the next step, or it was the primary and got a successor. */
   private boolean hasChanged(StepObservation step, String target) {
     return step.countEffects(target) > 0
-        || history.hasChanged(target, step.startMillis(), findNextStart(step))
+        || history.roles.hasChanged(target, step.startMillis(), findNextStart(step))
         || (isPrimary(step, target) && countPromotions(step) > 0);
   }
 

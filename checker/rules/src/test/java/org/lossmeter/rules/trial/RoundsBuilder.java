@@ -219,6 +219,7 @@ public final class RoundsBuilder {
             observeLoad(),
             read,
             intermediateReads,
+            null,
             null));
     intermediateReads.clear();
     step = null;

@@ -61,6 +61,15 @@ public final class CalibrationCheck {
         lost.getCardinality() - plantedLost);
   }
 
+  public static CalibrationOutcome addCalibrations(
+      CalibrationOutcome sum, CalibrationOutcome next) {
+    return AttemptRules.assessCalibration(
+        sum.planted() + next.planted(),
+        sum.plantedLost() + next.plantedLost(),
+        sum.plantedIndeterminate() + next.plantedIndeterminate(),
+        sum.unplantedLost() + next.unplantedLost());
+  }
+
   private static void readFile(Path file, IdentitySet planted) throws IOException {
     try (CSVParser rows = CSVParser.parse(file, UTF_8, FORMAT)) {
       for (CSVRecord row : rows) {

@@ -14,6 +14,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.report.CampaignResult;
+import org.lossmeter.report.campaign.CalibrationCheck;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.CampaignRow;
 import org.lossmeter.result.CampaignTotals;
@@ -90,7 +91,7 @@ public final class CampaignTables {
         .flatMap(trial -> trial.attempts().stream())
         .map(AttemptSummary::calibration)
         .filter(Objects::nonNull)
-        .reduce(AttemptRules::addCalibrations)
+        .reduce(CalibrationCheck::addCalibrations)
         .map(
             outcome ->
                 outcome.status().getLabel() + ": " + Phrases.describeCalibration(outcome) + ".");

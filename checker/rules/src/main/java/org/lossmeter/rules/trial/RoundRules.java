@@ -2,8 +2,11 @@ package org.lossmeter.rules.trial;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.recording.FaultEvidence;
+import org.lossmeter.recording.IdentitySet;
+import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.observation.Observations;
 import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.recording.observation.ServerObservation;
@@ -11,9 +14,31 @@ import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.result.Deficiency;
 import org.lossmeter.result.Reasons;
 
-/** Decides whether a round suffered its planned fault, and no other. */
-public final class FaultRules {
-  private FaultRules() {}
+/** Finds each piece of evidence for zero loss that a round lacks. */
+public record RoundRules(Rounds rounds, int number, RoundObservation observed) {
+
+  void checkEvidence(Reasons reasons) {
+    checkFault(assessFault(rounds.observations, rounds.history, number), reasons);
+    if (rounds.observations.rounds().isEmpty()) {
+      return;
+    }
+    for (String node : rounds.history.listNodes()) {
+      if (rounds.observations.servers().stream().noneMatch(server -> server.node().equals(node))) {
+        reasons.add(Deficiency.SERVER_UNOBSERVED, node);
+      }
+    }
+    LoadRules load = new LoadRules(this, reasons);
+    load.checkHarness();
+    StepObservation first = observed.findFirstInjection().orElse(null);
+    if (first == null) {
+      reasons.add(Deficiency.NO_STEP);
+      reasons.add(Deficiency.NO_PROMOTION);
+      load.checkAcksWithoutFault();
+    } else {
+      load.checkAcks(first);
+      new FailoverRules(this, rounds.history, reasons).checkFailover(first.startMillis());
+    }
+  }
 
   public static FaultEvidence assessFault(Observations observed, RoleHistory history, int number) {
     RoundObservation round = observed.getRound(number);
@@ -55,5 +80,13 @@ public final class FaultRules {
       reasons.add(Deficiency.STEPS_UNFINISHED);
     }
     fault.unplannedDatabaseFaults().forEach(text -> reasons.add(Deficiency.UNPLANNED_FAULT, text));
+  }
+
+  IdentitySet getAcks(String node) {
+    return rounds.getAcks(number, node);
+  }
+
+  Map<Integer, Marker> getMarkers(String step) {
+    return rounds.markers.apply(Marker.qualifyStep(number, step));
   }
 }

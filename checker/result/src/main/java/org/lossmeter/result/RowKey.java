@@ -1,0 +1,57 @@
+package org.lossmeter.result;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.recording.LossBounds;
+
+/** The properties that identify a {@link CampaignRow}. */
+public record RowKey(
+    String profile,
+    @Nullable Integer variant,
+    String fault,
+    Expectation expectation,
+    String settingsDigest,
+    String buildVersion,
+    boolean unplanned) {
+  public static RowKey of(TrialSummary trial, @Nullable Integer variant, String buildVersion) {
+    return new RowKey(
+        trial.profile(),
+        variant,
+        trial.fault(),
+        trial.expectation(),
+        trial.settingsDigest(),
+        buildVersion,
+        false);
+  }
+
+  public RowKey withUnplanned(boolean newUnplanned) {
+    return new RowKey(
+        profile, variant, fault, expectation, settingsDigest, buildVersion, newUnplanned);
+  }
+
+  /** Adds the descriptive properties of {@code trials} to the row's totals and bounds. */
+  public CampaignRow createRow(
+      List<TrialSummary> trials,
+      CampaignTotals totals,
+      @Nullable LossBounds lossBounds,
+      @Nullable Double roundBound,
+      @Nullable Double failoverBound,
+      @Nullable Double trialBound) {
+    return new CampaignRow(
+        profile,
+        variant,
+        fault,
+        expectation,
+        settingsDigest,
+        buildVersion,
+        unplanned,
+        totals,
+        lossBounds,
+        TrialSummary.findWorstWindow(trials),
+        roundBound,
+        failoverBound,
+        trialBound,
+        TrialSummary.countRoundsPerTrial(trials),
+        TrialSummary.countRepeatedSeeds(trials));
+  }
+}
