@@ -20,7 +20,7 @@ public record RestoreRequest(
   /** Kills the node, which cannot be repaired because of {@code cause}, and logs that. */
   public void stopForRebuild(IOException cause) throws IOException {
     LoggerFactory.getLogger(RestoreRequest.class)
-        .info("Rebuilding {} from {}: {}", node.name(), primary, cause.getMessage());
+        .warn("Rebuilding {} from {}: {}", node.name(), primary, cause.getMessage());
     process.killProcess();
   }
 }

@@ -7,12 +7,15 @@ import org.lossmeter.common.UsageException;
 import org.lossmeter.settings.Action;
 import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.Role;
+import org.lossmeter.settings.RoundDraw;
+import org.lossmeter.settings.Signal;
 import org.lossmeter.settings.TargetBinding;
 import org.lossmeter.settings.TrialSettings;
 
 /**
  * Refuses the link faults that would miss under a started Sentinel. It points the replicas at its
- * own route to the new primary, so after a failover no replication crosses the links between nodes.
+ * own route to the new primary, so after a failover no replication crosses the links between nodes
+ * until the next {@link ReplicaRestore}.
  */
 final class SentinelFaults {
   private static final String PRIMARY = Role.DATABASE.formatName(1);
@@ -20,13 +23,20 @@ final class SentinelFaults {
   private SentinelFaults() {}
 
   static void validateSteps(TrialSettings settings) {
+    for (int round = 1; round <= settings.fault().count(); round++) {
+      validateRound(settings, RoundDraw.drawRound(settings, round).steps());
+    }
+  }
+
+  private static void validateRound(TrialSettings settings, List<FaultStep> steps) {
     TargetBinding binding = new TargetBinding(settings, PRIMARY);
     Predicate<String> database = process -> binding.getRole(process) == Role.DATABASE;
     Duration detectionTimeout = settings.failover().detectionTimeout();
     boolean primaryFailed = false;
+    boolean processEnded = false;
     Duration failureDuration = Duration.ZERO;
-    for (FaultStep step : settings.fault().steps()) {
-      if ((settings.fault().count() > 1 || failureDuration.compareTo(detectionTimeout) >= 0)
+    for (FaultStep step : steps) {
+      if (failureDuration.compareTo(detectionTimeout) >= 0
           && affectsLink(binding, step, database, database)) {
         throw new UsageException(
             "step "
@@ -36,7 +46,10 @@ final class SentinelFaults {
       Duration duration = step.duration() == null ? detectionTimeout : step.duration();
       if (step.action() == Action.WAIT) {
         failureDuration = primaryFailed ? failureDuration.plus(duration) : Duration.ZERO;
+      } else if (step.action() == Action.HEAL) {
+        primaryFailed &= processEnded || failureDuration.compareTo(detectionTimeout) >= 0;
       } else if (duration.compareTo(detectionTimeout) >= 0) {
+        processEnded |= !step.action().isLinkFault() && step.signal() != Signal.STOP;
         primaryFailed |=
             step.action().isLinkFault()
                 ? affectsLink(binding, step, PRIMARY::equals, Sentinel.PROCESS_NAME::equals)

@@ -1,0 +1,43 @@
+package org.lossmeter.adapters.redis;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.settings.SettingsLoader;
+import org.lossmeter.settings.TrialSettings;
+
+class SentinelFaultsTest {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "kill-9",
+        "power-cut",
+        "pause",
+        "one-way-partition",
+        "full-partition",
+        "split-brain",
+        "replica-lag",
+        "disk-stall",
+        "crash-restart",
+        "double-failure",
+        "cluster-power-cut"
+      })
+  void acceptsTheVariedRoundsOfAPreset(String preset) {
+    TrialSettings settings =
+        SettingsLoader.load(
+            null,
+            List.of(
+                "database.type=redis",
+                "failover.manager=sentinel",
+                "fault.count=500",
+                "seed=1",
+                "fault.type=" + preset),
+            2);
+
+    assertThatCode(() -> SentinelFaults.validateSteps(settings))
+        .as(preset)
+        .doesNotThrowAnyException();
+  }
+}
