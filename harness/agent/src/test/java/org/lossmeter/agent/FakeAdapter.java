@@ -14,7 +14,10 @@ import org.lossmeter.adapter.RowReader;
 import org.lossmeter.adapter.WriteClient;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.ProcessConfiguration;
+import org.lossmeter.settings.Role;
 import org.lossmeter.settings.TrialSettings;
+import org.lossmeter.settings.topology.ProcessSpec;
+import org.lossmeter.settings.topology.Topology;
 
 /** Launches {@link AppenderMain} as database-1, a forking shell as database-2, and fails for 3. */
 public final class FakeAdapter implements DatabaseAdapter, NodeLauncher {
@@ -74,5 +77,14 @@ public final class FakeAdapter implements DatabaseAdapter, NodeLauncher {
   @Override
   public RowReader createRowReader(AdapterContext context) {
     throw new UnsupportedOperationException();
+  }
+
+  /** The failover manager starts after database-1. */
+  @Override
+  public Topology describeTopology(TrialSettings settings) {
+    return Topology.ofServers(settings.database().nodes())
+        .addProcess(
+            ProcessSpec.of(Role.FAILOVER_MANAGER, 1)
+                .withStartsAfter(List.of(AgentFixture.APPENDER)));
   }
 }
