@@ -2,7 +2,8 @@
 seed: 1
 faults: extended
 settings:
-  load: {clients: 20, rate: 2_000, duration: 5s, timeout: 2s}
+  load: {clients: 10, rate: 1_000, duration: 5s, timeout: 2s}
+  ledger.batch_interval: 50ms
   failover: {detection_timeout: 1500ms, deadline: 15s}
 profiles:
   semi-sync:
