@@ -16,6 +16,6 @@ class MysqlRoundsTest {
   @ValueSource(strings = {"mysql", "mariadb"})
   void readsNewRowsAndRestoresADivergedPrimary(String type, @TempDir Path directory)
       throws IOException {
-    RoundsCheck.checkRounds(cluster, directory, type);
+    RoundsCheck.checkRounds(cluster, directory, type, "data/ibdata1");
   }
 }

@@ -16,6 +16,6 @@ class PostgresqlRoundsTest {
   @ValueSource(strings = {"postgresql"})
   void readsNewRowsAndRestoresADivergedPrimary(String type, @TempDir Path directory)
       throws IOException {
-    RoundsCheck.checkRounds(cluster, directory, type);
+    RoundsCheck.checkRounds(cluster, directory, type, "data/global/pg_control");
   }
 }

@@ -16,6 +16,6 @@ class RedisRoundsTest {
   @ValueSource(strings = {"redis", "valkey"})
   void readsNewRowsAndRestoresADivergedPrimary(String type, @TempDir Path directory)
       throws IOException {
-    RoundsCheck.checkRounds(cluster, directory, type);
+    RoundsCheck.checkRounds(cluster, directory, type, "appendonlydir/appendonly.aof.manifest");
   }
 }

@@ -8,6 +8,7 @@ import static org.lossmeter.adapters.testkit.ServerCluster.NODE_3;
 import static org.lossmeter.adapters.testkit.ServerCluster.TIMEOUT;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -22,7 +23,7 @@ import org.lossmeter.recording.RowScan;
 
 /**
  * Checks an adapter's cursors and restore: a primary diverges, is restored, and becomes the primary
- * again.
+ * again. A replica with a corrupt file is rebuilt.
  */
 public final class RoundsCheck {
   private static final byte[] KEY = {'k'};
@@ -40,13 +41,20 @@ public final class RoundsCheck {
     attemptId = cluster.getContext().plan().attemptId();
   }
 
-  /** Starts {@code cluster} with servers of {@code type} and runs the check. */
-  public static void checkRounds(ServerCluster cluster, Path directory, String type)
-      throws IOException {
+  /**
+   * Starts {@code cluster} with servers of {@code type} and runs the check.
+   *
+   * @param essentialFile a file in a server's directory whose corruption prevents its start
+   */
+  public static void checkRounds(
+      ServerCluster cluster, Path directory, String type, String essentialFile) throws IOException {
     cluster.startCluster(directory, type, "replication.mode=async", "fault.count=2");
     try (RowReader reader = cluster.createRowReader()) {
       RoundsCheck check = new RoundsCheck(cluster, reader);
-      check.checkRestore(check.checkFailover());
+      String cursor = check.checkFailover();
+      cluster.killNode(NODE_3);
+      Files.writeString(directory.resolve(NODE_3 + "-data/server/" + essentialFile), "corrupt");
+      check.checkRestore(cursor);
     }
   }
 
@@ -79,16 +87,22 @@ public final class RoundsCheck {
     cluster.restoreNode(NODE_1, NODE_2, cursor);
     cluster.restoreNode(NODE_3, NODE_2, cursor);
     runWithRetries(() -> admin.repoint(NODE_1, 2, NODE_2));
+    runWithRetries(() -> admin.repoint(NODE_3, 2, NODE_2));
     runWithRetries(() -> admin.restoreReplication(NODE_2));
     assertThat(admin.getStatus(NODE_2).replicaSet()).containsExactly(NODE_1, NODE_3);
+    checkAllRows(NODE_3);
 
     admin.fence(NODE_1, 3);
     admin.promote(NODE_1, 3, List.of(NODE_2, NODE_3), true);
     writeProbes(NODE_1, 2, 8, 8);
-    RowCollector state = new RowCollector(attemptId);
-    reader.readState(NODE_1, state::createSink);
-    assertThat(state.finish()).isEqualTo(RowScan.of(expected));
+    checkAllRows(NODE_1);
     checkNewRows(NODE_1, cursor);
+  }
+
+  private void checkAllRows(String node) throws IOException {
+    RowCollector state = new RowCollector(attemptId);
+    reader.readState(node, state::createSink);
+    assertThat(state.finish()).isEqualTo(RowScan.of(expected));
   }
 
   private void checkNewRows(String node, String cursor) throws IOException {
