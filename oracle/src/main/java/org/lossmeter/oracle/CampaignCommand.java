@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.LongStream;
@@ -34,6 +36,9 @@ final class CampaignCommand implements Callable<Integer> {
       description = "New directory, for summary.json and one subdirectory per seed.")
   private Path outputDirectory;
 
+  @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting for every trial.")
+  private Map<String, String> settings = new TreeMap<>();
+
   @Mixin private CheckBatch batch;
 
   @Override
@@ -41,7 +46,9 @@ final class CampaignCommand implements Callable<Integer> {
     List<CheckBatch.Job> jobs =
         LongStream.range(firstSeed, firstSeed + trialCount)
             .mapToObj(
-                seed -> CheckBatch.Job.forScenario("seed-" + seed, suite.createScenario(seed)))
+                seed ->
+                    CheckBatch.Job.forScenario(
+                        "seed-" + seed, suite.createScenario(seed).applyOverrides(settings)))
             .toList();
     CampaignSummary summary =
         CampaignSummary.summarizeResults(batch.runJobs(jobs, outputDirectory));

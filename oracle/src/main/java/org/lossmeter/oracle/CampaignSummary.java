@@ -41,11 +41,7 @@ record CampaignSummary(
         .merge(report.verdict(), 1L, Long::sum);
     byVerdict.merge(report.verdict(), 1L, Long::sum);
     report.reasons().forEach(reason -> byReason.merge(reason, 1L, Long::sum));
-    report
-        .figures()
-        .forEach(
-            (name, value) ->
-                figures.merge(name, value, name.startsWith("max_") ? Long::max : Long::sum));
+    report.accumulateFigures(figures);
     if (!report.violations().isEmpty()) {
       violations.put(result.directory().toString(), report.listMessages());
     }

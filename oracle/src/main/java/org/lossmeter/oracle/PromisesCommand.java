@@ -23,6 +23,7 @@ final class PromisesCommand implements Callable<Integer> {
   /** Trials per suite. Long ones start first, and those that measure a delay run last. */
   private static final List<Map.Entry<Suite, Integer>> TRIAL_COUNTS =
       List.of(
+          Map.entry(Suite.ROUNDS, 4),
           Map.entry(Suite.HIDDEN_LOSS, 6),
           Map.entry(Suite.ROLLING_RESTART, 1),
           Map.entry(Suite.CALIBRATION, 1),

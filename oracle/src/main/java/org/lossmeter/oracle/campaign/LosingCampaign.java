@@ -14,9 +14,9 @@ import org.lossmeter.oracle.check.CheckReport;
 import org.lossmeter.oracle.check.ClusterWatcher;
 import org.lossmeter.oracle.check.Launcher;
 import org.lossmeter.oracle.check.Promise;
-import org.lossmeter.oracle.check.PromotionDump;
 import org.lossmeter.oracle.check.TrialFiles;
 import org.lossmeter.oracle.check.WireHistory;
+import org.lossmeter.oracle.check.WritablePeriod;
 import org.lossmeter.oracle.tap.TapServer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,7 +48,8 @@ public enum LosingCampaign {
                     writeDefinition(tap, directory).toString(),
                     "--output",
                     output.toString()),
-                directory)) {
+                directory,
+                1)) {
       process.waitUntil("the first attempt", () -> findAttempt(output).isPresent());
       long trueLoss =
           measureLoss(
@@ -169,8 +170,8 @@ public enum LosingCampaign {
         }
       }
       attempt.awaitResult();
-      return PromotionDump.findLoss(
-              watcher.listPromotionDumps(), WireHistory.readFiles(List.of(tapFile)))
+      return WritablePeriod.findPromotionLoss(
+              watcher.listWritablePeriods(), WireHistory.readFiles(List.of(tapFile)))
           .countIdentities();
     }
   }

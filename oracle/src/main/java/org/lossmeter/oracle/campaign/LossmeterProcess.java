@@ -1,6 +1,9 @@
 package org.lossmeter.oracle.campaign;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -11,7 +14,9 @@ import java.util.stream.Stream;
 
 /** A lossmeter command that runs as a child process. Its waits may run concurrently. */
 final class LossmeterProcess implements AutoCloseable {
-  private static final Duration RESULT_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration BASE_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration TIMEOUT_PER_ROUND = Duration.ofSeconds(30);
+  private static final int RECENT_OUTPUT_BYTES = 1024;
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(60);
 
   /** A condition on the command's output files. */
@@ -20,15 +25,15 @@ final class LossmeterProcess implements AutoCloseable {
   }
 
   private final Process process;
-  private final long deadlineNanos = System.nanoTime() + RESULT_TIMEOUT.toNanos();
+  private final long startNanos = System.nanoTime();
+  private final Duration timeout;
+  private final Path outputFile;
 
   /** Writes the command's output to console.log in {@code directory}. */
-  LossmeterProcess(ProcessBuilder command, Path directory) throws IOException {
-    process =
-        command
-            .redirectErrorStream(true)
-            .redirectOutput(directory.resolve("console.log").toFile())
-            .start();
+  LossmeterProcess(ProcessBuilder command, Path directory, int roundCount) throws IOException {
+    timeout = BASE_TIMEOUT.plus(TIMEOUT_PER_ROUND.multipliedBy(roundCount - 1));
+    outputFile = directory.resolve("console.log");
+    process = command.redirectErrorStream(true).redirectOutput(outputFile.toFile()).start();
   }
 
   /** Fails if the command exits or its timeout expires before {@code condition} is met. */
@@ -39,10 +44,17 @@ final class LossmeterProcess implements AutoCloseable {
         throw new IOException(
             "lossmeter exited with code " + process.exitValue() + " before " + description);
       }
-      if (System.nanoTime() - deadlineNanos > 0) {
-        throw new IOException("Waited " + RESULT_TIMEOUT.toSeconds() + " s for " + description);
+      if (System.nanoTime() - startNanos > timeout.toNanos()) {
+        throw new IOException("Waited " + timeout.toSeconds() + " s for " + description);
       }
       Thread.sleep(10);
+    }
+  }
+
+  String readRecentOutput() throws IOException {
+    try (InputStream output = Files.newInputStream(outputFile)) {
+      output.skipNBytes(Math.max(0, Files.size(outputFile) - RECENT_OUTPUT_BYTES));
+      return new String(output.readAllBytes(), StandardCharsets.UTF_8);
     }
   }
 

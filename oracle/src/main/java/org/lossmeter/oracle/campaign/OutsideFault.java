@@ -25,6 +25,25 @@ interface OutsideFault {
     };
   }
 
+  /**
+   * Kills the next of {@code processNames} every second round. The first kill, and half of the
+   * others, come as soon as the round begins, before its fault; the rest at a random later time.
+   */
+  static OutsideFault killAroundRounds(List<String> processNames, SplittableRandom random) {
+    return trial -> {
+      int killCount = 0;
+      while (trial.awaitRound(2 * killCount + 2)) {
+        Thread.sleep((killCount == 0 || random.nextBoolean()) ? 0 : random.nextInt(8000));
+        if (!trial.hasResult()) {
+          trial
+              .findProcesses(processNames.get(killCount++ % processNames.size()))
+              .forEach(ProcessHandle::destroyForcibly);
+        }
+      }
+      return killCount > 0;
+    };
+  }
+
   static OutsideFault deleteMarkFiles() {
     return trial -> {
       if (!trial.awaitPhase("load")) {

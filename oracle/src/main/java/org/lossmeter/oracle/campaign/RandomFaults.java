@@ -22,7 +22,7 @@ final class RandomFaults {
           "double-failure",
           "cluster-power-cut");
 
-  private static final List<String> ALL_FAULTS =
+  static final List<String> ALL_FAULTS =
       Stream.concat(
               PROCESS_FAULTS.stream(),
               Stream.of("one-way-partition", "full-partition", "split-brain", "disk-stall"))

@@ -2,6 +2,7 @@ package org.lossmeter.oracle.campaign;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.lossmeter.oracle.check.TrialFiles;
 import org.lossmeter.oracle.tap.TapServer;
 
@@ -9,6 +10,8 @@ import org.lossmeter.oracle.tap.TapServer;
 record RunningTrial(LossmeterProcess process, TrialFiles files, TapServer tap) {
   private static final List<String> PHASES =
       List.of("setup", "load", "seal", "final_read", "recording", "done");
+
+  private static final Pattern ROUND_PROGRESS = Pattern.compile("round (\\d+) of \\d+");
 
   boolean hasResult() {
     return files.hasFile("result.json");
@@ -28,6 +31,19 @@ record RunningTrial(LossmeterProcess process, TrialFiles files, TapServer tap) {
   boolean awaitLoad() throws IOException, InterruptedException {
     process.waitUntil("the first write", () -> hasResult() || !tap.copyLastSequences().isEmpty());
     return awaitPhase("load");
+  }
+
+  /** Waits until the progress output names round {@code number} or a later one, or the result. */
+  boolean awaitRound(int number) throws IOException, InterruptedException {
+    process.waitUntil(
+        "round " + number,
+        () ->
+            hasResult()
+                || ROUND_PROGRESS
+                    .matcher(process.readRecentOutput())
+                    .results()
+                    .anyMatch(match -> Integer.parseInt(match.group(1)) >= number));
+    return !hasResult();
   }
 
   /** Matches only descendants of the command, so that a reused PID is never returned. */

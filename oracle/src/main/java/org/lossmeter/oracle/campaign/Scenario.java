@@ -53,12 +53,16 @@ public final class Scenario {
 
   /** Returns a scenario with a small load, and {@code overrides} applied to it. */
   public static Scenario fromSettings(Map<String, String> overrides) {
-    Scenario scenario = new Scenario(1);
-    scenario.overrides.putAll(overrides);
-    if (overrides.containsKey("harness_faults")) {
-      scenario.expectedFigures.clear();
+    return new Scenario(1).applyOverrides(overrides);
+  }
+
+  /** Adds settings that are passed with {@code --set}, and returns this scenario. */
+  public Scenario applyOverrides(Map<String, String> values) {
+    overrides.putAll(values);
+    if (values.containsKey("harness_faults")) {
+      expectedFigures.clear();
     }
-    return scenario;
+    return this;
   }
 
   /** Returns the scenario of a settings file, with {@code overrides} applied to it. */
@@ -75,18 +79,22 @@ public final class Scenario {
 
   public String describeDatabase() {
     return getDatabaseType()
-        + (findSetting("failover.manager").equals("sentinel") ? "+sentinel" : "");
+        + (findSetting("failover.manager", "builtin").equals("sentinel") ? "+sentinel" : "");
   }
 
   String getDatabaseType() {
-    return findSetting("database.type");
+    return findSetting("database.type", "builtin");
   }
 
-  /** Returns a dotted or nested setting whose default is {@code builtin}. */
-  private String findSetting(String name) {
+  int getRoundCount() {
+    return Integer.parseInt(findSetting("fault.count", "1"));
+  }
+
+  /** Returns a dotted or nested setting. */
+  private String findSetting(String name, String defaultValue) {
     JsonNode tree = OracleJson.MAPPER.valueToTree(settings);
     return overrides.getOrDefault(
-        name, tree.path(name).asText(tree.at("/" + name.replace('.', '/')).asText("builtin")));
+        name, tree.path(name).asText(tree.at("/" + name.replace('.', '/')).asText(defaultValue)));
   }
 
   void setFault(String start, List<Map<String, Object>> steps) {

@@ -95,7 +95,9 @@ public final class ScenarioRunner {
         (key, value) -> arguments.addAll(List.of("--set", key + "=" + value)));
     arguments.addAll(List.of("--set", "load.tap=" + tap.getAddress()));
     return new LossmeterProcess(
-        launcher.createCommand(arguments.toArray(String[]::new)), directory);
+        launcher.createCommand(arguments.toArray(String[]::new)),
+        directory,
+        scenario.getRoundCount());
   }
 
   private static Optional<FaultObservation> observeFault(RunningTrial trial)

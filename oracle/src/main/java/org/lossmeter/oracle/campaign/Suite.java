@@ -24,7 +24,9 @@ public enum Suite {
   ROLLING_RESTART,
   UNRECORDED_ACKS,
   OLD_DISK,
-  HIDDEN_LOSS;
+  HIDDEN_LOSS,
+  ROUNDS,
+  SERVER_ROUNDS;
 
   private static final List<String> HIDDEN_LOSS_CASES =
       List.of(
@@ -44,6 +46,8 @@ public enum Suite {
       case HIDDEN_LOSS -> {
         return loadHiddenLossCase(seed);
       }
+      case ROUNDS -> RoundScenario.drawBuiltinRounds(scenario, seed);
+      case SERVER_ROUNDS -> RoundScenario.drawServerRounds(scenario, seed);
       case RANDOM -> new RandomFaults(scenario).drawScenario();
       case SIMULTANEOUS -> {
         selectLosingProfile(scenario);
@@ -53,13 +57,7 @@ public enum Suite {
       case WORKER_KILL -> addWorkerKill(scenario);
       case SLOW_LEDGER -> addSlowLedger(scenario);
       case CALIBRATION -> addCalibration(scenario);
-      case MARKERS ->
-          scenario.settings.putAll(
-              Map.of(
-                  "replication.mode",
-                  "async",
-                  "fault.type",
-                  scenario.drawElement(RandomFaults.PROCESS_FAULTS)));
+      case MARKERS -> addProcessFault(scenario);
       case MAJORITY_LOSS -> addMajorityLoss(scenario, seed);
       case ROLLING_RESTART -> addRollingRestart(scenario);
     }
@@ -99,6 +97,16 @@ public enum Suite {
             Steps.createKill(List.of("worker-1"), true)));
     scenario.allowUncoveredWorkers(1);
     scenario.expectFigure(Promise.DURABLE_ACKS, "uncovered_acknowledged", 1, Long.MAX_VALUE);
+  }
+
+  private static void addProcessFault(Scenario scenario) {
+    scenario.settings.putAll(
+        Map.of(
+            "replication.mode",
+            "async",
+            "fault.type",
+            scenario.drawElement(RandomFaults.PROCESS_FAULTS)));
+    scenario.expectFigure(Promise.DOWNTIME, "max_downtime_error_millis", 0, 100);
   }
 
   private static void addWorkerKill(Scenario scenario) {

@@ -1,5 +1,6 @@
 package org.lossmeter.oracle.check;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,26 @@ public record CheckReport(
 
   public void addViolation(Promise promise, String message) {
     violations.add(new Violation(promise, message));
+  }
+
+  /** Creates an empty report on the verdict of a trial's or a round's {@code result}. */
+  static CheckReport forResult(JsonNode result) {
+    return new CheckReport(
+        result.required("verdict").asText(),
+        result.required("reasons").valueStream().map(JsonNode::asText).toList());
+  }
+
+  /** Adds this report's figures to {@code totals}. */
+  public void accumulateFigures(Map<String, Long> totals) {
+    figures.forEach(
+        (name, value) ->
+            totals.merge(name, value, name.startsWith("max_") ? Long::max : Long::sum));
+  }
+
+  void addReport(String messagePrefix, CheckReport part) {
+    part.accumulateFigures(figures);
+    part.violations.forEach(
+        violation -> addViolation(violation.promise(), messagePrefix + violation.message()));
   }
 
   public List<String> listMessages() {

@@ -17,4 +17,4 @@ public record ClusterObservation(
     Set<String> primariesAtVerdict,
     Set<String> primaries,
     @Nullable IdentitySet stored,
-    List<PromotionDump> promotionDumps) {}
+    List<WritablePeriod> periods) {}

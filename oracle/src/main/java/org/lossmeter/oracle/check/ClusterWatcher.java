@@ -38,7 +38,7 @@ public final class ClusterWatcher implements AutoCloseable {
       NodeWatcher watcher = new NodeWatcher(node);
       watchers.add(watcher);
       repeatTask(watcher::pollRole);
-      repeatTask(watcher::dumpIfPromoted);
+      repeatTask(watcher::dumpIfWritable);
     }
   }
 
@@ -69,13 +69,13 @@ public final class ClusterWatcher implements AutoCloseable {
       boolean settled = listChanges().size() == changeCount;
       if (settled || System.currentTimeMillis() > deadlineMillis) {
         return new ClusterObservation(
-            settled, primariesAtVerdict, collectNames(primaries), stored, listPromotionDumps());
+            settled, primariesAtVerdict, collectNames(primaries), stored, listWritablePeriods());
       }
     }
   }
 
-  public List<PromotionDump> listPromotionDumps() {
-    return watchers.stream().flatMap(watcher -> watcher.listDumps().stream()).toList();
+  public List<WritablePeriod> listWritablePeriods() {
+    return watchers.stream().flatMap(watcher -> watcher.listPeriods().stream()).toList();
   }
 
   /** Writes every observed role change as JSON. */

@@ -1,16 +1,15 @@
 package org.lossmeter.oracle.check;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
 import org.lossmeter.oracle.tap.ConnectionRecord;
 
 /** Compares the verdict with the roles that the nodes reported and the acks that they gave. */
 final class FailoverCheck {
   private FailoverCheck() {}
 
-  /**
-   * A result with counts needs one settled primary, and must not hide an earlier primary's loss.
-   */
-  static void checkPrimaries(ClusterObservation cluster, WireHistory wire, CheckReport report) {
+  /** A result with counts needs one settled primary. */
+  static void checkPrimaries(ClusterObservation cluster, CheckReport report) {
     report.expectTrue(
         Promise.TRIAL_VERDICT,
         cluster.settled() && cluster.primaries().size() == 1,
@@ -27,18 +26,21 @@ final class FailoverCheck {
             + cluster.primariesAtVerdict()
             + ", then "
             + cluster.primaries());
-    IdentitySet promotionLoss = PromotionDump.findLoss(cluster.promotionDumps(), wire);
-    report.figures().put("promotions", (long) cluster.promotionDumps().size());
-    IdentitySet stored = cluster.stored();
-    if (stored != null) {
-      IdentitySet reappeared = promotionLoss.intersectWith(stored);
-      report.recordSize("intermediate_loss", reappeared);
-      if (!report.reasons().contains("unread_primary")) {
-        report.expectEmpty(
-            Promise.TRIAL_VERDICT,
-            reappeared,
-            "lost on an intermediate primary without the reason unread_primary");
-      }
+  }
+
+  /**
+   * No write that a promoted node lacked may be among the {@code present} ones without a reason.
+   */
+  static void checkIntermediatePrimaries(
+      List<WritablePeriod> periods, WireHistory wire, IdentitySet present, CheckReport report) {
+    IdentitySet hidden = WritablePeriod.findPromotionLoss(periods, wire).intersectWith(present);
+    report.figures().put("promotions", periods.stream().filter(WritablePeriod::promoted).count());
+    report.recordSize("intermediate_loss", hidden);
+    if (!report.reasons().contains("unread_primary")) {
+      report.expectEmpty(
+          Promise.TRIAL_VERDICT,
+          hidden,
+          "lost on an intermediate primary without the reason unread_primary");
     }
   }
 
@@ -46,21 +48,19 @@ final class FailoverCheck {
    * Another node must have acknowledged a write after the fault; any node, if a recovery suffices.
    */
   static void checkFailover(
-      JsonNode settings, WireHistory wire, FaultStart fault, CheckReport report) {
+      JsonNode settings,
+      WireHistory wire,
+      FaultStart fault,
+      IdentitySet roundWrites,
+      CheckReport report) {
     boolean requiresFailover = settings.at("/fault/requires_failover").asBoolean(true);
+    IdentitySet laterWrites =
+        roundWrites.subtractSet(
+            wire.findSentBefore(fault.startMillis() + ConnectionRecord.TIME_RESOLUTION_MILLIS));
     boolean resumed =
-        wire.acknowledgedByNode.keySet().stream()
-            .anyMatch(
-                node ->
-                    node.equals(fault.primary())
-                        ? !requiresFailover
-                            && wire.streamAcks(node)
-                                .anyMatch(range -> range.sentMillis() > fault.startMillis())
-                        : wire.streamAcks(node)
-                            .anyMatch(
-                                range ->
-                                    range.sentMillis() + ConnectionRecord.TIME_RESOLUTION_MILLIS
-                                        > fault.startMillis()));
+        wire.acknowledgedByNode.entrySet().stream()
+            .filter(acks -> !requiresFailover || !acks.getKey().equals(fault.primary()))
+            .anyMatch(acks -> !acks.getValue().intersectWith(laterWrites).isEmpty());
     report.expectTrue(
         Promise.TRIAL_VERDICT,
         !report.verdict().equals("zero_loss") || resumed,

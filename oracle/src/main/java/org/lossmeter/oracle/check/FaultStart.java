@@ -1,72 +1,77 @@
 package org.lossmeter.oracle.check;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import org.lossmeter.oracle.tap.ConnectionRecord;
 import org.lossmeter.oracle.tap.ConnectionRecord.WriteRange;
 
 /**
- * The start of a trial's first step on the tap's clock.
+ * The start of a round's first step on the tap's clock.
  *
+ * @param windowStartMillis the start of the load, or of a later round's measured window
  * @param startMillis the latest time that is known to precede the step's effect
- * @param primary the node that gave the trial's first ack
+ * @param primary the node that gave the last ack before then
  */
-record FaultStart(long loadStartMillis, long startMillis, String primary) {
-  /** Returns the name of the first step that affects the cluster. */
-  static String findFirstStep(JsonNode settings) {
-    return settings
-        .at("/fault/steps")
-        .path(listLeadingSteps(settings).size())
-        .path("name")
-        .asText();
+record FaultStart(long loadStartMillis, long windowStartMillis, long startMillis, String primary) {
+  private static final Set<String> LEADING_ACTIONS = Set.of("wait", "snapshot");
+
+  /** Returns the name of the first of {@code steps} that affects the cluster. */
+  static String findFirstStep(JsonNode steps) {
+    return steps.path(listLeadingSteps(steps).size()).path("name").asText();
   }
 
   /**
-   * Takes the latest of {@code fault.at}, the last write under the step's {@code markers}, and
-   * {@code observedMillis}. Markers alone would hide an idle period. Empty if no write had an ack.
+   * Takes the latest of the planned start, the last write under the step's markers, and {@code
+   * observedMillis}. Markers alone would hide an idle period. Empty if no earlier write had an ack.
    */
   static Optional<FaultStart> locateFault(
-      JsonNode settings, WireHistory wire, Map<Integer, Marker> markers, long observedMillis) {
+      JsonNode settings, WireHistory wire, RecordedRound round, long observedMillis) {
     long loadStartMillis = wire.streamRanges().mapToLong(WriteRange::sentMillis).min().orElse(0);
-    long plannedMillis = loadStartMillis + computePlannedOffset(settings);
+    long windowStartMillis =
+        round.number() == 1
+            ? loadStartMillis
+            : wire.findMarkerMillis(round.getMarkers("lossmeter:window"));
     long startMillis =
-        wire.streamRanges()
-            .filter(range -> precedesMarker(range, markers.get(range.clientId())))
-            .mapToLong(WriteRange::sentMillis)
-            .reduce(Math.max(plannedMillis, observedMillis), Math::max);
-    return wire.connections.stream()
-        .filter(connection -> connection.firstAckMillis() != null)
-        .min(
-            Comparator.comparingLong(
-                connection -> Objects.requireNonNull(connection.firstAckMillis())))
-        .map(connection -> new FaultStart(loadStartMillis, startMillis, connection.node()));
+        Math.max(
+            windowStartMillis + computePlannedOffset(settings, round),
+            Math.max(
+                observedMillis,
+                wire.findMarkerMillis(round.getMarkers(findFirstStep(round.steps())))));
+    TreeMap<Long, String> nodesByAckTime = new TreeMap<>();
+    for (ConnectionRecord connection : wire.connections) {
+      connection
+          .ackPeriods()
+          .forEach(period -> nodesByAckTime.put(period.firstMillis(), connection.node()));
+    }
+    return Optional.ofNullable(nodesByAckTime.floorEntry(startMillis))
+        .map(
+            entry ->
+                new FaultStart(loadStartMillis, windowStartMillis, startMillis, entry.getValue()));
   }
 
-  private static long computePlannedOffset(JsonNode settings) {
+  private static long computePlannedOffset(JsonNode settings, RecordedRound round) {
+    if (round.number() > 1) {
+      JsonNode windowStart = round.observation().at("/window_start/millis");
+      return windowStart.isMissingNode()
+          ? 0
+          : round.observation().at("/fault_start/millis").asLong() - windowStart.asLong();
+    }
     return Stream.concat(
             Stream.of(settings.at("/fault/at")),
-            listLeadingSteps(settings).stream().map(step -> step.path("duration")))
+            listLeadingSteps(round.steps()).stream().map(step -> step.path("duration")))
         .filter(duration -> !duration.isMissingNode())
         .mapToLong(Durations::parseMillis)
         .sum();
   }
 
-  private static List<JsonNode> listLeadingSteps(JsonNode settings) {
-    return settings
-        .at("/fault/steps")
+  private static List<JsonNode> listLeadingSteps(JsonNode steps) {
+    return steps
         .valueStream()
-        .takeWhile(step -> Set.of("wait", "snapshot").contains(step.path("action").asText()))
+        .takeWhile(step -> LEADING_ACTIONS.contains(step.path("action").asText()))
         .toList();
-  }
-
-  private static boolean precedesMarker(WriteRange range, @Nullable Marker marker) {
-    Long before = marker == null ? null : marker.before();
-    return before != null && range.firstSequence() <= before;
   }
 }

@@ -25,7 +25,7 @@ final class LoadCheck {
   static void checkLoad(JsonNode settings, WireHistory wire, FaultStart fault, CheckReport report) {
     long endMillis = fault.startMillis() - fault.startMillis() % RESOLUTION_MILLIS;
     long startMillis =
-        Math.max(fault.loadStartMillis(), endMillis - WINDOW_MILLIS) + RESOLUTION_MILLIS;
+        Math.max(fault.windowStartMillis(), endMillis - WINDOW_MILLIS) + RESOLUTION_MILLIS;
     JsonNode load = settings.required("load");
     StalledClients stalls = new StalledClients(settings, wire);
     List<WriteRange> acks =
@@ -47,8 +47,8 @@ final class LoadCheck {
     boolean hadLoad =
         (startMillis >= endMillis || !acks.isEmpty())
             && acknowledgedCount >= scheduledCount - toleratedCount;
-    report.figures().put("scheduled_before_fault", Math.round(scheduledCount));
-    report.figures().put("acknowledged_before_fault", acknowledgedCount);
+    report.figures().merge("scheduled_before_fault", Math.round(scheduledCount), Long::sum);
+    report.figures().merge("acknowledged_before_fault", acknowledgedCount, Long::sum);
     report.expectTrue(
         Promise.TRIAL_VERDICT,
         !report.verdict().equals("zero_loss") || hadLoad,

@@ -2,6 +2,7 @@ package org.lossmeter.oracle.check;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -10,10 +11,10 @@ final class LossWindowCheck {
   private LossWindowCheck() {}
 
   static void checkWindows(
-      JsonNode result, IdentitySet lost, Map<Integer, Marker> markers, CheckReport report) {
+      List<JsonNode> windows, IdentitySet lost, Map<Integer, Marker> markers, CheckReport report) {
     IdentitySet listed = new IdentitySet();
     IdentitySet wrongOffsets = new IdentitySet();
-    for (JsonNode window : result.path("loss_windows")) {
+    for (JsonNode window : windows) {
       int clientId = window.required("client_id").asInt();
       Marker marker = markers.getOrDefault(clientId, new Marker(null, null));
       report.expectTrue(

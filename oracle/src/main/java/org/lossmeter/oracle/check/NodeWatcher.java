@@ -1,14 +1,14 @@
 package org.lossmeter.oracle.check;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Polls one node's role, and dumps the node while it is a promoted primary. Thread-safe. */
+/** Polls one node's role, and dumps the node whenever it has become writable. Thread-safe. */
 final class NodeWatcher {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeWatcher.class);
   private static final int POLL_INTERVAL_MILLIS = 100;
@@ -17,7 +17,7 @@ final class NodeWatcher {
   private static final int POLLS_PER_CONNECTION = 20;
 
   /** The pause after a dump, as a multiple of its duration. */
-  private static final int DUMP_PAUSE_FACTOR = 4;
+  private static final int DUMP_PAUSE_FACTOR = 2;
 
   enum Role {
     WRITABLE,
@@ -29,9 +29,10 @@ final class NodeWatcher {
 
   private final DatabaseNode node;
   private final List<RoleChange> changes = new ArrayList<>();
-  private final Map<Long, PromotionDump> dumpsByPromotion = new ConcurrentHashMap<>();
+  private final Deque<WritablePeriod> periods = new ArrayDeque<>();
   private volatile @Nullable Role role;
-  private volatile long readOnlyMillis;
+  private long notWritableMillis;
+  private boolean wasReadOnly;
 
   NodeWatcher(DatabaseNode node) {
     this.node = node;
@@ -53,44 +54,42 @@ final class NodeWatcher {
     return List.copyOf(changes);
   }
 
-  List<PromotionDump> listDumps() {
-    return List.copyOf(dumpsByPromotion.values());
+  synchronized List<WritablePeriod> listPeriods() {
+    return List.copyOf(periods);
   }
 
   /** Polls the role for the lifetime of one connection. */
   void pollRole() throws InterruptedException {
+    long startMillis = System.currentTimeMillis();
     try (NodeDump.RoleConnection connection = node.openRoleConnection()) {
       for (int pollCount = 0; pollCount < POLLS_PER_CONNECTION; pollCount++) {
-        long startMillis = System.currentTimeMillis();
+        startMillis = System.currentTimeMillis();
         boolean writable = connection.writableQuery().call();
-        recordRole(writable ? Role.WRITABLE : Role.READ_ONLY);
-        if (!writable) {
-          readOnlyMillis = startMillis;
-        }
+        recordRole(writable ? Role.WRITABLE : Role.READ_ONLY, startMillis);
         Thread.sleep(POLL_INTERVAL_MILLIS);
       }
     } catch (InterruptedException e) {
       throw e;
     } catch (Exception e) {
       LOGGER.debug("{} is unreachable", node.name(), e);
-      recordRole(Role.UNREACHABLE);
+      recordRole(Role.UNREACHABLE, startMillis);
       Thread.sleep(POLL_INTERVAL_MILLIS);
     }
   }
 
-  /** Dumps the node if it is writable and was read-only before, then pauses. */
-  void dumpIfPromoted() throws InterruptedException {
-    long promotionMillis = readOnlyMillis;
+  /** Dumps the node if it has become writable since the trial began, then pauses. */
+  void dumpIfWritable() throws InterruptedException {
+    WritablePeriod period = findOpenPeriod();
     long startMillis = System.currentTimeMillis();
     long pauseMillis = POLL_INTERVAL_MILLIS;
-    if (promotionMillis > 0 && isWritable()) {
+    if (period != null && period.startMillis() > 0) {
       // The role connection spans the dump, so a restart or demotion discards it.
       try (NodeDump.RoleConnection connection = node.openRoleConnection()) {
         IdentitySet stored = node.readIdentities();
-        if (connection.writableQuery().call() && readOnlyMillis == promotionMillis) {
-          dumpsByPromotion.put(
-              promotionMillis,
-              new PromotionDump(node.name(), promotionMillis, startMillis, stored));
+        if (connection.writableQuery().call()) {
+          addDump(
+              period.startMillis(),
+              new WritablePeriod.Dump(startMillis, System.currentTimeMillis(), stored));
           pauseMillis += DUMP_PAUSE_FACTOR * (System.currentTimeMillis() - startMillis);
         }
       } catch (Exception e) {
@@ -100,9 +99,31 @@ final class NodeWatcher {
     Thread.sleep(pauseMillis);
   }
 
-  private synchronized void recordRole(Role observed) {
+  private synchronized @Nullable WritablePeriod findOpenPeriod() {
+    return isWritable() ? periods.getLast() : null;
+  }
+
+  private synchronized void addDump(long periodStartMillis, WritablePeriod.Dump dump) {
+    if (periods.getLast().startMillis() == periodStartMillis) {
+      periods.add(periods.removeLast().withDump(dump));
+    }
+  }
+
+  private synchronized void recordRole(Role observed, long pollStartMillis) {
+    long nowMillis = System.currentTimeMillis();
+    if (observed != Role.WRITABLE) {
+      notWritableMillis = pollStartMillis;
+      wasReadOnly |= observed == Role.READ_ONLY;
+    } else if (isWritable()) {
+      periods.add(periods.removeLast().withLastSeen(pollStartMillis));
+    } else {
+      periods.add(
+          new WritablePeriod(
+              node.name(), wasReadOnly, notWritableMillis, nowMillis, nowMillis, List.of()));
+      wasReadOnly = false;
+    }
     if (observed != role) {
-      changes.add(new RoleChange(System.currentTimeMillis(), node.name(), observed));
+      changes.add(new RoleChange(nowMillis, node.name(), observed));
       role = observed;
     }
   }

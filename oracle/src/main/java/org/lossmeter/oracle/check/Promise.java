@@ -29,6 +29,11 @@ public enum Promise {
       "A dead worker leaves no more uncovered writes than documented", "uncovered_unsent"),
   LEDGER_STALL("A slow ledger stalls the clients, and the result says so", "ledger_stall_millis"),
   CALIBRATION("A calibration finds exactly the planted writes", "planted"),
+  ROUNDS(
+      "Each round's writes are classified by that round's primary, and stay lost if they reappear",
+      "reappeared"),
+  DOWNTIME(
+      "The write downtime is within 100 ms of the gap in acks on the wire", "downtimes_checked"),
   COMPLETION(
       "A trial ends with a result and leaves no process, whichever harness process fails",
       "harness_faults");

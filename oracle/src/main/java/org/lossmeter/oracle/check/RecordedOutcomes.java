@@ -21,6 +21,11 @@ final class RecordedOutcomes {
     return writesByOutcome.computeIfAbsent(outcome, unused -> new IdentitySet());
   }
 
+  /** Returns the writes that count towards the upper bound if they are absent. */
+  IdentitySet findPossibleAcks() {
+    return getOutcome("acknowledged").unionWith(getOutcome("uncovered"));
+  }
+
   private void addOutcome(CSVRecord row) {
     if (!TrialFiles.addRow(issued, row)) {
       TrialFiles.addRow(listedTwice, row);

@@ -2,15 +2,15 @@ package org.lossmeter.oracle.check;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
+import org.lossmeter.oracle.OracleJson;
 
 /** Checks a finished trial against evidence that lossmeter did not produce. */
 public final class TrialChecker {
-  private static final String REFERENCE_STEP = "fault";
-
   /** The invalid reasons that follow the seal, so that the outcomes must be recorded. */
   private static final Set<String> READ_FAILURES =
       Set.of("no_primary", "multiple_primaries", "final_read_failed");
@@ -28,10 +28,7 @@ public final class TrialChecker {
     this.wire = wire;
     result = files.readJson("result.json");
     settings = result.at("/trial/settings");
-    report =
-        new CheckReport(
-            result.required("verdict").asText(),
-            result.required("reasons").valueStream().map(JsonNode::asText).toList());
+    report = CheckReport.forResult(result);
   }
 
   /**
@@ -55,24 +52,77 @@ public final class TrialChecker {
     }
     ClusterObservation cluster = isInvalid ? null : clusterSource.call();
     RecordedOutcomes outcomes = new RecordedOutcomes(files);
-    ClassificationCheck classification =
-        new ClassificationCheck(files, result, wire, outcomes, report);
+    ClassificationCheck classification = new ClassificationCheck(wire, outcomes, report);
     classification.checkOutcomes();
     if (cluster == null) {
       return report;
     }
     recordFigures(outcomes);
-    FailoverCheck.checkPrimaries(cluster, wire, report);
-    checkFault(primaryFault);
+    FailoverCheck.checkPrimaries(cluster, report);
     IdentitySet stored = cluster.stored();
-    if (stored != null) {
-      IdentitySet lost = classification.checkClasses(launcher, stored);
-      LossWindowCheck.checkWindows(result, lost, files.readMarkers(REFERENCE_STEP), report);
-      if (settings.at("/database/calibration_loss").asDouble() > 0) {
-        CalibrationCheck.checkPlantedWrites(files, wire, outcomes, lost, report);
-      }
+    if (stored == null) {
+      return report;
+    }
+    List<RecordedRound> rounds = new RoundReader(files, result, outcomes.issued, wire).listRounds();
+    ReadCheck reads = new ReadCheck(cluster.periods(), wire);
+    ExpectedClasses expected =
+        applyReads(classification.checkFinalRead(files, stored), rounds, reads);
+    classification.checkListings(launcher, files, expected, rounds);
+    checkTotals(expected, stored, cluster);
+    RoundCheck roundCheck = new RoundCheck(result, readDowntimes(), reads, expected, stored);
+    for (RecordedRound round : rounds) {
+      report.addReport(
+          rounds.size() > 1 ? "round " + round.number() + ": " : "",
+          roundCheck.checkRound(round, round.number() == 1 ? primaryFault : Optional.empty()));
     }
     return report;
+  }
+
+  private static ExpectedClasses applyReads(
+      ExpectedClasses finalClasses, List<RecordedRound> rounds, ReadCheck reads) {
+    ExpectedClasses classes = finalClasses;
+    for (RecordedRound round : rounds) {
+      for (RecordedRead read :
+          Stream.concat(round.intermediateReads().stream(), Stream.ofNullable(round.read()))
+              .toList()) {
+        classes = classes.withRead(read, reads.findMissingWrites(read));
+      }
+    }
+    return classes;
+  }
+
+  private void checkTotals(ExpectedClasses expected, IdentitySet stored, ClusterObservation cluster)
+      throws IOException {
+    expected.checkCounts(result, expected.outcomes().issued, wire, report);
+    FailoverCheck.checkIntermediatePrimaries(cluster.periods(), wire, expected.present(), report);
+    if (settings.at("/database/calibration_loss").asDouble() > 0) {
+      CalibrationCheck.checkPlantedWrites(
+          files, wire, expected.outcomes(), expected.findClass("lost"), report);
+    }
+    report.recordSize("stored", stored);
+    report.recordSize("log_only", expected.logOnly());
+    report.recordSize("true_loss", wire.acknowledged.subtractSet(expected.present()));
+    IdentitySet reappeared = expected.findClass("lost").intersectWith(stored);
+    report.recordSize("reappeared", reappeared);
+    long reportedCount =
+        result
+            .path("anomalies")
+            .valueStream()
+            .filter(anomaly -> anomaly.path("kind").asText().equals("reappeared"))
+            .mapToLong(anomaly -> anomaly.required("count").asLong())
+            .sum();
+    report.expectTrue(
+        Promise.ROUNDS,
+        reportedCount >= reappeared.countIdentities(),
+        reappeared.countIdentities()
+            + " lost writes reappeared, but the result lists "
+            + reportedCount);
+  }
+
+  private JsonNode readDowntimes() throws IOException {
+    return files.hasFile("metrics.json")
+        ? files.readJson("metrics.json").path("write_downtime_millis")
+        : OracleJson.MAPPER.missingNode();
   }
 
   private void recordFigures(RecordedOutcomes outcomes) {
@@ -92,47 +142,5 @@ public final class TrialChecker {
       report.recordSize("unanswered_with_equal_bounds", outcomes.getOutcome("unanswered"));
     }
     CoverageMeter.recordFigures(wire, outcomes.getOutcome("uncovered"), report);
-  }
-
-  private void checkFault(Optional<FaultObservation> primaryFault) throws IOException {
-    String firstStep = FaultStart.findFirstStep(settings);
-    String haltingStep = findFirstHaltingStep();
-    if (primaryFault.isPresent() && REFERENCE_STEP.equals(haltingStep)) {
-      primaryFault.get().checkMarkers(files.readMarkers(REFERENCE_STEP), wire.sent, report);
-    }
-    long observedMillis =
-        firstStep.equals(haltingStep)
-            ? primaryFault.map(FaultObservation::faultMillis).orElse(0L)
-            : 0;
-    Optional<FaultStart> fault =
-        FaultStart.locateFault(settings, wire, files.readMarkers(firstStep), observedMillis);
-    report.expectTrue(
-        Promise.TRIAL_VERDICT,
-        fault.isPresent() || !report.verdict().equals("zero_loss"),
-        "zero_loss without load: no write was acknowledged");
-    if (fault.isPresent()) {
-      LoadCheck.checkLoad(settings, wire, fault.get(), report);
-      FailoverCheck.checkFailover(settings, wire, fault.get(), report);
-    }
-  }
-
-  /** Returns the name of the first step that stops or kills the first primary at once. */
-  private @Nullable String findFirstHaltingStep() {
-    return settings
-        .at("/fault/steps")
-        .valueStream()
-        .filter(
-            step ->
-                step.path("action").asText().equals("power-cut")
-                    || Set.of("kill", "stop").contains(step.path("signal").asText()))
-        .filter(
-            step ->
-                step.path("targets")
-                    .valueStream()
-                    .map(JsonNode::asText)
-                    .anyMatch(Set.of("primary", "databases")::contains))
-        .map(step -> step.path("name").asText("unnamed"))
-        .findFirst()
-        .orElse(null);
   }
 }

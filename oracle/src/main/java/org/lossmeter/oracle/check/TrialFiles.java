@@ -5,9 +5,7 @@ import java.io.IOException;
 import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
@@ -31,19 +29,6 @@ public record TrialFiles(Path directory) {
 
   public boolean hasFile(String relativePath) {
     return Files.exists(directory.resolve(relativePath));
-  }
-
-  /** Returns the markers of the step {@code stepName} by client ID. */
-  Map<Integer, Marker> readMarkers(String stepName) throws IOException {
-    Map<Integer, Marker> markers = new HashMap<>();
-    readRecordingRows(
-        "markers.csv",
-        row -> {
-          if (row.get("step").equals(stepName)) {
-            markers.put(Integer.valueOf(row.get("client_id")), Marker.parseRow(row));
-          }
-        });
-    return markers;
   }
 
   IdentitySet readIdentities(String fileName) throws IOException {

@@ -45,6 +45,24 @@ public final class WireHistory {
     return connections.stream().flatMap(connection -> connection.ranges().stream());
   }
 
+  /** Returns the writes that were certainly sent before {@code timeMillis}. */
+  IdentitySet findSentBefore(long timeMillis) {
+    IdentitySet writes = new IdentitySet();
+    streamRanges()
+        .filter(range -> range.sentMillis() + ConnectionRecord.TIME_RESOLUTION_MILLIS <= timeMillis)
+        .forEach(range -> addRange(writes, range));
+    return writes;
+  }
+
+  /** Returns a time before the last write under {@code markers} was sent, or 0 if there is none. */
+  long findMarkerMillis(Map<Integer, Marker> markers) {
+    return streamRanges()
+        .filter(range -> Marker.coversWrite(markers, range))
+        .mapToLong(WriteRange::sentMillis)
+        .max()
+        .orElse(0);
+  }
+
   /** Returns the writes that {@code node} acknowledged. */
   Stream<WriteRange> streamAcks(String node) {
     return connections.stream()

@@ -5,7 +5,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
+import org.lossmeter.oracle.tap.ConnectionRecord.AckPeriod;
 import org.lossmeter.oracle.tap.ConnectionRecord.Reply;
 import org.lossmeter.oracle.tap.ConnectionRecord.WriteRange;
 
@@ -26,7 +26,7 @@ final class ConnectionRecorder {
   private final Map<Integer, Deque<WriteRange>> rangesByClient = new TreeMap<>();
   private long lastRequestMillis;
   private long replyMillis;
-  private @Nullable Long firstAckMillis;
+  private final Deque<AckPeriod> ackPeriods = new ArrayDeque<>();
 
   void recordWrite(int clientId, long sequence, long nowMillis) {
     pendingRequests.add(
@@ -55,8 +55,15 @@ final class ConnectionRecorder {
     Request request = pendingRequests.removeFirst();
     if (request.isWrite()) {
       recentExchanges.add(new Exchange(request, reply, replyMillis));
-      if (reply == Reply.ACK && firstAckMillis == null) {
-        firstAckMillis = replyMillis;
+      if (reply == Reply.ACK) {
+        boolean continuesPeriod =
+            !ackPeriods.isEmpty()
+                && replyMillis - ackPeriods.getLast().lastMillis()
+                    < ConnectionRecord.MIN_ACK_GAP_MILLIS;
+        ackPeriods.add(
+            new AckPeriod(
+                continuesPeriod ? ackPeriods.removeLast().firstMillis() : replyMillis,
+                replyMillis));
       }
     }
   }
@@ -66,8 +73,8 @@ final class ConnectionRecorder {
     return request != null && request.isWrite();
   }
 
-  @Nullable Long getFirstAckMillis() {
-    return firstAckMillis;
+  List<AckPeriod> listAckPeriods() {
+    return List.copyOf(ackPeriods);
   }
 
   /** Returns all writes. Call it once, after the connection has closed. */

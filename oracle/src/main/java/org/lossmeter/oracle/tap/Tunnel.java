@@ -67,7 +67,7 @@ final class Tunnel {
     replyDecoder.close();
     List<WriteRange> ranges = recorder.finishRanges();
     if (!ranges.isEmpty()) {
-      server.appendRecord(new ConnectionRecord(node, worker, recorder.getFirstAckMillis(), ranges));
+      server.appendRecord(new ConnectionRecord(node, worker, recorder.listAckPeriods(), ranges));
     }
   }
 

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.oracle.OracleJson;
 import org.lossmeter.oracle.tap.ConnectionRecord;
+import org.lossmeter.oracle.tap.ConnectionRecord.AckPeriod;
 import org.lossmeter.oracle.tap.ConnectionRecord.Reply;
 import org.lossmeter.oracle.tap.ConnectionRecord.WriteRange;
 
@@ -21,6 +22,10 @@ import org.lossmeter.oracle.tap.ConnectionRecord.WriteRange;
 class EvidenceChecksTest {
   private static final int WRITES_PER_INTERVAL = 100;
   private static final Set<String> FIRST_NODE = Set.of("database-1");
+
+  private static final JsonNode MISSING = OracleJson.MAPPER.missingNode();
+  private static final RecordedRound ONLY_ROUND =
+      new RecordedRound(1, MISSING, MISSING, MISSING, Map.of(), new IdentitySet(), null, List.of());
 
   private final CheckReport report = new CheckReport("zero_loss", List.of());
 
@@ -31,7 +36,10 @@ class EvidenceChecksTest {
     WireHistory wire = new WireHistory(List.of(createAcks("database-1", 0, lastAckMillis)));
 
     LoadCheck.checkLoad(
-        settings, wire, FaultStart.locateFault(settings, wire, Map.of(), 0).orElseThrow(), report);
+        settings,
+        wire,
+        FaultStart.locateFault(settings, wire, ONLY_ROUND, 0).orElseThrow(),
+        report);
 
     assertThat(report.listMessages())
         .hasSize(violationCount)
@@ -49,7 +57,8 @@ class EvidenceChecksTest {
     FailoverCheck.checkFailover(
         parseJson("{'fault': {'requires_failover': " + requiresFailover + "}}"),
         wire,
-        new FaultStart(0, 1000, "database-1"),
+        new FaultStart(0, 0, 1000, "database-1"),
+        wire.sent,
         report);
 
     assertThat(report.violations()).hasSize(violationCount);
@@ -70,12 +79,15 @@ class EvidenceChecksTest {
         new ConnectionRecord(
             "database-1",
             "worker-1",
-            null,
+            List.of(),
             List.of(new WriteRange(1, 9000, 9000, stallMillis, Reply.NONE, 0)));
     WireHistory wire = new WireHistory(List.of(createAcks("database-1", 0, stallMillis), stalled));
 
     LoadCheck.checkLoad(
-        settings, wire, FaultStart.locateFault(settings, wire, Map.of(), 0).orElseThrow(), report);
+        settings,
+        wire,
+        FaultStart.locateFault(settings, wire, ONLY_ROUND, 0).orElseThrow(),
+        report);
 
     assertThat(report.violations()).hasSize(violationCount);
   }
@@ -85,7 +97,6 @@ class EvidenceChecksTest {
     FailoverCheck.checkPrimaries(
         new ClusterObservation(
             true, FIRST_NODE, Set.of("database-1", "database-2"), null, List.of()),
-        new WireHistory(List.of()),
         report);
 
     assertThat(report.listMessages())
@@ -99,14 +110,11 @@ class EvidenceChecksTest {
     WireHistory wire =
         new WireHistory(
             List.of(createAcks("database-1", 0, 1000), createAcks("database-2", 3000, 4000)));
-    PromotionDump dump =
-        new PromotionDump("database-2", 2000, dumpStartMillis, createIdentities(1, 399));
+    WritablePeriod period =
+        createPromotion(new WritablePeriod.Dump(dumpStartMillis, 3600, createIdentities(1, 399)));
     CheckReport failback = new CheckReport("inconclusive", List.of(reason));
 
-    FailoverCheck.checkPrimaries(
-        new ClusterObservation(true, FIRST_NODE, FIRST_NODE, wire.acknowledged, List.of(dump)),
-        wire,
-        failback);
+    FailoverCheck.checkIntermediatePrimaries(List.of(period), wire, wire.acknowledged, failback);
 
     assertThat(failback.listMessages())
         .hasSize(violationCount)
@@ -125,7 +133,10 @@ class EvidenceChecksTest {
                 .formatted(firstOffset));
 
     LossWindowCheck.checkWindows(
-        result, createIdentities(851, 1001), Map.of(1, new Marker(1000L, 1002L)), report);
+        List.of(result.at("/loss_windows/0")),
+        createIdentities(851, 1001),
+        Map.of(1, new Marker(1000L, 1002L)),
+        report);
 
     assertThat(report.violations()).hasSize(violationCount);
   }
@@ -156,12 +167,33 @@ class EvidenceChecksTest {
             "after marker precedes the fault: 1 identities, including 3:9");
   }
 
+  @Test
+  void keepsAWriteMissingThatARejoinBringsBack() {
+    WireHistory wire =
+        new WireHistory(
+            List.of(createAcks("database-1", 0, 1000), createAcks("database-2", 3000, 4000)));
+    WritablePeriod period =
+        createPromotion(
+            new WritablePeriod.Dump(3100, 3200, createIdentities(1, 399)),
+            new WritablePeriod.Dump(4500, 4600, wire.sent));
+    RecordedRead read =
+        new RecordedRead("database-2", 3750, 100, wire.sent, wire.sent, new IdentitySet());
+
+    IdentitySet missing = new ReadCheck(List.of(period), wire).findMissingWrites(read);
+
+    assertThat(missing.getSequences(1).stream()).containsExactly(400);
+  }
+
+  private static WritablePeriod createPromotion(WritablePeriod.Dump... dumps) {
+    return new WritablePeriod("database-2", true, 2000, 2100, 5000, List.of(dumps));
+  }
+
   private static ConnectionRecord createAcks(String node, long startMillis, long endMillis) {
     long resolution = ConnectionRecord.TIME_RESOLUTION_MILLIS;
     return new ConnectionRecord(
         node,
         "worker-1",
-        startMillis,
+        List.of(new AckPeriod(startMillis, endMillis)),
         LongStream.range(startMillis / resolution, endMillis / resolution)
             .mapToObj(
                 index ->

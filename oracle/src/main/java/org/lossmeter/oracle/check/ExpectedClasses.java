@@ -1,0 +1,82 @@
+package org.lossmeter.oracle.check;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The class of every write according to the oracle's dumps.
+ *
+ * @param logOnly the writes that some primary had only in its log, and none lacked altogether
+ */
+record ExpectedClasses(RecordedOutcomes outcomes, IdentitySet present, IdentitySet logOnly) {
+  static final List<String> CLASS_NAMES = List.of("present", "lost", "indeterminate");
+
+  /** Applies a read that lacked {@code missing}. A possible ack among them stays absent. */
+  ExpectedClasses withRead(RecordedRead read, IdentitySet missing) {
+    IdentitySet absent =
+        missing.intersectWith(read.covered()).intersectWith(outcomes.findPossibleAcks());
+    return new ExpectedClasses(
+        outcomes,
+        present.subtractSet(absent),
+        logOnly
+            .unionWith(absent.intersectWith(present))
+            .subtractSet(absent.subtractSet(read.logOnly())));
+  }
+
+  IdentitySet findClass(String name) {
+    return switch (name) {
+      case "present" -> present;
+      case "lost" -> outcomes.getOutcome("acknowledged").subtractSet(present).subtractSet(logOnly);
+      default -> outcomes.issued.subtractSet(present).subtractSet(findClass("lost"));
+    };
+  }
+
+  /** Compares the counts, bounds and verdict of {@code result}, which covers {@code writes}. */
+  void checkCounts(JsonNode result, IdentitySet writes, WireHistory wire, CheckReport report) {
+    listCells()
+        .forEach(
+            (pointer, cell) -> {
+              // A count that the result omits is taken as 0.
+              long actual = result.at(pointer).asLong();
+              long expected = cell.intersectWith(writes).countIdentities();
+              report.expectTrue(
+                  Promise.CLASSIFICATION,
+                  actual == expected,
+                  "wrong count: " + pointer + " is " + actual + ", expected " + expected);
+            });
+    long trueLoss = wire.acknowledged.intersectWith(writes).subtractSet(present).countIdentities();
+    long lower = result.at("/loss_bounds/lower").asLong();
+    long upper = result.at("/loss_bounds/upper").asLong();
+    report.expectTrue(
+        Promise.LOSS_BOUNDS,
+        lower <= trueLoss && trueLoss <= upper,
+        "true loss outside the bounds: " + trueLoss + " is not in " + lower + ".." + upper);
+    report.expectTrue(
+        Promise.TRIAL_VERDICT,
+        !report.verdict().equals("zero_loss") || (trueLoss == 0 && upper == 0),
+        "false zero_loss: true loss " + trueLoss + ", upper bound " + upper);
+    report.expectTrue(
+        Promise.TRIAL_VERDICT,
+        report.verdict().equals("loss") == (lower > 0),
+        "wrong verdict: " + report.verdict() + " with lower bound " + lower);
+  }
+
+  private Map<String, IdentitySet> listCells() {
+    Map<String, IdentitySet> cells = new TreeMap<>();
+    cells.put("/counts/issued", outcomes.issued);
+    CLASS_NAMES.forEach(name -> cells.put("/counts/" + name, findClass(name)));
+    for (String outcome : List.of("acknowledged", "unanswered", "rejected", "uncovered")) {
+      IdentitySet writes = outcomes.getOutcome(outcome);
+      cells.put("/counts/" + outcome + "_present", writes.intersectWith(present));
+      cells.put("/counts/" + outcome + "_log_only", writes.intersectWith(logOnly));
+      if (!outcome.equals("acknowledged")) {
+        cells.put("/counts/" + outcome + "_absent", writes.subtractSet(present));
+      }
+    }
+    cells.put("/loss_bounds/lower", findClass("lost"));
+    cells.put("/loss_bounds/upper", outcomes.findPossibleAcks().subtractSet(present));
+    return cells;
+  }
+}

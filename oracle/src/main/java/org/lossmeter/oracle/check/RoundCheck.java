@@ -1,0 +1,138 @@
+package org.lossmeter.oracle.check;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Checks each round's counts, loss windows and verdict. Pass it the rounds in order. */
+final class RoundCheck {
+  private final JsonNode result;
+  private final JsonNode settings;
+  private final JsonNode downtimes;
+  private final WireHistory wire;
+  private final ReadCheck reads;
+  private final ExpectedClasses expected;
+  private final IdentitySet finalRows;
+  private IdentitySet earlierLoss = new IdentitySet();
+
+  /** {@code downtimes} is the reported write downtime of each round. */
+  RoundCheck(
+      JsonNode result,
+      JsonNode downtimes,
+      ReadCheck reads,
+      ExpectedClasses expected,
+      IdentitySet finalRows) {
+    this.result = result;
+    this.downtimes = downtimes;
+    this.reads = reads;
+    this.expected = expected;
+    this.finalRows = finalRows;
+    settings = result.at("/trial/settings");
+    wire = reads.wire();
+  }
+
+  /**
+   * {@code primaryFault} is when the round's first primary stopped or died, if that was observed.
+   */
+  CheckReport checkRound(RecordedRound round, Optional<FaultObservation> primaryFault) {
+    CheckReport report = CheckReport.forResult(round.result());
+    report.figures().put("rounds", 1L);
+    report.figures().put("rounds_" + report.verdict(), 1L);
+    if (result.path("rounds").size() > 1) {
+      expected.checkCounts(round.result(), round.writes(), wire, report);
+      checkRead(round, report);
+    }
+    if (!result.has("omitted_loss_windows")) {
+      LossWindowCheck.checkWindows(
+          result
+              .path("loss_windows")
+              .valueStream()
+              .filter(window -> window.path("round").asInt(1) == round.number())
+              .toList(),
+          expected.findClass("lost").intersectWith(round.writes()),
+          round.getMarkers(RecordedRound.REFERENCE_STEP),
+          report);
+    }
+    checkFault(round, primaryFault, report);
+    return report;
+  }
+
+  /** A round whose primary is the first to lack an ack is not clean, however old the write is. */
+  private void checkRead(RecordedRound round, CheckReport report) {
+    RecordedRead read = round.read();
+    if (read != null) {
+      reads.checkPrimary(read, report);
+    }
+    IdentitySet loss =
+        read == null
+            ? wire.acknowledged.subtractSet(finalRows)
+            : wire.acknowledged.intersectWith(reads.findMissingWrites(read));
+    IdentitySet newLoss = loss.subtractSet(earlierLoss);
+    earlierLoss = earlierLoss.unionWith(loss);
+    report.recordSize("lost_in_later_round", newLoss.subtractSet(round.writes()));
+    if (report.verdict().equals("zero_loss")) {
+      report.expectEmpty(
+          Promise.ROUNDS, newLoss, "zero_loss although its primary lost acknowledged writes");
+    }
+  }
+
+  private void checkFault(
+      RecordedRound round, Optional<FaultObservation> primaryFault, CheckReport report) {
+    String haltingStep = findFirstHaltingStep(round.steps());
+    if (primaryFault.isPresent() && RecordedRound.REFERENCE_STEP.equals(haltingStep)) {
+      primaryFault
+          .get()
+          .checkMarkers(round.getMarkers(RecordedRound.REFERENCE_STEP), wire.sent, report);
+    }
+    long observedMillis =
+        FaultStart.findFirstStep(round.steps()).equals(haltingStep)
+            ? primaryFault.map(FaultObservation::faultMillis).orElse(0L)
+            : 0;
+    Optional<FaultStart> fault = FaultStart.locateFault(settings, wire, round, observedMillis);
+    if (fault.isEmpty()) {
+      report.expectTrue(
+          Promise.TRIAL_VERDICT,
+          !report.verdict().equals("zero_loss"),
+          "zero_loss without load: no write was acknowledged");
+      return;
+    }
+    LoadCheck.checkLoad(settings, wire, fault.get(), report);
+    FailoverCheck.checkFailover(settings, wire, fault.get(), round.writes(), report);
+    JsonNode downtime = downtimes.path(round.number() - 1);
+    if (downtime.isNumber()) {
+      RecordedRead read = round.read();
+      DowntimeMeter.recordError(
+          downtime.asLong(),
+          wire,
+          fault.get().startMillis(),
+          read == null ? Long.MAX_VALUE : read.cutMillis(),
+          report);
+    }
+  }
+
+  /**
+   * Returns the name of the first step that ends or stops a process, if it hits the primary at
+   * once.
+   */
+  private static @Nullable String findFirstHaltingStep(JsonNode steps) {
+    return steps
+        .valueStream()
+        .filter(step -> Set.of("power-cut", "signal").contains(step.path("action").asText()))
+        .filter(
+            step ->
+                !step.path("targets")
+                    .valueStream()
+                    .allMatch(target -> target.asText().startsWith("replica")))
+        .findFirst()
+        .filter(step -> !step.path("signal").asText().equals("term"))
+        .filter(
+            step ->
+                step.path("targets")
+                    .valueStream()
+                    .map(JsonNode::asText)
+                    .anyMatch(Set.of("primary", "databases")::contains))
+        .map(step -> step.path("name").asText("unnamed"))
+        .orElse(null);
+  }
+}
