@@ -58,7 +58,7 @@ public record ProcessLauncher(
     Redirect log = Redirect.appendTo(files.getLogFile().toFile());
     ProcessBuilder builder = new ProcessBuilder().redirectError(log);
     if (launch instanceof LaunchCommand.JavaMain main) {
-      JitMode jitMode = RoleCommands.selectJitMode(process.role(), plan.settings().load());
+      JitMode jitMode = RoleCommands.selectJitMode(process.role(), plan.settings());
       builder.command().addAll(JavaCommands.buildCommand(main, jitMode));
       builder.command().add(files.getConfigurationFile().toString());
     } else if (launch instanceof LaunchCommand.Native program) {

@@ -7,6 +7,7 @@ import org.lossmeter.ledger.LedgerNodeMain;
 import org.lossmeter.load.WorkerMain;
 import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.Role;
+import org.lossmeter.settings.TrialSettings;
 
 /** The main class and the heap and direct memory limits of each harness role. */
 final class RoleCommands {
@@ -24,14 +25,24 @@ final class RoleCommands {
   private static final long MAX_UNOPTIMIZED_WRITES = 2_000_000;
 
   private static final long MAX_UNOPTIMIZED_RATE = 30_000;
+  private static final long MAX_UNOPTIMIZED_ROUND_RATE = 60_000;
 
   /** From this length on, optimizing the code that runs once per batch repays its cost. */
   private static final Duration MIN_EAGER_DURATION = Duration.ofMinutes(3);
 
   private RoleCommands() {}
 
-  static JitMode selectJitMode(Role role, LoadSettings load) {
+  static JitMode selectJitMode(Role role, TrialSettings settings) {
+    LoadSettings load = settings.load();
     Duration duration = load.computeDuration();
+    int roundCount = settings.fault().count();
+    // Frequent rounds restart a node before optimized code repays its cost; see journal/rounds.md.
+    if (role == Role.DATABASE
+        && roundCount > 1
+        && duration.dividedBy(roundCount).compareTo(MIN_EAGER_DURATION) < 0
+        && load.getPeakRate() <= MAX_UNOPTIMIZED_ROUND_RATE) {
+      return JitMode.QUICK;
+    }
     boolean handlesEachWrite = role == Role.WORKER || role == Role.DATABASE;
     if ((handlesEachWrite || role == Role.LEDGER) && duration.compareTo(MIN_EAGER_DURATION) >= 0) {
       return JitMode.EAGER;
