@@ -54,6 +54,7 @@ final class GroundTruth {
   private final Set<String> stalledNodes = new HashSet<>();
   private final List<RoundEnd> roundEnds = new ArrayList<>();
   private final TreeSet<Long> restoreNanos = new TreeSet<>();
+  private Set<Integer> missingAtFinalRead = Set.of();
   private boolean roundOpen;
   private long loadStartNanos = Long.MAX_VALUE;
 
@@ -105,6 +106,17 @@ final class GroundTruth {
     }
     return new RoundEnd(
         simulator.getNowNanos(), primaries.stream().map(this::getPromotion).toList(), missingIds);
+  }
+
+  /**
+   * A primary that resumed an old term may be fenced after the trial, and leave no primary at all.
+   */
+  void recordFinalRead(List<SimulatedNode> primaries) {
+    missingAtFinalRead = observeEnd(primaries).missingWriteIds();
+  }
+
+  Set<Integer> getMissingAtFinalRead() {
+    return missingAtFinalRead;
   }
 
   List<RoundEnd> getRoundEnds() {

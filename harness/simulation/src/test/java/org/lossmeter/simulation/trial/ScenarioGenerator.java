@@ -9,7 +9,7 @@ import org.lossmeter.simulation.kernel.Simulator;
 
 /** Draws a trial's settings, its fault, and the faults of its harness. */
 final class ScenarioGenerator {
-  private static final List<String> PRESETS =
+  static final List<String> PRESETS =
       List.of(
           "kill-9",
           "power-cut",

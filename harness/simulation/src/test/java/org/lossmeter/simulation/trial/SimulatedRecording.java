@@ -57,6 +57,7 @@ final class SimulatedRecording implements RecordingPort {
 
   @Override
   public CompletableFuture<Boolean> readRows(String node) {
+    environment.truth().recordFinalRead(environment.cluster().listPrimaries());
     return scanNode(
         node,
         Set.of(),

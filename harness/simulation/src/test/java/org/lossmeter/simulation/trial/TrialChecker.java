@@ -96,6 +96,9 @@ final class TrialChecker {
     truth
         .listElections()
         .forEach(promotion -> missingIds.addAll(truth.listMissingIds(promotion, 0)));
+    if (primaries.isEmpty()) {
+      missingIds.addAll(truth.getMissingAtFinalRead());
+    }
     IdentitySet invented =
         classes.getIdentities(WriteClass.LOST).subtract(Identities.createScan(missingIds).valid());
     TrialInvariant.LOST_WRITE_WAS_MISSING.check(invented.isEmpty(), invented);

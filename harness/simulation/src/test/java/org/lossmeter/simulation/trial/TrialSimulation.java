@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.lossmeter.common.Endpoint;
@@ -54,12 +55,13 @@ final class TrialSimulation {
       Verdict verdict,
       List<Reason> reasons,
       List<Verdict> roundVerdicts,
+      long loadMillis,
       long eventCount,
       int ackCount,
       int promotionCount) {}
 
   private final long seed;
-  private final boolean severalRounds;
+  private final Function<Simulator, Scenario> scenarioSource;
   private final TrialMutation mutation;
   private final Simulator simulator;
   private final Scenario scenario;
@@ -71,12 +73,13 @@ final class TrialSimulation {
   private final Map<String, SimulatedWorker> workers = new HashMap<>();
   private TrialResult result;
 
-  private TrialSimulation(long seed, boolean severalRounds, TrialMutation mutation) {
+  private TrialSimulation(
+      long seed, Function<Simulator, Scenario> scenarioSource, TrialMutation mutation) {
     this.seed = seed;
-    this.severalRounds = severalRounds;
+    this.scenarioSource = scenarioSource;
     this.mutation = mutation;
     simulator = new Simulator(seed);
-    scenario = new ScenarioGenerator(simulator).drawScenario(severalRounds);
+    scenario = scenarioSource.apply(simulator);
     TrialSettings settings = scenario.settings();
     int maxLatencyMillis = simulator.drawElement(List.of(1, 5, 30));
     cluster =
@@ -105,9 +108,15 @@ final class TrialSimulation {
     plan.getAgents().forEach(agent -> agents.put(agent, new SimulatedAgent(environment, agent)));
   }
 
-  /** A failure's message names the seed, the violated invariant and the scenario. */
   static Summary runSeed(long seed, boolean severalRounds, TrialMutation mutation) {
-    TrialSimulation simulation = new TrialSimulation(seed, severalRounds, mutation);
+    return runSeed(
+        seed, simulator -> new ScenarioGenerator(simulator).drawScenario(severalRounds), mutation);
+  }
+
+  /** A failure's message names the seed, the violated invariant and the scenario. */
+  static Summary runSeed(
+      long seed, Function<Simulator, Scenario> scenarioSource, TrialMutation mutation) {
+    TrialSimulation simulation = new TrialSimulation(seed, scenarioSource, mutation);
     try {
       return simulation.runTrial();
     } catch (IOException | RuntimeException | AssertionError e) {
@@ -137,13 +146,14 @@ final class TrialSimulation {
         result.verdict(),
         result.reasons(),
         result.rounds().stream().map(TrialResult.Round::verdict).toList(),
+        result.trial().observations().totalLoad().millis(),
         simulator.getEventCount(),
         truth.getAcks().size(),
         truth.listPromotions().size() - 1);
   }
 
   private GroundTruth replayTrial(long cutNanos, long untilNanos) throws IOException {
-    TrialSimulation replay = new TrialSimulation(seed, severalRounds, mutation);
+    TrialSimulation replay = new TrialSimulation(seed, scenarioSource, mutation);
     replay.simulator.scheduleTask(cutNanos, replay::isolateController);
     replay.startProcesses();
     replay.runUntil(() -> replay.simulator.getNowNanos() >= untilNanos);
@@ -259,9 +269,9 @@ final class TrialSimulation {
 
   private void runUntil(BooleanSupplier condition) throws IOException {
     while (!condition.getAsBoolean()) {
-      if (simulator.getNowNanos() > TIME_LIMIT_NANOS) {
+      if (simulator.getNowNanos() > TIME_LIMIT_NANOS * scenario.settings().fault().count()) {
         throw new AssertionError(
-            "the trial did not end within " + Duration.ofNanos(TIME_LIMIT_NANOS));
+            "the trial did not end within " + Duration.ofNanos(TIME_LIMIT_NANOS) + " per round");
       }
       simulator.runNextEvent();
       for (SimulatedNode node : cluster.getNodes()) {

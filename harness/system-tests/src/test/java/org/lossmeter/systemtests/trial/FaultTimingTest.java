@@ -2,8 +2,8 @@ package org.lossmeter.systemtests.trial;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
@@ -99,7 +99,7 @@ class FaultTimingTest {
   }
 
   @Test
-  void failbackLeavesAnUnreadPrimary() throws Exception {
+  void failbackCountsTheLossOfTheFirstFailover() throws Exception {
     AdapterContractTest.assumeInstalled("mariadb");
     try (RunningTrial trial =
         startTrial(
@@ -116,10 +116,10 @@ class FaultTimingTest {
                 "{action: restart, target: primary}",
                 "{action: wait, duration: 5s}",
                 "{action: switchover}"))) {
-      trial.process.waitUntil(() -> Files.exists(trial.outputDirectory.resolve("result.json")));
+      JsonNode result = trial.awaitResult(VerdictExitCode.of(Verdict.LOSS));
 
-      assertThat(trial.readJson("result.json").get("reasons").toString())
-          .contains("unread_primary");
+      assertThat(result.at("/counts/lost").asLong()).isGreaterThanOrEqualTo(300);
+      assertThat(result.at("/trial/observations/rounds/0/intermediate_reads")).isNotEmpty();
     }
   }
 
