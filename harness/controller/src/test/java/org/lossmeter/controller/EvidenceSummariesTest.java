@@ -22,7 +22,8 @@ class EvidenceSummariesTest {
             List.of(describeServer("database-1", "on"), describeServer("database-2", "on")),
             List.of(describeServer("database-1", "on"), describeServer("database-2", "local")),
             false,
-            LoadObservation.ZERO);
+            LoadObservation.ZERO,
+            null);
 
     assertThat(EvidenceSummaries.summarizeFault(observations).unplannedDatabaseFaults())
         .containsExactly("the version or settings of database-2 changed after set-up");

@@ -60,7 +60,8 @@ final class SyntheticObservations {
         servers,
         servers,
         /* rateMeasured= */ false,
-        new LoadObservation(60_000, 60_000, sentCount, 0, 0, 0, Map.of()));
+        new LoadObservation(60_000, 60_000, sentCount, 0, 0, 0, Map.of()),
+        null);
   }
 
   private static LoadObservation createLoad(long millis, String primary) {

@@ -69,7 +69,8 @@ class TrialReportTest {
             original.servers(),
             original.finalServers(),
             /* rateMeasured= */ true,
-            new LoadObservation(60_000, 60_000, 59_000, 700, 20, 0, Map.of()));
+            new LoadObservation(60_000, 60_000, 59_000, 700, 20, 0, Map.of()),
+            null);
 
     for (String report :
         renderReports(

@@ -141,6 +141,7 @@ class RecountQueryTest {
     }
     try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
         Statement statement = connection.createStatement()) {
+      statement.execute("SET threads = 1");
       statement.execute(
           "SET file_search_path = " + statement.enquoteLiteral(recordingDirectory.toString()));
       try (ResultSet rows = statement.executeQuery(Files.readString(QUERY_FILE))) {

@@ -49,28 +49,6 @@ public record Observations(
     Objects.requireNonNull(totalLoad, "totalLoad");
   }
 
-  /** Creates the observations of an attempt whose rounds did not end early. */
-  public Observations(
-      List<RoleObservation> roles,
-      List<RoundObservation> rounds,
-      List<StepObservation> harnessSteps,
-      List<UnplannedFault> unplannedFaults,
-      List<ServerObservation> servers,
-      List<ServerObservation> finalServers,
-      boolean rateMeasured,
-      LoadObservation totalLoad) {
-    this(
-        roles,
-        rounds,
-        harnessSteps,
-        unplannedFaults,
-        servers,
-        finalServers,
-        rateMeasured,
-        totalLoad,
-        null);
-  }
-
   /** {@code number} counts from 1. An attempt without rounds has {@link RoundObservation#NONE}. */
   public RoundObservation getRound(int number) {
     return rounds.isEmpty() ? RoundObservation.NONE : rounds.get(number - 1);

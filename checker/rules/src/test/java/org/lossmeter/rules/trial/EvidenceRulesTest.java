@@ -304,7 +304,15 @@ class EvidenceRulesTest {
             false,
             null,
             new Observations(
-                roles, List.of(round), harnessSteps, List.of(), servers, servers, false, end));
+                roles,
+                List.of(round),
+                harnessSteps,
+                List.of(),
+                servers,
+                servers,
+                false,
+                end,
+                null));
     Outcomes outcomes = new Outcomes();
     outcomes.add(1, 1, lastAckBeforeFault, Outcome.ACKNOWLEDGED, OLD);
     outcomes.add(1, acksAfterFault.first(), acksAfterFault.last(), Outcome.ACKNOWLEDGED, readNode);

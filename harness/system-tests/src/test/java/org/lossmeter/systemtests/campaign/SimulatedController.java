@@ -191,7 +191,8 @@ final class SimulatedController {
             .toList(),
         List.of(),
         /* rateMeasured= */ false,
-        end);
+        end,
+        null);
   }
 
   private static LoadObservation createLoad(long sequence, String primary) {
