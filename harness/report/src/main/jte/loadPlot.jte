@@ -1,24 +1,23 @@
+@import java.util.List
 @import org.lossmeter.common.Numbers
+@import org.lossmeter.report.html.AxisTick
 @import org.lossmeter.report.html.LoadPlot
 @param LoadPlot plot
+@param List<Long> faultMillis
 <h4>Load and ledger lag</h4>
 <figure>
-<svg viewBox="0 -16 ${LoadPlot.WIDTH} 156" role="img" aria-label="Ack rate and ledger lag during the load">
-<text y="-5">Acks per second, peak ${Numbers.formatCount(plot.peakRate())}</text>
-<rect class="frame" width="${LoadPlot.WIDTH}" height="${LoadPlot.HEIGHT}"/>
-<polygon class="rate" points="${plot.ratePoints()}"/>
-@for(long x : plot.faultPositions())
-<path class="fault" d="M${x} 0v${LoadPlot.HEIGHT}"/>
+<svg height="164" role="img" aria-label="Ack rate and ledger lag during the load">
+<text y="11">Acks per second, peak ${Numbers.formatCount(plot.peakRate())}</text>
+<rect class="frame" y="16" width="100%" height="${LoadPlot.HEIGHT}"/>
+@template.area("rate", plot.ratePath(), 16)
+@for(long millis : faultMillis)
+  <rect class="acks fault-start" x="${AxisTick.formatPercent(plot.axis().toX(millis))}" y="60" width="1" height="12"/>
 @endfor
-@if(!plot.faultPositions().isEmpty())
-<text x="${LoadPlot.WIDTH}" y="-5" text-anchor="end">Dashed: the fault's first step</text>
-@endif
-<g transform="translate(0 72)">
-<text y="-5">Bytes awaiting ledger commit, peak ${Numbers.formatCount(plot.peakBacklogBytes())}</text>
-<rect class="frame" width="${LoadPlot.WIDTH}" height="${LoadPlot.HEIGHT}"/>
-<polygon class="backlog" points="${plot.backlogPoints()}"/>
-<text y="64">0 s</text>
-<text x="${LoadPlot.WIDTH}" y="64" text-anchor="end">${Numbers.formatCount(plot.durationSeconds())} s</text>
-</g>
+<text y="91">Bytes awaiting ledger commit, peak ${Numbers.formatCount(plot.peakBacklogBytes())}</text>
+<rect class="frame" y="96" width="100%" height="${LoadPlot.HEIGHT}"/>
+@template.area("backlog", plot.backlogPath(), 96)
+<text y="160">0 s</text>
+<text x="100%" y="160" text-anchor="end">${Numbers.formatCount(Math.round(plot.axis().endMillis() / 1000.0))} s</text>
 </svg>
+<figcaption>A black tick marks the first step of each fault.</figcaption>
 </figure>

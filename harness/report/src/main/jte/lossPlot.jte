@@ -2,22 +2,19 @@
 @import org.lossmeter.report.html.AxisTick
 @import org.lossmeter.report.html.LossPlot
 @param LossPlot plot
-<h4>Loss windows</h4>
 <figure>
-<svg viewBox="-64 -16 ${LossPlot.WIDTH + 84} 236" role="img" aria-label="Lost writes by client and sequence offset" text-anchor="middle">
-<rect class="frame" width="${LossPlot.WIDTH}" height="200"/>
+<svg height="176" role="img" aria-label="Lost writes by client and sequence offset">
+<rect class="frame" y="16" width="100%" height="140"/>
 @for(AxisTick tick : plot.ticks())
-  <path class="grid" d="M${tick.x()} 0V204"/><text x="${tick.x()}" y="216">${tick.label()}</text>
+  <svg x="${AxisTick.formatPercent(tick.x())}"><path class="grid" d="M0 16V160"/><text class="tick" y="172">${tick.label()}</text></svg>
 @endfor
-<svg width="${LossPlot.WIDTH}" height="200" viewBox="0 0 ${LossPlot.WIDTH} ${plot.bandCount()}" preserveAspectRatio="none">
+<svg y="16" height="140" viewBox="0 0 ${LossPlot.WIDTH} ${plot.bandCount()}" preserveAspectRatio="none">
 <path class="injection" d="${plot.injectionPath()}"/>
 <path class="lost" transform="translate(0 .5)" stroke-width="${plot.bandCount() > 50 ? "1" : ".7"}" d="${plot.lostPath()}"/>
 </svg>
-<path class="fault" d="M${plot.faultX()} 0V200"/><text x="${plot.faultX()}" y="-5">fault</text>
-<text x="-5" y="10" text-anchor="end">client ${plot.firstClientId()}</text>
-<text x="-5" y="198" text-anchor="end">client ${plot.lastClientId()}</text>
+<svg x="${AxisTick.formatPercent(plot.faultX())}"><path class="fault" d="M0 16V156"/><text class="tick" y="11">fault</text></svg>
 </svg>
-<figcaption>Lost writes (red) of ${Numbers.formatCount(plot.clientCount(), "client")} in
-${Numbers.formatCount(plot.bandCount(), "row")}, by sequence offset on a logarithmic axis. Offset 0 is the client's last
-write before the fault. Yellow marks the writes sent during its injection.</figcaption>
+<figcaption>Lost writes (red) of ${Numbers.formatCount(plot.clientCount(), "client")}, from client ${plot.firstClientId()} at the top to
+${plot.lastClientId()}, by sequence offset on a logarithmic axis. Offset 0 is the client's last write before the fault.
+Yellow marks the writes sent during its injection.</figcaption>
 </figure>

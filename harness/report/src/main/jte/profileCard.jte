@@ -1,8 +1,9 @@
+@import org.lossmeter.common.Numbers
 @import org.lossmeter.report.html.CampaignPage
 @import org.lossmeter.report.view.Phrases
 @import org.lossmeter.report.view.ProfileView
 @param ProfileView profile
-!{String worstUrl = CampaignPage.findWorstUrl(profile);}
+@param String worstUrl
 <div class="card ${CampaignPage.getStyle(profile)}">
   <h3>${profile.getName()}: <span class="answer">${profile.formatAnswer()}</span></h3>
   <p>${profile.explainAnswer()}</p>
@@ -11,6 +12,10 @@
       <a href="${worstUrl}">Worst trial</a>
     @endif
   </p>
+  @if(profile.getProfile().totals().uncountedFaults() > 0)
+    <p>${Numbers.formatCount(profile.getProfile().totals().uncountedFaults(), "injected fault")} went uncounted.</p>
+  @endif
+  <p>${profile.computeTimings().describeTimings()}</p>
   <p class="note">Tested: ${profile.describeTested()}; build ${profile.getProfile().buildVersion()}.</p>
   @if(!profile.listServerSettings().isEmpty())
     <p class="note">The servers reported: ${String.join(", ", profile.listServerSettings())}</p>

@@ -31,12 +31,24 @@ pre { margin: 0; padding: 8px 10px; background: var(--surface); border-radius: 4
 .card .result { font-size: 17px; font-weight: 700; color: var(--accent); }
 .card a, .answer { white-space: nowrap; }
 .question { margin: 16px 0 10px; color: var(--text); font-size: 24px; }
-.verdict { margin: 14px 0; }
+.overview .badge { display: inline-block; margin-bottom: 4px; font-size: 15px; white-space: normal; }
+nav { display: flex; flex-wrap: wrap; gap: 2px 18px; margin: 8px 0; font-size: 13px; overflow-wrap: anywhere; }
+#comparison h2 { margin-top: 18px; }
+.cause { margin: 12px 0; padding: 4px 14px; border-left: 4px solid var(--accent); break-inside: avoid; }
+.cause h3 { margin: 4px 0; color: var(--accent); }
+dl { display: grid; grid-template-columns: 8em minmax(0, 1fr); gap: 4px 10px; margin: 6px 0; }
+dt { font-weight: 700; }
+dd { margin: 0; }
+ol { margin: 6px 0; padding-left: 26px; font-size: 13px; }
+summary { padding: 3px 0; cursor: pointer; font-size: 14px; break-after: avoid; scroll-margin-top: 48px; }
+#rounds summary { color: var(--accent); }
+:target { outline: 2px solid var(--text); }
+section:target { outline: 0; }
 #answers .card { background: var(--tint); border-color: var(--accent); }
 #answers h3 { font-size: 26px; line-height: 1.2; }
 #answers .answer { color: var(--accent); }
 .profile { break-inside: avoid; }
-.attempt { margin: 14px 0; font-size: 14px; }
+.attempt { margin: 4px 0 10px; font-size: 14px; }
 .columns { display: grid; grid-template-columns: repeat(auto-fit, minmax(min(320px, 100%), 1fr)); gap: 0 32px; }
 .scroll { overflow-x: auto; }
 table { width: 100%; border-collapse: collapse; font-size: 13px; font-variant-numeric: tabular-nums; }
@@ -49,9 +61,13 @@ td.number, #rows td { white-space: nowrap; }
 .matrix td { padding: 1px 2px; }
 .matrix td div { padding: 4px 8px; background: var(--tint); color: var(--accent); border-radius: 3px; }
 .matrix a { color: inherit; text-decoration-thickness: 1px; text-underline-offset: 2px; }
-.matrix td small { float: right; margin-left: 8px; font-size: inherit; }
+.matrix small { display: block; font-size: 12px; }
+.matrix div { scroll-margin-top: 30vh; }
 .matrix td div:not([class]) { color: var(--muted); }
 figure { margin: 0; break-inside: avoid; }
+svg { overflow: visible; }
+.tick, .marker { text-anchor: middle; }
+.marker { fill: var(--text); font-weight: 700; }
 figure > svg { display: block; width: 100%; font-size: 12px; fill: var(--muted); }
 .frame { fill: var(--surface); }
 .grid { stroke: var(--border); }
@@ -60,15 +76,30 @@ figure > svg { display: block; width: 100%; font-size: 12px; fill: var(--muted);
 .injection { fill: #f2cf7d; }
 .rate { fill: #5b8fcb; }
 .backlog { fill: #8794a5; }
+.primary { --bar: #1f5799; }
+.replica { --bar: #c3d3e6; }
+.unreachable { --bar: #e59a2f; }
+.unobserved { --bar: #fff; }
+.acks { --bar: var(--text); }
+.lossy { --bar: #c8303c; }
+.outage { --bar: #f6d5d5; }
+.primary, .replica, .unreachable, .unobserved, .acks, .lossy, .outage { fill: var(--bar); }
+figcaption i { margin-right: 8px; padding-left: 4px; border-left: 12px solid var(--bar); font-style: normal; white-space: nowrap; }
 @media screen and (max-width: 700px) {
   body { padding: 12px; }
   th, td { padding: 4px; }
   .attempt { padding: 10px 8px; }
   .columns table { font-size: 10px; }
   .columns th, .columns td { padding: 4px 2px; }
-  .matrix { table-layout: fixed; font-size: 11px; overflow-wrap: anywhere; }
-  .matrix td div { padding: 3px; }
-  .matrix td small, .matrix th small { display: block; float: none; margin: 0; font-size: inherit; }
+  #windows table { font-size: 10px; }
+  #windows th, #windows td { padding: 4px 2px; }
+  dl { display: block; }
+  dd { margin-bottom: 6px; }
+  .cause { padding-right: 0; }
+  .matrix thead, .matrix .unplanned { display: none; }
+  .matrix tr { display: grid; grid-template-columns: 1fr 1fr; margin-bottom: 8px; }
+  .matrix th { grid-column: 1 / -1; }
+  .matrix td::before { content: attr(data-title); color: var(--muted); font-size: 11px; }
   .stackable thead { display: none; }
   .stackable tr { display: grid; grid-template-columns: repeat(3, 1fr); border-bottom: 1px solid var(--border); }
   .stackable td { border: 0; text-align: left; overflow-wrap: anywhere; }
@@ -76,7 +107,7 @@ figure > svg { display: block; width: 100%; font-size: 12px; fill: var(--muted);
   .stackable td:first-child { font-weight: 700; }
   .stackable td + td::before { content: attr(data-title); display: block; color: var(--muted); font-size: 11px; white-space: normal; }
 }
-@page { margin: 14mm; }
+@page { size: A4; margin: 14mm; }
 @media print {
   body { padding: 0; font-size: 11px; }
   h1, .question, #answers h3 { font-size: 18px; }
@@ -84,7 +115,9 @@ figure > svg { display: block; width: 100%; font-size: 12px; fill: var(--muted);
   h3, .card .result { font-size: 12px; }
   h4, .badge, table { font-size: 9px; }
   th, td { padding: 2px 4px; }
-  .attempt, small, .note, footer, figcaption, pre { font-size: 9px; }
+  .attempt, small, .matrix small, .note, footer, figcaption, pre, ol, summary, figure > svg { font-size: 9px; }
+  nav, #attempts details:not([open]) { display: none; }
+  details { break-inside: avoid; }
   .columns { grid-template-columns: 1fr 1fr; }
   .scroll { overflow: visible; }
 }

@@ -1,35 +1,67 @@
 @import org.lossmeter.common.Numbers
-@import org.lossmeter.result.TrialResult
+@import org.lossmeter.report.html.Timeline
 @import org.lossmeter.report.html.TrialDetail
+@import org.lossmeter.report.view.CauseView
+@import org.lossmeter.report.view.Phrases
+@import org.lossmeter.report.view.RoundView
+@import org.lossmeter.report.view.TrialView
+@import org.lossmeter.result.TrialResult
 @param TrialDetail detail
-!{TrialResult result = detail.view().result();}
+!{TrialView view = detail.view();}
+!{TrialResult result = view.result();}
 @template.layout(title = "lossmeter trial: " + result.verdict().getLabel(), content = @`
 <header>
   <b>lossmeter trial report</b>
   @if(result.trial() != null)
     !{var labels = result.trial().labels();}
     @if(labels.containsKey("profile"))
-      <small>profile ${labels.get("profile")}, campaign ${labels.get("campaign_id")} of ${labels.get("campaign_started_at")}</small>
+      <small>profile ${labels.get("profile")}, <a href="../../report.html#matrix">campaign ${labels.get("campaign_id")}</a> of ${labels.get("campaign_started_at")}</small>
     @endif
     <small>attempt ${result.trial().attemptId()}, seed ${result.trial().seed()}, build ${result.trial().buildVersion()}</small>
   @endif
 </header>
 <section class="banner ${result.verdict().getLabel()}">
   <span class="badge" id="verdict">${result.verdict().getLabel()}</span>
-  <b>Did the ${detail.view().isRecovery() ? "recovery" : "failover"} lose acknowledged writes?</b>
+  <b>Did ${view.hasRounds() ? "any round" : view.isRecovery() ? "the recovery" : "the failover"} lose acknowledged writes?</b>
   <h1>${detail.formatAnswer()}</h1>
-  <p>${detail.view().describeLoss()}</p>
+  <p>${view.describeLoss()}</p>
+  <p>${view.describeRounds()} ${view.describeTimings()}</p>
 </section>
-@template.trialDetail(detail)
+@for(CauseView cause : view.listCauses())
+  <div class="cause loss">
+    <h3>Cause: ${cause.title()}</h3>
+    @template.cause(cause)
+  </div>
+@endfor
+@template.trialDetail(detail, true)
+@if(view.hasRounds())
+  <section id="rounds">
+    <h2>Rounds, worst first</h2>
+    @for(RoundView round : view.listRounds().stream().limit(TrialDetail.MAX_TIMELINES).toList())
+      !{Timeline timeline = detail.createTimeline(round.round().number());}
+      <details class="${round.round().verdict().getLabel()}">
+        <summary id="round-${round.round().number()}">${round.describeRound()}</summary>
+        <div class="attempt">
+          @template.list("Reasons", Phrases.describeReasons(round.round().reasons(), round.round().reasonDetails()))
+          @if(timeline != null)
+            @template.timeline(timeline)
+          @endif
+          <pre>${round.formatReplayCommand().orElse("")}</pre>
+        </div>
+      </details>
+    @endfor
+    @if(result.rounds().size() > TrialDetail.MAX_TIMELINES)
+      <p class="note">${Numbers.formatCount(result.rounds().size() - TrialDetail.MAX_TIMELINES, "more round")} in result.json.</p>
+    @endif
+  </section>
+@endif
 @if(!result.lossWindows().isEmpty())
   <section id="windows">
     <h2>Loss windows by client</h2>
     <p class="note">A window of several ranges has gaps; <code>lossmeter writes</code> lists every lost write. Resolution is the number of
       writes that the client sent while the fault was being injected.</p>
-    @template.table(detail.view().tabulateWindows(TrialDetail.MAX_WINDOW_ROWS))
-    @if(result.lossWindows().size() > TrialDetail.MAX_WINDOW_ROWS)
-      <p class="note">${Numbers.formatCount(result.lossWindows().size() - TrialDetail.MAX_WINDOW_ROWS, "more client")} in result.json.</p>
-    @endif
+    @template.table(view.tabulateWindows(TrialDetail.MAX_WINDOW_ROWS))
+    <p class="note">${view.describeOmittedWindows(TrialDetail.MAX_WINDOW_ROWS)}</p>
   </section>
 @endif
 `)

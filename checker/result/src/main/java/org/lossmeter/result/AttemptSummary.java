@@ -28,10 +28,13 @@ public record AttemptSummary(
     @Nullable LossBounds lossBounds,
     @Nullable WindowSummary worstWindow,
     @Nullable CalibrationOutcome calibration,
-    AttemptEvidence evidence) {
+    AttemptEvidence evidence,
+    Diagnosis diagnosis) {
 
   public AttemptSummary {
     Objects.requireNonNull(evidence, "evidence");
+    // Format 1 has none.
+    diagnosis = Objects.requireNonNullElse(diagnosis, Diagnosis.NONE);
   }
 
   public boolean hasFailedCalibration() {
@@ -52,6 +55,7 @@ public record AttemptSummary(
         lossBounds,
         worstWindow,
         calibration,
-        evidence);
+        evidence,
+        diagnosis);
   }
 }

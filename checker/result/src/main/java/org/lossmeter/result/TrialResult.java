@@ -44,6 +44,7 @@ public record TrialResult(
     @Nullable LossBounds roundLoss,
     List<String> reasonDetails,
     List<String> causes,
+    Diagnosis diagnosis,
     Map<String, Long> lostByNode,
     List<Round> rounds,
     @Nullable TrialRecord trial,
@@ -117,7 +118,7 @@ public record TrialResult(
   /** The accounting of one client's writes. */
   public record ClientCounts(int clientId, Counts counts) {}
 
-  public TrialResult withCauses(List<String> newCauses) {
+  public TrialResult withDiagnosis(List<String> newCauses, Diagnosis newDiagnosis) {
     return new TrialResult(
         verdict,
         reasons,
@@ -127,6 +128,7 @@ public record TrialResult(
         roundLoss,
         reasonDetails,
         newCauses,
+        newDiagnosis,
         lostByNode,
         rounds,
         trial,
@@ -148,6 +150,7 @@ public record TrialResult(
         LossBounds.ZERO.equals(invalidity.roundLoss()) ? null : invalidity.roundLoss(),
         details,
         List.of(),
+        Diagnosis.NONE,
         Map.of(),
         List.of(new Round(1, Verdict.INVALID, reasons, details, null, null, null, null, Map.of())),
         trial,
@@ -204,6 +207,7 @@ public record TrialResult(
         null,
         reasons.listDetails(),
         List.of(),
+        Diagnosis.NONE,
         lostByNode,
         completed,
         recording.trial(),

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.coordinator.CampaignRun;
 import org.lossmeter.coordinator.RunOptions;
@@ -15,6 +16,7 @@ import org.lossmeter.coordinator.campaign.CampaignLimits;
 import org.lossmeter.coordinator.fleet.FleetOptions;
 import org.lossmeter.report.CampaignResult;
 import org.lossmeter.report.CampaignText;
+import org.lossmeter.report.view.Phrases;
 import org.lossmeter.settings.CampaignLoader;
 import org.lossmeter.settings.CampaignSettings;
 import picocli.CommandLine.Command;
@@ -64,8 +66,19 @@ final class DemoCommand implements Callable<Integer> {
     CampaignResult result =
         new CampaignRun(loadCampaign(), options, CampaignLimits.NONE)
             .runCampaign(/* resume= */ false);
-    ResultPrinter.printSummary(spec, CampaignText.format(result), directory);
+    ResultPrinter.printSummary(
+        spec, summarizeDemo(result) + "\n\n" + CampaignText.formatOverview(result), directory);
     return VerdictExitCode.of(result.verdict());
+  }
+
+  private static String summarizeDemo(CampaignResult result) {
+    return result.describeProfiles().stream()
+        .map(view -> Phrases.describeLoss(view.getProfile().totals()) + " under " + view.getName())
+        .collect(
+            Collectors.joining(
+                ", ",
+                "The demo cut a loaded primary off from its replicas under three replication settings, and looked for every acknowledged write on the new primary.\nIt found ",
+                "."));
   }
 
   private static CampaignSettings loadCampaign() throws IOException {

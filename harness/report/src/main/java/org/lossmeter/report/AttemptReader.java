@@ -12,6 +12,7 @@ import org.lossmeter.report.campaign.RecordedSettings;
 import org.lossmeter.result.AttemptEvidence;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.CalibrationOutcome;
+import org.lossmeter.result.Diagnosis;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.result.WindowSummary;
 import org.lossmeter.rules.campaign.AttemptRules;
@@ -53,7 +54,8 @@ public final class AttemptReader {
           null,
           null,
           null,
-          AttemptEvidence.NONE);
+          AttemptEvidence.NONE,
+          Diagnosis.NONE);
     }
     Path recordingDirectory = attemptDirectory.resolve(TrialFiles.RECORDING);
     CalibrationOutcome calibration = null;
@@ -79,7 +81,8 @@ public final class AttemptReader {
             .min(WindowSummary.WORST_FIRST)
             .orElse(null),
         calibration,
-        AttemptRules.assessAttempt(result, AutoRate.findMeasuredRate(trial)));
+        AttemptRules.assessAttempt(result, AutoRate.findMeasuredRate(trial)),
+        result.diagnosis());
   }
 
   static String relativizePath(Path base, Path path) {

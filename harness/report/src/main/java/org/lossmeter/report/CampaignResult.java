@@ -7,7 +7,9 @@ import java.util.Objects;
 import org.lossmeter.report.campaign.Findings;
 import org.lossmeter.report.campaign.Headline;
 import org.lossmeter.report.campaign.Warnings;
+import org.lossmeter.report.view.ControlProof;
 import org.lossmeter.report.view.ProfileView;
+import org.lossmeter.report.view.Timings;
 import org.lossmeter.result.Answer;
 import org.lossmeter.result.CampaignRow;
 import org.lossmeter.result.CampaignTotals;
@@ -26,6 +28,8 @@ import org.lossmeter.rules.campaign.RowRules;
  *     zero loss
  * @param warnings weaknesses of the evidence that do not change the verdict
  * @param targetBound the loss probability bound that each fault must meet for a yes
+ * @param rowTimings one element for each of {@code rows}
+ * @param controlProofs by fault
  * @param settings resolved trial settings without the seed, by digest
  */
 public record CampaignResult(
@@ -39,6 +43,8 @@ public record CampaignResult(
     List<CampaignInfo> campaigns,
     CampaignTotals totals,
     List<CampaignRow> rows,
+    List<Timings> rowTimings,
+    Map<String, ControlProof> controlProofs,
     Map<String, JsonNode> settings,
     List<TrialSummary> trials) {
   public static final int FORMAT_VERSION = 2;
@@ -73,6 +79,7 @@ public record CampaignResult(
         views.stream().filter(view -> view.getProfile().isUnderTest()).toList();
     Verdict verdict = CampaignRules.decideVerdict(profiles);
     CampaignTotals totals = RowRules.sumTrials(trials);
+    List<CampaignRow> rows = profiles.stream().flatMap(profile -> profile.rows().stream()).toList();
     return new CampaignResult(
         FORMAT_VERSION,
         tested.stream().map(ProfileAnswer::of).toList(),
@@ -83,7 +90,11 @@ public record CampaignResult(
         targetBound,
         campaigns,
         totals,
-        profiles.stream().flatMap(profile -> profile.rows().stream()).toList(),
+        rows,
+        views.stream()
+            .flatMap(view -> view.getProfile().rows().stream().map(view::computeTimings))
+            .toList(),
+        ControlProof.indexFaults(rows),
         settings,
         trials);
   }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.report.view.ProfileView;
+import org.lossmeter.report.view.Timings;
 import org.lossmeter.result.Answer;
 import org.lossmeter.result.ProfileSummary;
 
@@ -27,7 +28,8 @@ public record ProfileAnswer(
     List<String> serverVersions,
     Map<String, List<String>> serverSettings,
     String buildVersion,
-    boolean legacyFormat) {
+    boolean legacyFormat,
+    Timings timings) {
 
   static ProfileAnswer of(ProfileView view) {
     ProfileSummary profile = view.getProfile();
@@ -41,6 +43,7 @@ public record ProfileAnswer(
         view.getServers().versions(),
         view.getServers().settings(),
         profile.buildVersion(),
-        profile.hasLegacyFormat());
+        profile.hasLegacyFormat(),
+        view.computeTimings());
   }
 }

@@ -32,7 +32,7 @@ public enum ReportFormat {
   /** Returns the report's text. Only HTML reads files: the attempts' recordings and metrics. */
   public String renderReport(CampaignReport report) throws IOException {
     return switch (this) {
-      case TEXT -> CampaignText.format(report);
+      case TEXT -> CampaignText.formatReport(report);
       case JSON -> new String(Json.toIndentedBytes(report.result()), UTF_8);
       case HTML -> HtmlRenderer.renderCampaign(report);
       case MARKDOWN -> MarkdownReport.format(report);

@@ -5,6 +5,9 @@ import java.nio.file.Path;
 import org.lossmeter.recording.DamagedRecordingException;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RecordingReader;
+import org.lossmeter.report.diagnosis.TrialDiagnosis;
+import org.lossmeter.report.view.CauseView;
+import org.lossmeter.result.Diagnosis;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.rules.trial.Reconciler;
 
@@ -27,10 +30,8 @@ public final class TrialAnalyzer {
 
   public static TrialResult analyze(Recording recording) {
     TrialResult result = Reconciler.reconcile(recording);
-    return result.lostByNode().isEmpty()
-        ? result
-        : result.withCauses(
-            LossCauses.describeCauses(
-                recording.trial(), recording.events(), result.lostByNode().keySet()));
+    Diagnosis diagnosis = TrialDiagnosis.diagnoseTrial(recording, result);
+    return result.withDiagnosis(
+        diagnosis.explanations().stream().map(CauseView::summarizeExplanation).toList(), diagnosis);
   }
 }

@@ -1,8 +1,9 @@
 package org.lossmeter.report;
 
 import java.util.List;
-import org.lossmeter.common.Numbers;
+import java.util.stream.Stream;
 import org.lossmeter.report.format.TextBuilder;
+import org.lossmeter.report.view.RoundView;
 import org.lossmeter.report.view.TrialView;
 import org.lossmeter.result.TrialResult;
 
@@ -12,6 +13,7 @@ import org.lossmeter.result.TrialResult;
  */
 public final class TrialText {
   private static final int MAX_WINDOWS = 8;
+  private static final int MAX_ROUNDS = 8;
 
   private TrialText() {}
 
@@ -21,17 +23,25 @@ public final class TrialText {
     TextBuilder text = new TextBuilder();
     text.addLine("Verdict: " + result.verdict().getLabel());
     text.addLine(view.describeLoss());
+    Stream.of(view.describeRounds(), view.describeTimings())
+        .filter(line -> !line.isEmpty())
+        .forEach(text::addLine);
     text.addList("Reasons", view.listReasons());
     text.addList("Caveats", view.listCaveats());
     if (!result.lossWindows().isEmpty()) {
       text.addHeading("Loss windows (offset 0 is the client's last write before the fault)");
       text.addTable(view.tabulateWindows(MAX_WINDOWS));
-      int omittedCount = result.lossWindows().size() - MAX_WINDOWS;
-      if (omittedCount > 0) {
-        text.addLine("  " + Numbers.formatCount(omittedCount, "more client") + " in result.json");
+      String omitted = view.describeOmittedWindows(MAX_WINDOWS);
+      if (!omitted.isEmpty()) {
+        text.addLine("  " + omitted);
       }
     }
-    text.addList("Cause", view.listCauses());
+    if (view.hasRounds()) {
+      text.addHeading("Worst rounds");
+      text.addTable(
+          RoundView.tabulateRounds(view.listRounds().stream().limit(MAX_ROUNDS).toList()));
+    }
+    view.listCauses().forEach(cause -> text.addList("Cause: " + cause.title(), cause.listLines()));
     text.addList("Anomalies", view.listAnomalies());
     if (result.counts() != null) {
       text.addHeading("Writes");

@@ -227,7 +227,7 @@ class CampaignVerdictTest {
         .build();
   }
 
-  private static String formatPlanted(int clientId, long sequence) {
+  static String formatPlanted(int clientId, long sequence) {
     return "account:1,"
         + HexFormat.of()
             .formatHex(ByteBuffer.allocate(24).putInt(clientId).putLong(sequence).array())

@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import org.jsoup.Jsoup;
 import org.jsoup.nodes.Document;
+import org.jsoup.nodes.Element;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,12 +50,20 @@ class HtmlReportTest {
 
     Document page = Jsoup.parse(campaign.renderReport(ReportFormat.HTML));
 
-    assertThat(page.select("#answers a, #matrix a, #unusable a").eachAttr("href"))
+    List<Element> sections =
+        page.select("#answers a, #matrix a, #unusable a").stream()
+            .map(link -> page.selectFirst(link.attr("href")).parent())
+            .toList();
+    assertThat(sections)
+        .extracting(section -> section.select("nav a").last().attr("href"))
         .containsExactly(
             "trials/attempt-3/report.html",
             "trials/attempt-3/report.html",
             "trials/attempt-1/report.html");
-    assertThat(page.select("#rows td:last-child").text())
+    assertThat(page.select("#matrix " + sections.get(0).selectFirst("nav a").attr("href")))
+        .hasSize(1);
+    assertThat(page.selectFirst("#attempts details")).isEqualTo(sections.get(0));
+    assertThat(page.select("#evidence td:last-child").text())
         .as("trials needed after a loss")
         .isEqualTo("-");
   }
@@ -63,13 +72,13 @@ class HtmlReportTest {
   void omitsLoadPlotWhenMetricsAreMalformed() throws IOException {
     SyntheticCampaign campaign = runCampaign(SyntheticAttempt.CLEAN);
     assertThat(campaign.renderReport(ReportFormat.HTML))
-        .contains("Acks per second, peak 60,000", "class=\"fault\" d=\"M250 0");
+        .contains("Acks per second, peak 60,000", "First ack from database-3");
 
     Files.writeString(campaign.getAttemptDirectory(1).resolve("metrics.json"), "{");
 
     assertThat(campaign.renderReport(ReportFormat.HTML))
         .contains("Every issued write")
-        .doesNotContain("Acks per second");
+        .doesNotContain("Acks per second, peak");
   }
 
   @ParameterizedTest
@@ -109,6 +118,35 @@ class HtmlReportTest {
     assertThat(page.selectFirst("#windows tbody tr").text())
         .isEqualTo("1 9,000 261002..270001 -8,998..+1 1 90");
     assertThat(page.select("svg text").eachText()).contains("fault", "-1,000", "0");
+  }
+
+  @Test
+  void comparesLosingProfileWithTheOneThatHasItsFix() throws IOException {
+    SyntheticCampaign campaign =
+        new SyntheticCampaign(directory, 1)
+            .planTrial("fast", Expectation.LOSS, "fault.count=3", "replication.mode=async")
+            .addAttempts(SyntheticAttempt.LOSS)
+            .planTrial("safe", Expectation.ZERO_LOSS, "fault.count=3")
+            .addAttempts(SyntheticAttempt.CLEAN)
+            .planTrial("safe", Expectation.ZERO_LOSS, "fault.type=pause")
+            .addAttempts(SyntheticAttempt.CLEAN);
+
+    Document page = Jsoup.parse(campaign.renderReport(ReportFormat.HTML));
+
+    assertThat(page.select("#causes .cause").text())
+        .containsSubsequence(
+            "async replication",
+            "in 3 rounds",
+            "Profile safe has the fix, and lost 0 under kill-9. Median latency goes from 11",
+            "to 19",
+            "--set replication.mode=semi-sync",
+            "--set fault.replay_round=");
+    assertThat(page.select("#matrix tbody th").eachText())
+        .containsExactly("kill-9 yes, a control lost writes", "pause unproven: no control ran it");
+    assertThat(
+            Jsoup.parse(campaign.getAttemptDirectory(1).resolve("report.html").toFile())
+                .select("#rounds figure"))
+        .hasSize(3);
   }
 
   private SyntheticCampaign runCampaign(SyntheticAttempt kind) throws IOException {

@@ -95,13 +95,18 @@ class ReportFormatTest {
             """
         Verdict: loss
         Lost 13,500 of 810,000 acknowledged writes. Loss bounds: 13,500 to 13,500 (exact).
+        Writes were down for 4.05 s. Steady write latency was 19.4 ms (p99 31 ms).
 
         Loss windows (offset 0 is the client's last write before the fault)
           Client   Lost       Sequences     Offsets  Ranges  Resolution
                1  9,000  261002..270001  -8,998..+1       1          90
         """)
         .containsSubsequence(
-            "Cause", "fell back to async", "Rerun", "lossmeter trial", "--set seed=1001");
+            "Cause: unknown",
+            "database-1 acknowledged 13,500",
+            "Rerun",
+            "lossmeter trial",
+            "--set seed=1001");
   }
 
   private String queryJUnit(String expression) throws Exception {

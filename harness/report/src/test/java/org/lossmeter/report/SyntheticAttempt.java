@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import org.lossmeter.common.Event;
 import org.lossmeter.common.EventKinds;
 import org.lossmeter.common.Json;
 import org.lossmeter.controller.EvidenceSummaries;
@@ -92,12 +91,28 @@ enum SyntheticAttempt {
     outcomes.add(
         1, 540_001, 540_007, this == UNCOVERED ? Outcome.UNCOVERED : Outcome.UNANSWERED, "");
     TrialRecord trial = createTrialRecord(attemptId, buildVersion, settings, labels);
+    if (settings.fault().count() > 1
+        && trial.invalidity() == null
+        && this != DEGRADED_BEFORE_FAULT) {
+      return new SyntheticRounds(this, settings).createRecording(trial, server);
+    }
     return new Recording(
         this == FORMAT_1 || trial.invalidity() != null
             ? trial
             : EvidenceSummaries.addObservations(
                 trial, SyntheticObservations.createObservations(this, server)),
-        List.of(new Event("database-1", EventKinds.FALLBACK_TO_ASYNC, "database-1", Map.of())),
+        List.of(
+            SyntheticRounds.createEvent(EventKinds.ACKS_STARTED, "database-1", 0),
+            SyntheticRounds.createEvent(
+                EventKinds.STEADY_LATENCY,
+                "",
+                30_000,
+                "p50_micros",
+                "19400",
+                "p99_micros",
+                "31000"),
+            SyntheticRounds.createEvent(EventKinds.ACKS_STOPPED, "database-1", 30_000),
+            SyntheticRounds.createEvent(EventKinds.ACKS_STARTED, getNewPrimary(), 34_050)),
         outcomes,
         markers,
         state,
@@ -117,7 +132,7 @@ enum SyntheticAttempt {
     };
   }
 
-  private TrialRecord createTrialRecord(
+  TrialRecord createTrialRecord(
       String attemptId, String buildVersion, TrialSettings settings, Map<String, String> labels) {
     FaultEvidence fault =
         new FaultEvidence(

@@ -13,10 +13,13 @@ import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.lossmeter.common.BuildInfo;
 import org.lossmeter.common.Json;
+import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RecordingWriter;
 import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.report.campaign.AutoRate;
+import org.lossmeter.report.diagnosis.AckHistory;
+import org.lossmeter.report.diagnosis.RoundFacts;
 import org.lossmeter.result.Expectation;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.settings.SettingsLoader;
@@ -28,6 +31,9 @@ final class SyntheticCampaign {
   String buildVersion = BuildInfo.getVersion();
   int clientCount = 2;
   long measuredRate = 1_000;
+
+  /** Whether later attempts list their lost writes as a calibration does. */
+  boolean plantLosses;
 
   private final CampaignBuilder builder;
   private final int day;
@@ -84,13 +90,35 @@ final class SyntheticCampaign {
               server);
       RecordingWriter.commit(
           recordingDirectory, RecordingWriter.writeFiles(recording, recordingDirectory));
-      Files.write(attemptDirectory.resolve(TrialFiles.METRICS), createMetrics());
+      Files.write(attemptDirectory.resolve(TrialFiles.METRICS), createMetrics(recording));
       TrialResult result = TrialAnalyzer.analyze(recording);
       TrialReport.write(attemptDirectory, result);
+      if (plantLosses) {
+        writePlanted(attemptDirectory, recording);
+      }
       builder.addAttempt(
           "trial-" + trialCount, AttemptReader.readSummary(directory, attemptDirectory, result));
     }
     return this;
+  }
+
+  private static void writePlanted(Path attemptDirectory, Recording recording) throws IOException {
+    StringBuilder planted = new StringBuilder("key,value_hex\n");
+    recording
+        .outcomes()
+        .getIdentities(Outcome.ACKNOWLEDGED)
+        .subtract(recording.state().valid())
+        .streamRanges()
+        .forEach(
+            range ->
+                LongStream.rangeClosed(range.firstSequence(), range.lastSequence())
+                    .forEach(
+                        sequence ->
+                            planted.append(
+                                CampaignVerdictTest.formatPlanted(range.clientId(), sequence))));
+    Files.writeString(
+        Files.createDirectories(attemptDirectory.resolve(TrialFiles.LOGS)).resolve("planted.csv"),
+        planted);
   }
 
   Path getAttemptDirectory(int attemptNumber) {
@@ -105,21 +133,28 @@ final class SyntheticCampaign {
     return format.renderReport(CampaignReport.of(build(), directory));
   }
 
-  /** Returns 60 s of samples with a 3 s outage. */
-  private static byte[] createMetrics() {
-    return Json.toBytes(
-        Map.of(
-            "samples",
-            LongStream.rangeClosed(1, 600)
-                .mapToObj(
-                    index ->
-                        Map.of(
-                            "elapsed_millis",
-                            100 * index,
-                            "acknowledged",
-                            6_000 * (Math.min(index, 300) + Math.max(0, index - 330)),
-                            "ledger_backlog_bytes",
-                            index * index % 4_001))
-                .toList()));
+  /** Returns samples of 60,000 acks per second, except in the recording's gaps. */
+  private static byte[] createMetrics(Recording recording) {
+    List<Map<String, Long>> samples = new ArrayList<>();
+    RoundFacts first = RoundFacts.indexRounds(recording.trial(), recording.events()).get(1);
+    long ackCount = 0;
+    for (long millis = 0;
+        first != null && millis <= first.getObservations().totalLoad().millis();
+        millis += 250) {
+      samples.add(
+          Map.of(
+              "elapsed_millis",
+              millis,
+              "acknowledged",
+              ackCount,
+              "ledger_backlog_bytes",
+              millis * millis % 4_001));
+      ackCount +=
+          60
+              * first.acks().listIntervals(node -> true, millis, millis + 250).stream()
+                  .mapToLong(AckHistory.Interval::computeMillis)
+                  .sum();
+    }
+    return Json.toBytes(Map.of("samples", samples));
   }
 }

@@ -21,20 +21,9 @@ final class SyntheticObservations {
 
   static Observations createObservations(SyntheticAttempt kind, ServerObservation server) {
     String newPrimary = kind.getNewPrimary();
-    StepObservation kill =
-        new StepObservation(
-            Marker.REFERENCE_STEP,
-            "signal",
-            List.of("database-1"),
-            List.of(),
-            30_000,
-            30_010L,
-            StepObservation.Status.APPLIED,
-            "",
-            List.of(StepEffect.ofProcess("database-1", 1)));
     RoundObservation round =
         new RoundObservation(
-            List.of(kill),
+            List.of(createKill("database-1", 30_000)),
             true,
             30_010L,
             createLoad(25_000, "database-1"),
@@ -62,6 +51,19 @@ final class SyntheticObservations {
         /* rateMeasured= */ false,
         new LoadObservation(60_000, 60_000, sentCount, 0, 0, 0, Map.of()),
         null);
+  }
+
+  static StepObservation createKill(String node, long millis) {
+    return new StepObservation(
+        Marker.REFERENCE_STEP,
+        "signal",
+        List.of(node),
+        List.of(),
+        millis,
+        millis + 10,
+        StepObservation.Status.APPLIED,
+        "",
+        List.of(StepEffect.ofProcess(node, 1)));
   }
 
   private static LoadObservation createLoad(long millis, String primary) {

@@ -247,10 +247,7 @@ public final class AttemptRunner {
       TrialResult result = TrialAnalyzer.analyze(recordingDirectory);
       writeMetrics(
           TrialMetrics.compute(
-              state,
-              diskUsage.values(),
-              result.counts() == null ? 0 : result.counts().issued(),
-              PathUtils.sizeOfDirectory(recordingDirectory)));
+              state, diskUsage.values(), result, PathUtils.sizeOfDirectory(recordingDirectory)));
       TrialReport.write(directory, result);
       return result;
     } finally {

@@ -11,10 +11,13 @@ import org.lossmeter.control.ControllerMetrics;
 import org.lossmeter.control.LoadSample;
 import org.lossmeter.control.ProcessStatus;
 import org.lossmeter.load.WorkerStatus;
+import org.lossmeter.result.Diagnosis;
+import org.lossmeter.result.TrialResult;
 
 /**
  * The content of {@code metrics.json}: what an attempt cost. No count depends on it.
  *
+ * @param writeDowntimeMillis like the steady latencies, a copy from the result's {@link Diagnosis}
  * @param setupMillis from the first request to an agent until the load runs
  * @param phaseMillis the controller's own timing of its phases
  * @param roles by role; {@code agent} includes the agents' work for concurrent attempts
@@ -22,6 +25,9 @@ import org.lossmeter.load.WorkerStatus;
  */
 record TrialMetrics(
     long issuedWrites,
+    List<@Nullable Long> writeDowntimeMillis,
+    List<@Nullable Long> steadyLatencyP50Micros,
+    List<@Nullable Long> steadyLatencyP99Micros,
     @Nullable Long setupMillis,
     @Nullable Long loadEndToVerdictMillis,
     @Nullable Long teardownMillis,
@@ -37,8 +43,9 @@ record TrialMetrics(
   static TrialMetrics compute(
       AttemptState state,
       Collection<Map<String, Long>> diskUsage,
-      long issuedWrites,
+      TrialResult result,
       long recordingBytes) {
+    long issuedWrites = result.counts() == null ? 0 : result.counts().issued();
     ControllerMetrics controller =
         Optional.ofNullable(state.getProgress())
             .map(AttemptProgress::metrics)
@@ -70,6 +77,9 @@ record TrialMetrics(
     processes.replaceAll((name, usage) -> usage.withWriteCount(issuedWrites));
     return new TrialMetrics(
         issuedWrites,
+        result.diagnosis().writeDowntimeMillis(),
+        result.diagnosis().steadyLatencyP50Micros(),
+        result.diagnosis().steadyLatencyP99Micros(),
         state.getLoadStartMillis(),
         state.getMillisSinceLoad(),
         /* teardownMillis= */ null,
@@ -85,6 +95,9 @@ record TrialMetrics(
   TrialMetrics withTeardownMillis(long newTeardownMillis) {
     return new TrialMetrics(
         issuedWrites,
+        writeDowntimeMillis,
+        steadyLatencyP50Micros,
+        steadyLatencyP99Micros,
         setupMillis,
         loadEndToVerdictMillis,
         newTeardownMillis,

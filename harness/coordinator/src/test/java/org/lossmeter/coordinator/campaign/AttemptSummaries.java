@@ -4,6 +4,7 @@ import java.util.List;
 import org.lossmeter.result.AttemptEvidence;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.Counts;
+import org.lossmeter.result.Diagnosis;
 import org.lossmeter.result.Verdict;
 import org.lossmeter.rules.trial.VerdictRules;
 
@@ -38,6 +39,7 @@ final class AttemptSummaries {
         counts == null ? null : VerdictRules.computeLossBounds(counts),
         null,
         null,
-        evidence);
+        evidence,
+        Diagnosis.NONE);
   }
 }

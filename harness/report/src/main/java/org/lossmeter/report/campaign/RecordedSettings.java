@@ -15,6 +15,7 @@ import org.lossmeter.common.Json;
 import org.lossmeter.common.Numbers;
 import org.lossmeter.common.Sha256;
 import org.lossmeter.result.CampaignRow;
+import org.lossmeter.settings.topology.ManagerType;
 
 /** Operations on settings as recorded in JSON, which also work for recordings of other builds. */
 public final class RecordedSettings {
@@ -78,7 +79,7 @@ public final class RecordedSettings {
     }
     String manager = settings.at("/failover/manager").asText("unknown");
     description.add("manager=" + manager);
-    boolean ownManager = manager.equals("builtin");
+    boolean ownManager = manager.equals(ManagerType.BUILTIN.name());
     flattenSettings(settings)
         .forEach(
             (key, value) -> {
@@ -116,7 +117,7 @@ public final class RecordedSettings {
   }
 
   /** Returns each value by its dotted key, in document order. A list is one JSON value. */
-  static Map<String, String> flattenSettings(JsonNode settings) {
+  public static Map<String, String> flattenSettings(JsonNode settings) {
     Map<String, String> values = new LinkedHashMap<>();
     settings.forEachEntry(
         (name, node) -> {
@@ -127,6 +128,13 @@ public final class RecordedSettings {
           }
         });
     return values;
+  }
+
+  /** Returns whether the {@code KEY=VALUE} of {@code override} already holds in {@code values}. */
+  public static boolean isInForce(String override, Map<String, String> values) {
+    String key = override.split("=", 2)[0];
+    // The only setting that is recorded by its absence is a timeout of never.
+    return override.equalsIgnoreCase(key + "=" + values.getOrDefault(key, "never"));
   }
 
   private static JsonNode removeProperty(JsonNode settings, String name) {

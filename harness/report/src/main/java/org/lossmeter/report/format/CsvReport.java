@@ -2,6 +2,8 @@ package org.lossmeter.report.format;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -9,12 +11,13 @@ import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVFormat;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.report.CampaignReport;
+import org.lossmeter.report.CampaignResult;
 import org.lossmeter.report.view.Phrases;
 import org.lossmeter.report.view.ProfileView;
+import org.lossmeter.report.view.Timings;
 import org.lossmeter.result.Answer;
 import org.lossmeter.result.CampaignRow;
 import org.lossmeter.result.Counts;
-import org.lossmeter.result.Verdict;
 import org.lossmeter.rules.trial.VerdictRules;
 
 /** A campaign's rows as CSV. A row without evidence has empty cells, not zeros. */
@@ -32,7 +35,7 @@ public final class CsvReport {
   private CsvReport() {}
 
   public static String format(CampaignReport report) throws IOException {
-    List<Column> columns = listColumns(report.result().verdict());
+    List<Column> columns = listColumns(report.result());
     StringBuilder text = new StringBuilder();
     CSVFormat format = CSVFormat.DEFAULT.builder().setRecordSeparator('\n').get();
     format.printRecord(text, columns.stream().map(Column::title).toArray());
@@ -45,7 +48,7 @@ public final class CsvReport {
     return text.toString();
   }
 
-  private static List<Column> listColumns(Verdict verdict) {
+  private static List<Column> listColumns(CampaignResult result) {
     return List.of(
         createTextColumn("profile", CampaignRow::profile),
         createTextColumn("fault", CampaignRow::fault),
@@ -73,12 +76,12 @@ public final class CsvReport {
         new Column("inconclusive_attempts", row -> row.totals().inconclusiveAttempts()),
         new Column("loss_probability_bound", CampaignRow::lossProbabilityBound),
         new Column("target_bound", (view, row) -> view.getTargetBound()),
-        new Column("failovers_needed", (view, row) -> view.countTrialsNeeded(row)),
+        new Column("failovers_needed", (view, row) -> view.countRoundsNeeded(row)),
         createTextColumn("settings_digest", CampaignRow::settingsDigest),
         createTextColumn("build_version", CampaignRow::buildVersion),
         new Column("answer", (view, row) -> view.findAnswer().map(Answer::getLabel).orElse(null)),
         new Column("nights_needed", (view, row) -> view.countNightsNeeded()),
-        new Column("campaign_verdict", (view, row) -> verdict.getLabel()),
+        new Column("campaign_verdict", (view, row) -> result.verdict().getLabel()),
         new Column("variant", CampaignRow::variant),
         new Column(
             "server_versions",
@@ -89,7 +92,29 @@ public final class CsvReport {
         new Column("unresolved_attempts", row -> row.totals().unresolvedAttempts()),
         new Column("uncounted_faults", row -> row.totals().uncountedFaults()),
         new Column("repeated_seeds", CampaignRow::repeatedSeeds),
-        new Column("legacy_format", (view, row) -> view.getProfile().hasLegacyFormat()));
+        new Column("legacy_format", (view, row) -> view.getProfile().hasLegacyFormat()),
+        new Column("rounds_per_trial", CampaignRow::roundsPerTrial),
+        new Column("inconclusive_rounds", row -> row.totals().inconclusiveRounds()),
+        new Column("trial_loss_probability_bound", CampaignRow::trialLossProbabilityBound),
+        new Column("failover_loss_probability_bound", CampaignRow::failoverLossProbabilityBound),
+        new Column(
+            "round_loss",
+            row -> row.totals().roundLoss() == null ? null : row.totals().roundLoss().lower()),
+        new Column(
+            "control_proof",
+            row -> Objects.requireNonNull(result.controlProofs().get(row.fault())).getLabel()),
+        createTimingColumn(
+            "downtime_p50_millis", Timings::writeDowntimeMillis, Timings.Distribution::p50),
+        createTimingColumn(
+            "downtime_p99_millis", Timings::writeDowntimeMillis, Timings.Distribution::p99),
+        createTimingColumn(
+            "downtime_max_millis", Timings::writeDowntimeMillis, Timings.Distribution::max),
+        new Column(
+            "unrecovered_rounds", (view, row) -> view.computeTimings(row).unrecoveredRounds()),
+        createTimingColumn(
+            "latency_p50_micros", Timings::steadyLatencyP50Micros, Timings.Distribution::p50),
+        createTimingColumn(
+            "latency_p99_micros", Timings::steadyLatencyP99Micros, Timings.Distribution::p50));
   }
 
   private static Column createTextColumn(String title, Function<CampaignRow, String> accessor) {
@@ -100,6 +125,18 @@ public final class CsvReport {
     return new Column(
         title,
         row -> row.totals().counts() == null ? null : accessor.applyAsLong(row.totals().counts()));
+  }
+
+  private static Column createTimingColumn(
+      String title,
+      Function<Timings, Timings.@Nullable Distribution> accessor,
+      Function<Timings.Distribution, Long> statistic) {
+    return new Column(
+        title,
+        (view, row) ->
+            Optional.ofNullable(accessor.apply(view.computeTimings(row)))
+                .map(statistic)
+                .orElse(null));
   }
 
   private static String escapeFormula(String text) {

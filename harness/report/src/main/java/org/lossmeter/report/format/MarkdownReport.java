@@ -9,6 +9,8 @@ import org.lossmeter.report.CampaignResult;
 import org.lossmeter.report.Finding;
 import org.lossmeter.report.view.CampaignTables;
 import org.lossmeter.report.view.Phrases;
+import org.lossmeter.report.view.ProfileCause;
+import org.lossmeter.report.view.ProfileTables;
 import org.lossmeter.report.view.ProfileView;
 import org.lossmeter.report.view.Table;
 
@@ -30,18 +32,26 @@ public final class MarkdownReport {
     markdown.addBlock("## ", "lossmeter verdict: " + result.verdict().getLabel());
     markdown.addBlock("", result.headline());
     markdown.addBlock("", CampaignTables.describeTotals(result));
+    markdown.addTable("Profiles compared", CampaignTables.tabulateProfiles(views));
     markdown.addList("Findings", result.findings().stream().map(Finding::message).toList());
     markdown.addList("Warnings", result.warnings());
     markdown.addList("Calibration", CampaignTables.describeCalibration(result).stream().toList());
     markdown.addList("Since the previous campaign", report.changes());
+    for (ProfileCause cause : ProfileCause.listCauses(views, result.settings())) {
+      markdown.addList("Cause of loss. " + cause.formatHeading(), cause.cause().listLines());
+    }
+    markdown.addTable("Can each fault expose loss?", CampaignTables.tabulateControlProofs(result));
     for (ProfileView view : views) {
-      markdown.addTable(CampaignTables.describeProfile(view), CampaignTables.tabulateRows(view));
+      markdown.addTable(CampaignTables.describeProfile(view), ProfileTables.tabulateCounts(view));
+      markdown.addTable("Evidence for " + view.getName(), ProfileTables.tabulateEvidence(view));
+      markdown.addTable(
+          "Downtime and latency of " + view.getName(), ProfileTables.tabulateTimings(view));
     }
     markdown.addTable(
         "Invalid and inconclusive attempts", CampaignTables.tabulateUnusableAttempts(result));
     markdown.addList(
         "Settings that the servers reported", CampaignTables.listServerSettings(views));
-    markdown.addList("Columns", CampaignTables.COLUMN_NOTES);
+    markdown.addList("Columns", ProfileTables.COLUMN_NOTES);
     return markdown.text.toString();
   }
 

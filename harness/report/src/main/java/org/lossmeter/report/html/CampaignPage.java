@@ -3,15 +3,13 @@ package org.lossmeter.report.html;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.report.CampaignInfo;
 import org.lossmeter.report.CampaignReport;
 import org.lossmeter.report.view.Phrases;
 import org.lossmeter.report.view.ProfileView;
 import org.lossmeter.result.Answer;
-import org.lossmeter.result.AttemptSummary;
-import org.lossmeter.result.CampaignRow;
 import org.lossmeter.result.CampaignTotals;
 import org.lossmeter.result.Expectation;
 import org.lossmeter.result.Verdict;
@@ -20,10 +18,13 @@ import org.lossmeter.rules.campaign.AttemptRules;
 /**
  * The template model of a campaign report. Only the answer yes has the green style.
  *
- * @param attemptSections rendered HTML of the attempts that fit the size limit
+ * @param attemptSections by cell anchor, the rendered HTML of the attempts that fit the size limit
  */
 public record CampaignPage(
-    CampaignReport report, List<ProfileView> profiles, List<String> attemptSections) {
+    CampaignReport report,
+    List<ProfileView> profiles,
+    List<MatrixCell> cells,
+    Map<String, List<String>> attemptSections) {
   static final String NEUTRAL_STYLE = "neutral";
 
   public List<ProfileView> listTestedProfiles() {
@@ -55,37 +56,40 @@ public record CampaignPage(
     return report.result().rows().stream().map(Phrases::describeFault).distinct().toList();
   }
 
-  /** Returns the rows of one matrix cell: several if a fault ran with different parameters. */
-  public static List<CampaignRow> findRows(ProfileView view, String fault) {
-    return view.getProfile().rows().stream()
-        .filter(row -> Phrases.describeFault(row).equals(fault))
+  /** Returns several cells if {@code fault} ran with different parameters. */
+  public List<MatrixCell> findCells(ProfileView view, String fault) {
+    return cells.stream()
+        .filter(
+            cell -> cell.profile().equals(view) && Phrases.describeFault(cell.row()).equals(fault))
         .toList();
   }
 
-  /** Returns the URL of the report of the row's worst attempt, or null if it has no attempt. */
-  public static @Nullable String findWorstUrl(ProfileView view, CampaignRow row) {
-    return findWorstUrl(
-        view.getProfile().trials().stream()
-            .filter(trial -> trial.settingsDigest().equals(row.settingsDigest()))
-            .flatMap(trial -> trial.attempts().stream())
-            .filter(
-                attempt -> AttemptRules.hasUnplannedLoss(attempt) == row.unplannedDatabaseFault()));
+  public List<String> listSections(MatrixCell cell) {
+    return attemptSections.getOrDefault(cell.anchor(), List.of());
   }
 
   /** Returns the URL of the profile's worst attempt, or null if none can have lost a write. */
-  public static @Nullable String findWorstUrl(ProfileView view) {
-    return findWorstUrl(
-        view.getProfile().listAttempts().stream()
-            .filter(
-                attempt ->
-                    AttemptRules.hasMissingAck(attempt) || AttemptRules.isUnresolved(attempt)));
+  public @Nullable String findWorstUrl(ProfileView view) {
+    return cells.stream()
+        .filter(cell -> cell.profile().equals(view))
+        .flatMap(cell -> cell.findWorst().stream())
+        .filter(
+            entry ->
+                AttemptRules.hasMissingAck(entry.attempt())
+                    || AttemptRules.isUnresolved(entry.attempt()))
+        .min(AttemptEntry.WORST_FIRST)
+        .map(entry -> "#" + entry.getAnchor())
+        .orElse(null);
   }
 
-  private static @Nullable String findWorstUrl(Stream<AttemptSummary> attempts) {
-    return attempts
-        .min(AttemptEntry.WORST_FIRST)
-        .map(attempt -> AttemptEntry.formatReportUrl(attempt.directory()))
-        .orElse(null);
+  /** Returns the URL of an attempt's section, or of its own report if this page has none. */
+  public String findUrl(String directory) {
+    return cells.stream()
+        .flatMap(cell -> cell.entries().stream().limit(listSections(cell).size()))
+        .filter(entry -> entry.attempt().directory().equals(directory))
+        .findFirst()
+        .map(entry -> "#" + entry.getAnchor())
+        .orElse(AttemptEntry.formatReportUrl(directory));
   }
 
   /** Returns the CSS class of a profile. */
@@ -101,7 +105,9 @@ public record CampaignPage(
 
   /** Returns the CSS class of the {@code totals} of one of the profile's rows. */
   public static String getStyle(ProfileView view, CampaignTotals totals) {
-    if (totals.countWithLoss() > 0) {
+    if (totals.countWithLoss() > 0
+        || (totals.counts() != null && totals.counts().acknowledgedLogOnly() > 0)
+        || (totals.roundLoss() != null && totals.roundLoss().lower() > 0)) {
       return getLossStyle(view.getProfile().expectation());
     }
     if (totals.countConclusive() == 0 || totals.unresolvedAttempts() > 0) {

@@ -8,11 +8,13 @@ import gg.jte.output.StringOutput;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.lossmeter.report.CampaignReport;
 import org.lossmeter.report.TrialAnalyzer;
 import org.lossmeter.report.TrialFiles;
+import org.lossmeter.report.view.ProfileView;
 import org.lossmeter.result.TrialResult;
 
 /**
@@ -39,31 +41,46 @@ public final class HtmlRenderer {
         Map.of("detail", TrialDetail.read(trialDirectory, result, MAX_TRIAL_PLOT_SEGMENTS)));
   }
 
-  /** Renders a campaign, analyzing one recording at a time for the attempts' sections. */
+  /**
+   * Renders a campaign, analyzing one recording at a time. Every cell gets a section for its worst
+   * attempt; the next worst follow in turn until the size limit.
+   */
   public static String renderCampaign(CampaignReport report) throws IOException {
-    List<String> sections = new ArrayList<>();
+    List<ProfileView> views = report.result().describeProfiles();
+    List<MatrixCell> cells = MatrixCell.listCells(views);
+    Map<String, List<String>> sections = new HashMap<>();
+    int rankCount = cells.stream().mapToInt(cell -> cell.entries().size()).max().orElse(0);
     long byteCount = 0;
-    for (AttemptEntry entry : AttemptEntry.listByPriority(report.result())) {
-      Path directory =
-          report.baseDirectory().toAbsolutePath().resolve(entry.attempt().directory()).normalize();
-      TrialResult result = TrialAnalyzer.analyze(directory.resolve(TrialFiles.RECORDING));
-      String section =
-          renderTemplate(
-              "attempt.jte",
-              Map.of(
-                  "entry",
-                  entry,
-                  "detail",
-                  TrialDetail.read(directory, result, MAX_CAMPAIGN_PLOT_SEGMENTS)));
-      byteCount += section.getBytes(UTF_8).length;
-      if (byteCount > MAX_ATTEMPT_SECTION_BYTES) {
-        break;
+    for (int rank = 0; rank < rankCount; rank++) {
+      for (MatrixCell cell : cells) {
+        if (rank < cell.entries().size() && (rank == 0 || byteCount < MAX_ATTEMPT_SECTION_BYTES)) {
+          String section = renderAttempt(report.baseDirectory(), cell, rank);
+          byteCount += section.getBytes(UTF_8).length;
+          sections.computeIfAbsent(cell.anchor(), absent -> new ArrayList<>()).add(section);
+        }
       }
-      sections.add(section);
     }
     return renderTemplate(
-        "campaign.jte",
-        Map.of("page", new CampaignPage(report, report.result().describeProfiles(), sections)));
+        "campaign.jte", Map.of("page", new CampaignPage(report, views, cells, sections)));
+  }
+
+  private static String renderAttempt(Path baseDirectory, MatrixCell cell, int rank)
+      throws IOException {
+    Path directory =
+        baseDirectory
+            .toAbsolutePath()
+            .resolve(cell.entries().get(rank).attempt().directory())
+            .normalize();
+    TrialResult result = TrialAnalyzer.analyze(directory.resolve(TrialFiles.RECORDING));
+    return renderTemplate(
+        "attempt.jte",
+        Map.of(
+            "cell",
+            cell,
+            "rank",
+            rank,
+            "detail",
+            TrialDetail.read(directory, result, MAX_CAMPAIGN_PLOT_SEGMENTS)));
   }
 
   private static String renderTemplate(String name, Map<String, Object> parameters) {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Json;
 
@@ -16,97 +17,101 @@ import org.lossmeter.common.Json;
  * The geometry of the plots of ack rate and ledger lag, from the samples in {@code metrics.json}.
  * They illustrate a trial and are no input to any count.
  *
- * @param ratePoints SVG polygon points of acks per second
- * @param backlogPoints SVG polygon points of the bytes appended to the ledger but not yet committed
- * @param faultPositions the x coordinate of each fault's first step
+ * @param ratePath SVG path data of acks per second
+ * @param backlogPath SVG path data of the bytes appended to the ledger but not yet committed
  */
 public record LoadPlot(
-    String ratePoints,
-    long peakRate,
-    String backlogPoints,
-    long peakBacklogBytes,
-    long durationSeconds,
-    List<Long> faultPositions) {
-  public static final int WIDTH = 500;
+    String ratePath, long peakRate, String backlogPath, long peakBacklogBytes, TimeAxis axis) {
   public static final int HEIGHT = 50;
 
-  private static final int MAX_INTERVALS = 100;
+  private static final int MAX_INTERVALS = 250;
 
   private record Interval(long endMillis, long rate, long backlogBytes) {}
 
-  /**
-   * Returns the plot, or null if {@code metricsFile} is missing, malformed or has under two
-   * samples.
-   */
-  static @Nullable LoadPlot read(Path metricsFile, List<Long> faultMillis) throws IOException {
+  /** Returns no samples if {@code metricsFile} is missing or malformed. */
+  static List<JsonNode> readSamples(Path metricsFile) throws IOException {
     if (!Files.exists(metricsFile)) {
-      return null;
+      return List.of();
     }
-    JsonNode samples;
     try {
-      samples = Json.fromBytes(Files.readAllBytes(metricsFile), JsonNode.class).path("samples");
+      return Json.fromBytes(Files.readAllBytes(metricsFile), JsonNode.class)
+          .path("samples")
+          .valueStream()
+          .toList();
     } catch (UncheckedIOException e) {
+      return List.of();
+    }
+  }
+
+  /** Returns the plot of the whole load, or null if there are under two samples. */
+  static @Nullable LoadPlot of(List<JsonNode> samples) {
+    return of(
+        samples,
+        new TimeAxis(0, samples.stream().mapToLong(LoadPlot::getMillis).reduce(1, Math::max)));
+  }
+
+  /** Returns null if under two of {@code samples} lie on {@code axis}. */
+  static @Nullable LoadPlot of(List<JsonNode> samples, TimeAxis axis) {
+    List<JsonNode> visible =
+        samples.stream()
+            .filter(
+                sample ->
+                    getMillis(sample) >= axis.startMillis()
+                        && getMillis(sample) <= axis.endMillis())
+            .toList();
+    List<Interval> intervals = mergeSamples(visible);
+    if (intervals.isEmpty()) {
       return null;
     }
-    List<Interval> intervals = mergeSamples(samples);
-    if (intervals.size() < 2) {
-      return null;
-    }
-    long durationMillis = findPeak(intervals, Interval::endMillis);
+    String start = "M" + axis.toX(getMillis(visible.get(0))) + " " + HEIGHT;
     return new LoadPlot(
-        tracePolygon(intervals, Interval::rate),
+        start + traceSteps(intervals, Interval::rate, axis),
         findPeak(intervals, Interval::rate),
-        tracePolygon(intervals, Interval::backlogBytes),
+        start + traceSteps(intervals, Interval::backlogBytes, axis),
         findPeak(intervals, Interval::backlogBytes),
-        Math.round(durationMillis / 1000.0),
-        faultMillis.stream()
-            .map(millis -> Math.min(WIDTH, WIDTH * millis / durationMillis))
-            .toList());
+        axis);
   }
 
   /** Merges cumulative samples into intervals, each with its mean rate and its highest backlog. */
-  private static List<Interval> mergeSamples(JsonNode samples) {
+  private static List<Interval> mergeSamples(List<JsonNode> samples) {
     int stride = (samples.size() + MAX_INTERVALS - 1) / MAX_INTERVALS;
     List<Interval> intervals = new ArrayList<>();
-    long startMillis = 0;
-    long startAcknowledged = 0;
-    long backlogBytes = 0;
-    for (int index = 0; index < samples.size(); index++) {
-      JsonNode sample = samples.path(index);
-      long endMillis = sample.path("elapsed_millis").asLong();
-      backlogBytes = Math.max(backlogBytes, sample.path("ledger_backlog_bytes").asLong());
-      if (((index + 1) % stride == 0 || index + 1 == samples.size()) && endMillis > startMillis) {
-        long acknowledged = sample.path("acknowledged").asLong();
-        intervals.add(
-            new Interval(
-                endMillis,
-                Math.max(0, acknowledged - startAcknowledged) * 1000 / (endMillis - startMillis),
-                backlogBytes));
-        startMillis = endMillis;
-        startAcknowledged = acknowledged;
-        backlogBytes = 0;
-      }
+    for (int index = 0; index + 1 < samples.size(); index += stride) {
+      List<JsonNode> merged =
+          samples.subList(index + 1, Math.min(index + 1 + stride, samples.size()));
+      JsonNode start = samples.get(index);
+      JsonNode end = merged.get(merged.size() - 1);
+      long ackCount = end.path("acknowledged").asLong() - start.path("acknowledged").asLong();
+      intervals.add(
+          new Interval(
+              getMillis(end),
+              Math.max(0, ackCount) * 1000 / Math.max(1, getMillis(end) - getMillis(start)),
+              merged.stream()
+                  .mapToLong(sample -> sample.path("ledger_backlog_bytes").asLong())
+                  .max()
+                  .orElseThrow()));
     }
     return intervals;
   }
 
-  private static String tracePolygon(List<Interval> intervals, ToLongFunction<Interval> metric) {
-    long durationMillis = findPeak(intervals, Interval::endMillis);
+  private static String traceSteps(
+      List<Interval> intervals, ToLongFunction<Interval> metric, TimeAxis axis) {
     long peak = Math.max(1, findPeak(intervals, metric));
-    ToLongFunction<Interval> toY =
-        interval -> HEIGHT - HEIGHT * metric.applyAsLong(interval) / peak;
-    return intervals.stream()
-        .map(
-            interval ->
-                WIDTH * interval.endMillis() / durationMillis + "," + toY.applyAsLong(interval))
-        .collect(
-            Collectors.joining(
-                " ",
-                "0," + HEIGHT + " 0," + toY.applyAsLong(intervals.get(0)) + " ",
-                " " + WIDTH + "," + HEIGHT));
+    long[] y =
+        intervals.stream()
+            .mapToLong(interval -> HEIGHT - HEIGHT * metric.applyAsLong(interval) / peak)
+            .toArray();
+    return IntStream.range(0, y.length)
+        .filter(index -> index + 1 == y.length || y[index] != y[index + 1])
+        .mapToObj(index -> "V" + y[index] + "H" + axis.toX(intervals.get(index).endMillis()))
+        .collect(Collectors.joining("", "", "V" + HEIGHT));
   }
 
   private static long findPeak(List<Interval> intervals, ToLongFunction<Interval> metric) {
     return intervals.stream().mapToLong(metric).max().orElseThrow();
+  }
+
+  private static long getMillis(JsonNode sample) {
+    return sample.path("elapsed_millis").asLong();
   }
 }

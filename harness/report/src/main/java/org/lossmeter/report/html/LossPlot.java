@@ -29,10 +29,10 @@ public record LossPlot(
     String injectionPath,
     int faultX,
     List<AxisTick> ticks) {
-  public static final int WIDTH = 500;
+  public static final int WIDTH = AxisTick.WIDTH;
 
   private static final int MAX_BANDS = 200;
-  private static final int MIN_TICK_DISTANCE = 45;
+  private static final int MIN_TICK_DISTANCE = 75;
 
   /** Maps offsets from {@code min} to {@code max} onto the plot's width. */
   private record Scale(double min, double max) {

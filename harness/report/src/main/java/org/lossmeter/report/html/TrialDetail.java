@@ -1,40 +1,83 @@
 package org.lossmeter.report.html;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.lossmeter.recording.TrialRecord;
-import org.lossmeter.recording.observation.StepObservation;
+import org.lossmeter.recording.file.Manifest;
+import org.lossmeter.recording.file.RecordingTables;
+import org.lossmeter.report.DataFiles;
 import org.lossmeter.report.TrialFiles;
+import org.lossmeter.report.diagnosis.RoundFacts;
 import org.lossmeter.report.view.TrialView;
+import org.lossmeter.result.LossWindow;
 import org.lossmeter.result.TrialResult;
 
-/** The template model of one attempt: its figures and whichever plots its files allow. */
+/**
+ * The template model of one attempt: its figures and whichever plots its files allow.
+ *
+ * @param retention what was kept of the attempt's data
+ */
 public record TrialDetail(
-    TrialView view, @Nullable LossPlot lossPlot, @Nullable LoadPlot loadPlot) {
-  public static final int MAX_WINDOW_ROWS = 10_000;
+    TrialView view,
+    Map<Integer, RoundFacts> facts,
+    List<JsonNode> samples,
+    List<String> retention,
+    int maxPlotSegments) {
+  public static final int MAX_WINDOW_ROWS = 1_000;
+  public static final int MAX_TIMELINES = 1_000;
 
   static TrialDetail read(Path trialDirectory, TrialResult result, int maxPlotSegments)
       throws IOException {
+    Path eventsFile = trialDirectory.resolve(TrialFiles.RECORDING).resolve(Manifest.EVENTS);
+    Map<Integer, RoundFacts> facts = Map.of();
+    if (result.trial() != null && Files.exists(eventsFile)) {
+      try (InputStream input = Files.newInputStream(eventsFile)) {
+        facts = RoundFacts.indexRounds(result.trial(), RecordingTables.decodeEvents(input));
+      }
+    }
     return new TrialDetail(
         new TrialView(result),
-        LossPlot.of(result.lossWindows(), maxPlotSegments),
-        LoadPlot.read(trialDirectory.resolve(TrialFiles.METRICS), listFaultMillis(result.trial())));
+        facts,
+        LoadPlot.readSamples(trialDirectory.resolve(TrialFiles.METRICS)),
+        DataFiles.describeRetention(trialDirectory),
+        maxPlotSegments);
   }
 
-  private static List<Long> listFaultMillis(@Nullable TrialRecord trial) {
-    return trial == null || trial.observations() == null
-        ? List.of()
-        : trial.observations().rounds().stream()
-            .flatMap(round -> round.findFirstInjection().stream())
-            .map(StepObservation::startMillis)
-            .toList();
+  /** Returns the worst round, or the last one of an invalid trial, whose rounds have no results. */
+  public int findWorstRound() {
+    return view.result().counts() == null
+        ? facts.keySet().stream().reduce(1, Math::max)
+        : view.listRounds().get(0).round().number();
   }
 
-  public boolean hasOmittedRanges() {
-    return view.result().lossWindows().stream().anyMatch(window -> window.omitted() != null);
+  /** Returns null if the round injected no fault. */
+  public @Nullable Timeline createTimeline(int number) {
+    RoundFacts round = facts.get(number);
+    TrialResult result = view.result();
+    return round == null
+        ? null
+        : Timeline.of(
+            round,
+            result.counts() == null ? Map.of() : result.rounds().get(number - 1).lostByNode(),
+            samples);
+  }
+
+  public List<LossWindow> listWindows(int number) {
+    return view.result().lossWindows().stream().filter(window -> window.round() == number).toList();
+  }
+
+  public @Nullable LossPlot createLossPlot(int number) {
+    return LossPlot.of(listWindows(number), maxPlotSegments);
+  }
+
+  public @Nullable LoadPlot createLoadPlot() {
+    return LoadPlot.of(samples);
   }
 
   /** Answers the question "Did the failover lose acknowledged writes?". */

@@ -1,18 +1,15 @@
 package org.lossmeter.report.view;
 
 import static org.lossmeter.common.Numbers.formatCount;
-import static org.lossmeter.report.view.Table.Column.ofNumbers;
 import static org.lossmeter.report.view.Table.Column.ofText;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Function;
-import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.lossmeter.report.CampaignResult;
 import org.lossmeter.report.campaign.CalibrationCheck;
 import org.lossmeter.result.AttemptSummary;
@@ -25,16 +22,6 @@ import org.lossmeter.rules.trial.VerdictRules;
 
 /** The sentences and tables that the text, Markdown and HTML reports of a campaign share. */
 public final class CampaignTables {
-  /** Explains the columns of {@link #tabulateRows}. */
-  public static final List<String> COLUMN_NOTES =
-      List.of(
-          "Recoveries: conclusive trials in which the same node resumed as primary.",
-          "Upper bound: lost writes, plus acknowledged or uncovered writes that no query returns.",
-          "Indeterminate: other writes that no query returns, such as unanswered ones.",
-          "Worst window: sequence offsets from the fault, for the client that lost the most.",
-          "Unresolved: invalid or inconclusive attempts that may hide a loss, so that no rerun replaces them.",
-          "95% bound: upper bound on the probability that the fault loses writes; an unresolved attempt counts as a loss.",
-          "Needed: further trials without loss that bring the 95% bound to the target.");
 
   private CampaignTables() {}
 
@@ -97,26 +84,40 @@ public final class CampaignTables {
                 outcome.status().getLabel() + ": " + Phrases.describeCalibration(outcome) + ".");
   }
 
-  public static Table tabulateRows(ProfileView view) {
-    return new Table(
-        List.of(
-            ofText("Fault"),
-            ofNumbers("Failovers"),
-            ofNumbers("Recoveries"),
-            ofNumbers("With loss"),
-            ofNumbers("Acknowledged"),
-            ofNumbers("Lost"),
-            ofNumbers("Upper bound"),
-            ofNumbers("Indeterminate"),
-            ofNumbers("Uncovered"),
-            ofNumbers("Worst window"),
-            ofNumbers("Invalid / inconclusive"),
-            ofNumbers("Unresolved"),
-            ofNumbers("95% bound"),
-            ofNumbers("Needed (" + Phrases.formatPercent(view.getTargetBound()) + ")")),
-        view.getProfile().rows().stream()
-            .map(row -> formatRow(row, view.countTrialsNeeded(row)))
-            .toList());
+  /** Compares the profiles by loss, downtime and latency. */
+  public static Table tabulateProfiles(List<ProfileView> views) {
+    return new Table.Builder<>(views)
+        .addText("Profile", ProfileView::getName)
+        .addText("Answer", ProfileView::formatAnswer)
+        .addNumbers(
+            "Faults",
+            view ->
+                formatCount(
+                    view.getProfile().rows().stream().map(CampaignRow::fault).distinct().count()))
+        .addNumbers(
+            "Conclusive rounds", view -> formatCount(view.getProfile().totals().countConclusive()))
+        .addNumbers("With loss", view -> formatCount(view.getProfile().totals().countWithLoss()))
+        .addNumbers("Lost writes", view -> formatLoss(view.getProfile().totals()))
+        .addNumbers(
+            "Downtime median",
+            view -> view.computeTimings().formatDowntime(Timings.Distribution::p50))
+        .addNumbers(
+            "Downtime p99", view -> view.computeTimings().formatDowntime(Timings.Distribution::p99))
+        .addNumbers("Downtime max", view -> ProfileTables.formatMaxDowntime(view.computeTimings()))
+        .addNumbers(
+            "Latency median",
+            view -> view.computeTimings().formatMedianLatency(Timings.Distribution::p50))
+        .addNumbers(
+            "Latency p99",
+            view -> view.computeTimings().formatTailLatency(Timings.Distribution::p50))
+        .build();
+  }
+
+  public static Table tabulateControlProofs(CampaignResult result) {
+    return new Table.Builder<>(List.copyOf(ControlProof.indexFaults(result.rows()).entrySet()))
+        .addText("Fault", Map.Entry::getKey)
+        .addText("Proof", entry -> entry.getValue().getDescription())
+        .build();
   }
 
   /** Returns every invalid or inconclusive attempt with its reasons. */
@@ -148,27 +149,11 @@ public final class CampaignTables {
         rows);
   }
 
-  private static List<String> formatRow(CampaignRow row, @Nullable Long neededCount) {
-    CampaignTotals totals = row.totals();
-    Counts counts = totals.counts();
-    Function<ToLongFunction<Counts>, String> formatCell =
-        accessor -> counts == null ? "-" : formatCount(accessor.applyAsLong(counts));
-    return List.of(
-        Phrases.describeFault(row),
-        formatCount(totals.failovers()),
-        formatCount(totals.recoveries()),
-        counts == null ? "-" : formatCount(totals.countWithLoss()),
-        formatCell.apply(Counts::countAcknowledged),
-        counts == null ? Phrases.NO_EVIDENCE : formatCount(counts.lost()),
-        formatCell.apply(sum -> VerdictRules.computeLossBounds(sum).upper()),
-        formatCell.apply(Counts::indeterminate),
-        formatCell.apply(Counts::countUncovered),
-        row.worstWindow() == null ? "-" : row.worstWindow().formatOffsets(),
-        formatCount(totals.invalidAttempts()) + "/" + formatCount(totals.inconclusiveAttempts()),
-        formatCount(totals.unresolvedAttempts()),
-        row.lossProbabilityBound() == null
-            ? "-"
-            : Phrases.formatPercent(row.lossProbabilityBound()),
-        neededCount == null ? "-" : formatCount(neededCount));
+  private static String formatLoss(CampaignTotals totals) {
+    return totals.counts() == null && totals.roundLoss() == null
+        ? Phrases.NO_EVIDENCE
+        : Phrases.formatBounds(
+            VerdictRules.computeLossBounds(Objects.requireNonNullElse(totals.counts(), Counts.ZERO))
+                .add(totals.roundLoss()));
   }
 }

@@ -52,6 +52,10 @@ public final class Phrases {
         totals.unresolvedAttempts() == 0
             ? ""
             : ", " + Numbers.formatCount(totals.unresolvedAttempts(), "unresolved attempt");
+    if (totals.roundLoss() != null) {
+      unresolved +=
+          "; finished rounds of invalid attempts lost " + formatBounds(totals.roundLoss());
+    }
     if (totals.counts() == null) {
       return NO_EVIDENCE + unresolved;
     }
@@ -77,6 +81,10 @@ public final class Phrases {
     return (failoverCount == 0 ? "" : failovers + " and ")
         + Numbers.formatCount(recoveryCount)
         + (recoveryCount == 1 ? " recovery" : " recoveries");
+  }
+
+  public static String formatMillis(long millis) {
+    return Numbers.formatMicros(1000 * millis);
   }
 
   public static String describeFault(CampaignRow row) {

@@ -7,12 +7,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.StringJoiner;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Numbers;
+import org.lossmeter.recording.LossBounds;
 import org.lossmeter.report.campaign.EvidenceForecast;
 import org.lossmeter.report.campaign.RecordedSettings;
 import org.lossmeter.result.Answer;
+import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.CampaignRow;
 import org.lossmeter.result.Counts;
 import org.lossmeter.result.Expectation;
@@ -82,7 +85,7 @@ public final class ProfileView {
     return rules.targetBound();
   }
 
-  public @Nullable Long countTrialsNeeded(CampaignRow row) {
+  public @Nullable Long countRoundsNeeded(CampaignRow row) {
     return new EvidenceForecast(rules, profile).countRoundsNeeded(row);
   }
 
@@ -117,11 +120,46 @@ public final class ProfileView {
     return switch (answer) {
       case YES ->
           "No write was lost. With 95% confidence, each fault's chance of losing any is at most "
-              + Phrases.formatPercent(findHighestBound())
-              + ".";
+              + Phrases.formatPercent(findHighestBound(CampaignRow::lossProbabilityBound))
+              + " per round, and "
+              + Phrases.formatPercent(findHighestBound(CampaignRow::trialLossProbabilityBound))
+              + " per trial.";
       case NOT_YET -> explainMissingEvidence();
       case NO -> explainMissingAcks();
     };
+  }
+
+  /** Returns the trials of {@code row}, with only the attempts that it counts. */
+  public List<TrialSummary> listTrials(CampaignRow row) {
+    return profile.trials().stream()
+        .filter(trial -> trial.settingsDigest().equals(row.settingsDigest()))
+        .map(
+            trial ->
+                trial.withAttempts(
+                    trial.attempts().stream()
+                        .filter(
+                            attempt ->
+                                AttemptRules.hasUnplannedLoss(attempt)
+                                    == row.unplannedDatabaseFault())
+                        .toList()))
+        .toList();
+  }
+
+  public Timings computeTimings() {
+    return Timings.ofAttempts(profile.listAttempts());
+  }
+
+  public Timings computeTimings(CampaignRow row) {
+    return Timings.ofAttempts(TrialSummary.listAttempts(listTrials(row)));
+  }
+
+  /** Returns the attempt's loss bounds or, if it is invalid, those of its finished rounds. */
+  public static LossBounds sumLossBounds(AttemptSummary attempt) {
+    return LossBounds.ZERO.add(attempt.lossBounds()).add(attempt.evidence().roundLoss());
+  }
+
+  Map<String, String> flattenSettings() {
+    return RecordedSettings.flattenSettings(settings);
   }
 
   public String describeDatabase() {
@@ -174,6 +212,12 @@ public final class ProfileView {
 
   private String explainMissingEvidence() {
     Long nightCount = countNightsNeeded();
+    List<String> unknownSettings = getServers().listUnknownSettings();
+    if (!unknownSettings.isEmpty()) {
+      return "The servers did not report "
+          + String.join(", ", unknownSettings)
+          + ", and a yes requires every setting to be known.";
+    }
     if (nightCount == null) {
       return "A loss cannot be ruled out, and further nights do not change that; see the findings.";
     }
@@ -189,23 +233,23 @@ public final class ProfileView {
       text.add("Format 1 recordings never support a yes.");
     }
     if (nightCount > 0) {
-      long trialCount =
+      long roundCount =
           profile.rows().stream()
-              .mapToLong(row -> Objects.requireNonNull(countTrialsNeeded(row)))
+              .mapToLong(row -> Objects.requireNonNull(countRoundsNeeded(row)))
               .sum();
       text.add(
           "A %s bound for every fault needs %s, or %s of this size."
               .formatted(
                   Phrases.formatPercent(getTargetBound()),
-                  Numbers.formatCount(trialCount, "more clean trial"),
+                  Numbers.formatCount(roundCount, "more clean round"),
                   Numbers.formatCount(nightCount, "more night")));
     }
     return text.toString();
   }
 
-  private double findHighestBound() {
+  private double findHighestBound(Function<CampaignRow, @Nullable Double> accessor) {
     return profile.rows().stream()
-        .mapToDouble(row -> Objects.requireNonNull(row.lossProbabilityBound()))
+        .mapToDouble(row -> Objects.requireNonNullElse(accessor.apply(row), 1.0))
         .max()
         .orElseThrow();
   }

@@ -1,38 +1,72 @@
 package org.lossmeter.report.view;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.UncheckedIOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.regex.Pattern;
 import org.lossmeter.common.Json;
-import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.settings.SettingsLoader;
 import org.lossmeter.settings.TrialSettings;
 
-/** Builds the shell command that runs a trial again with the same settings and seed. */
+/** Builds the shell command that runs a trial again with the same seed. */
 final class RerunCommand {
   private static final Pattern SHELL_SAFE = Pattern.compile("[A-Za-z0-9_.,:=/@%+-]+");
 
-  private RerunCommand() {}
+  private final TrialSettings settings;
+  private final Map<String, String> valuesByKey = new LinkedHashMap<>();
 
-  /** Returns the command, or empty if this build cannot decode the recorded settings. */
-  static Optional<String> format(TrialRecord trial) {
-    TrialSettings settings;
+  private RerunCommand(TrialSettings settings) {
+    this.settings = settings;
+    addOverrides(SettingsLoader.formatOverrides(settings));
+  }
+
+  /** Returns empty if this build cannot decode {@code recordedSettings}. */
+  static Optional<RerunCommand> of(JsonNode recordedSettings, long seed) {
     try {
-      settings = Json.fromBytes(Json.toBytes(trial.settings()), TrialSettings.class);
+      return Optional.of(
+          new RerunCommand(
+              Json.fromBytes(Json.toBytes(recordedSettings), TrialSettings.class).withSeed(seed)));
     } catch (UncheckedIOException e) {
       return Optional.empty();
     }
+  }
+
+  RerunCommand addOverrides(List<String> overrides) {
+    for (String override : overrides) {
+      // The user changes an attached cluster's settings on its servers.
+      if (settings.database().cluster() == null || !override.startsWith("database.settings.")) {
+        String[] parts = override.split("=", 2);
+        valuesByKey.put(parts[0], parts[parts.length - 1]);
+      }
+    }
+    return this;
+  }
+
+  /** Limits a trial of several rounds to one, under the default length of the load. */
+  RerunCommand selectRound(int number) {
+    if (settings.fault().count() > 1) {
+      valuesByKey.put("fault.replay_round", Integer.toString(number));
+      if (settings.harnessFaults().isEmpty()) {
+        valuesByKey.keySet().removeAll(Set.of("load.duration", "load.writes", "fault.at"));
+      }
+    }
+    return this;
+  }
+
+  String formatCommand(String outputName) {
     StringJoiner command = new StringJoiner(" ").add("./lossmeter trial");
-    SettingsLoader.formatOverrides(settings)
-        .forEach(override -> command.add("--set").add(quoteArgument(override)));
+    valuesByKey.forEach((key, value) -> command.add("--set").add(quoteArgument(key + "=" + value)));
     if (settings.database().cluster() != null
         || settings.fault().steps().stream().anyMatch(step -> step.hook() != null)) {
       // A recording holds no local path, so the user substitutes the file's name.
       command.add("--local-config FILE");
     }
-    return Optional.of(
-        command.add("--output").add(quoteArgument("out/rerun-" + trial.attemptId())).toString());
+    return command.add("--output").add(quoteArgument("out/" + outputName)).toString();
   }
 
   private static String quoteArgument(String argument) {

@@ -1,6 +1,9 @@
 package org.lossmeter.report.view;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 
 /** Formatted, unescaped cells that the text, Markdown and HTML formats lay out. */
 public record Table(List<Column> columns, List<List<String>> rows) {
@@ -12,6 +15,38 @@ public record Table(List<Column> columns, List<List<String>> rows) {
 
     public static Column ofNumbers(String title) {
       return new Column(title, true);
+    }
+  }
+
+  /** Builds a table column by column, with a row for each element. */
+  public static final class Builder<T> {
+    private final List<T> elements;
+    private final Map<Column, Function<T, String>> formatters = new LinkedHashMap<>();
+
+    public Builder(List<T> elements) {
+      this.elements = elements;
+    }
+
+    public Builder<T> addText(String title, Function<T, String> formatter) {
+      formatters.put(Column.ofText(title), formatter);
+      return this;
+    }
+
+    public Builder<T> addNumbers(String title, Function<T, String> formatter) {
+      formatters.put(Column.ofNumbers(title), formatter);
+      return this;
+    }
+
+    public Table build() {
+      return new Table(
+          List.copyOf(formatters.keySet()),
+          elements.stream()
+              .map(
+                  element ->
+                      formatters.values().stream()
+                          .map(formatter -> formatter.apply(element))
+                          .toList())
+              .toList());
     }
   }
 }

@@ -4,15 +4,18 @@ import static org.lossmeter.common.Numbers.formatCount;
 import static org.lossmeter.report.view.Table.Column.ofNumbers;
 import static org.lossmeter.report.view.Table.Column.ofText;
 
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Outcome;
+import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.result.Counts;
+import org.lossmeter.result.Diagnosis;
 import org.lossmeter.result.LossWindow;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.result.Verdict;
@@ -27,7 +30,10 @@ public record TrialView(TrialResult result) {
   public String describeLoss() {
     Counts counts = result.counts();
     if (counts == null) {
-      return "The trial has no counts, because none could be trusted.";
+      return "The trial has no counts, because none could be trusted."
+          + (result.roundLoss() == null
+              ? ""
+              : " Its finished rounds lost " + Phrases.formatBounds(result.roundLoss()) + ".");
     }
     LossBounds bounds = VerdictRules.computeLossBounds(counts);
     return "Lost "
@@ -50,20 +56,64 @@ public record TrialView(TrialResult result) {
     return Phrases.describeReasons(result.reasons(), result.reasonDetails());
   }
 
-  /**
-   * Returns the causes of a loss and the nodes that acknowledged the lost writes; empty without a
-   * loss.
-   */
-  public List<String> listCauses() {
-    List<String> lines = new ArrayList<>(result.causes());
-    if (result.verdict() == Verdict.LOSS && lines.isEmpty()) {
-      lines.add("The recorded events show no cause.");
-    }
-    new TreeMap<>(result.lostByNode())
+  public String describeTimings() {
+    return Timings.of(List.of(result.diagnosis())).describeTimings();
+  }
+
+  /** Returns how many rounds had each verdict; empty for a single round. */
+  public String describeRounds() {
+    Map<Verdict, Long> counts = new TreeMap<>();
+    result.rounds().forEach(round -> counts.merge(round.verdict(), 1L, Long::sum));
+    return hasRounds()
+        ? counts.entrySet().stream()
+            .map(entry -> formatCount(entry.getValue()) + " " + entry.getKey().getLabel())
+            .collect(Collectors.joining(", ", "Rounds: ", "."))
+        : "";
+  }
+
+  public boolean hasRounds() {
+    return result.rounds().size() > 1;
+  }
+
+  /** Returns the explanations of the loss, the largest first. */
+  public List<CauseView> listCauses() {
+    TrialRecord trial = result.trial();
+    return trial == null
+        ? List.of()
+        : result.diagnosis().explanations().stream()
+            .map(
+                explanation ->
+                    CauseView.of(
+                        explanation,
+                        describeExtent(explanation),
+                        trial.settings(),
+                        trial.seed(),
+                        trial.attemptId()))
+            .toList();
+  }
+
+  /** Returns the rounds by loss bounds, then verdict, then downtime: the worst first. */
+  public List<RoundView> listRounds() {
+    return result.rounds().stream()
+        .map(round -> new RoundView(result, round))
+        .sorted(RoundView.WORST_FIRST)
+        .toList();
+  }
+
+  private String describeExtent(Diagnosis.Explanation explanation) {
+    int number = explanation.rounds().get(0);
+    StringJoiner text = new StringJoiner(" ");
+    text.add(
+        formatCount(explanation.missingAcks(), "acknowledged write")
+            + (hasRounds()
+                ? " in %s. The observations are from round %s."
+                    .formatted(formatCount(explanation.rounds().size(), "round"), number)
+                : "."));
+    new TreeMap<>(result.rounds().get(number - 1).lostByNode())
         .forEach(
             (node, count) ->
-                lines.add(node + " acknowledged " + formatCount(count) + " of the lost writes."));
-    return lines;
+                text.add(node + " acknowledged " + formatCount(count) + " of the lost writes."));
+    return text.toString();
   }
 
   public List<String> listAnomalies() {
@@ -108,24 +158,39 @@ public record TrialView(TrialResult result) {
   }
 
   public Optional<String> formatRerunCommand() {
-    return Optional.ofNullable(result.trial()).flatMap(RerunCommand::format);
+    return Optional.ofNullable(result.trial())
+        .flatMap(
+            trial ->
+                RerunCommand.of(trial.settings(), trial.seed())
+                    .map(command -> command.formatCommand("rerun-" + trial.attemptId())));
   }
 
   /** Returns the windows of the {@code limit} clients that lost the most writes. */
   public Table tabulateWindows(int limit) {
-    return new Table(
-        List.of(
-            ofNumbers("Client"),
-            ofNumbers("Lost"),
-            ofNumbers("Sequences"),
-            ofNumbers("Offsets"),
-            ofNumbers("Ranges"),
-            ofNumbers("Resolution")),
-        result.lossWindows().stream()
-            .sorted(Comparator.comparing(WindowSummary::of, WindowSummary.WORST_FIRST))
-            .limit(limit)
-            .map(TrialView::formatWindow)
-            .toList());
+    Table.Builder<LossWindow> table =
+        new Table.Builder<>(
+            result.lossWindows().stream()
+                .sorted(Comparator.comparing(WindowSummary::of, WindowSummary.WORST_FIRST))
+                .limit(limit)
+                .toList());
+    if (hasRounds()) {
+      table.addNumbers("Round", window -> Integer.toString(window.round()));
+    }
+    return table
+        .addNumbers("Client", window -> Integer.toString(window.clientId()))
+        .addNumbers("Lost", window -> formatCount(window.lost()))
+        .addNumbers(
+            "Sequences",
+            window ->
+                formatRange(
+                    WindowSummary.of(window).firstSequence(),
+                    WindowSummary.of(window).lastSequence()))
+        .addNumbers("Offsets", window -> WindowSummary.of(window).formatOffsets())
+        .addNumbers("Ranges", window -> formatCount(window.countRanges()))
+        .addNumbers(
+            "Resolution",
+            window -> window.resolution() == null ? "-" : formatCount(window.resolution()))
+        .build();
   }
 
   /**
@@ -170,18 +235,17 @@ public record TrialView(TrialResult result) {
         formatCount(absent));
   }
 
-  private static List<String> formatWindow(LossWindow window) {
-    WindowSummary extent = WindowSummary.of(window);
-    return List.of(
-        Integer.toString(window.clientId()),
-        formatCount(window.lost()),
-        formatRange(extent.firstSequence(), extent.lastSequence()),
-        extent.formatOffsets(),
-        formatCount(window.countRanges()),
-        window.resolution() == null ? "-" : formatCount(window.resolution()));
-  }
-
   private static String formatRange(long first, long last) {
     return first == last ? Long.toString(first) : first + ".." + last;
+  }
+
+  /** Says how many windows a table of {@code limit} rows leaves out; empty if none. */
+  public String describeOmittedWindows(int limit) {
+    long count =
+        Math.max(0, result.lossWindows().size() - limit)
+            + (result.omittedLossWindows() == null ? 0 : result.omittedLossWindows().windowCount());
+    return count == 0
+        ? ""
+        : formatCount(count, "more window") + "; lossmeter writes lists every lost write.";
   }
 }

@@ -1,0 +1,47 @@
+package org.lossmeter.result;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.recording.cause.LossCause;
+
+/**
+ * How long an attempt's writes were down, how fast they were, and why any were lost. No rule reads
+ * it. The lists of times have one element per round, which is null if it was not measured.
+ *
+ * @param writeDowntimeMillis the longest time without an ack to any client
+ * @param unrecoveredRounds the rounds whose acks never resumed, and so have no downtime
+ * @param steadyLatencyP50Micros the highest of the workers' values in the window before the fault;
+ *     likewise {@code steadyLatencyP99Micros}
+ * @param explanations the largest loss first
+ */
+public record Diagnosis(
+    List<@Nullable Long> writeDowntimeMillis,
+    List<Integer> unrecoveredRounds,
+    List<@Nullable Long> steadyLatencyP50Micros,
+    List<@Nullable Long> steadyLatencyP99Micros,
+    List<Explanation> explanations) {
+  public static final Diagnosis NONE =
+      new Diagnosis(List.of(), List.of(), List.of(), List.of(), List.of());
+
+  /**
+   * The rounds that lost writes by the same mechanisms.
+   *
+   * @param causes those of the first of {@code rounds}; empty if they are unknown
+   * @param rounds the largest loss first
+   * @param missingAcks the acknowledged writes that are lost or only in the log
+   */
+  public record Explanation(List<LossCause> causes, List<Integer> rounds, long missingAcks) {
+    public static final Comparator<Explanation> LARGEST_FIRST =
+        Comparator.comparingLong(Explanation::missingAcks).reversed();
+
+    public String formatTitle() {
+      return causes.isEmpty()
+          ? "unknown"
+          : causes.stream()
+              .map(cause -> cause.mechanism().getTitle())
+              .collect(Collectors.joining(" + "));
+    }
+  }
+}

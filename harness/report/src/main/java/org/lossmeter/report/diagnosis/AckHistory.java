@@ -1,0 +1,133 @@
+package org.lossmeter.report.diagnosis;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
+import org.lossmeter.common.Event;
+import org.lossmeter.common.EventKinds;
+
+/** When clients received acks from each node, according to the workers' events. Immutable. */
+public final class AckHistory {
+  /** Workers record no shorter gap, so a shorter one between two workers is no measurement. */
+  private static final long MIN_GAP_MILLIS = 80;
+
+  /** Acks that stopped this long before a round's end, and for good, never resumed. */
+  private static final long MIN_FINAL_GAP_MILLIS = 1_000;
+
+  /** {@code endMillis} is {@link Long#MAX_VALUE} if the interval never ended. */
+  public record Interval(long startMillis, long endMillis) {
+    public long computeMillis() {
+      return endMillis - startMillis;
+    }
+
+    public boolean isOpen() {
+      return endMillis == Long.MAX_VALUE;
+    }
+  }
+
+  private record Run(String node, long startMillis, long endMillis, long afterCancelCount) {}
+
+  private final List<Run> runs = new ArrayList<>();
+
+  AckHistory(List<Event> events) {
+    List<Event> starts = new ArrayList<>();
+    for (Event event : events) {
+      if (!event.details().containsKey(Event.MILLIS)) {
+        continue;
+      }
+      switch (event.kind()) {
+        case EventKinds.ACKS_STARTED -> starts.add(event);
+        case EventKinds.ACKS_STOPPED ->
+            endRuns(
+                starts,
+                start -> start.source().equals(event.source()) && start.node().equals(event.node()),
+                event);
+        case EventKinds.PROCESS_EXIT, EventKinds.POWER_CUT, EventKinds.PROCESS_RESTART ->
+            endRuns(starts, start -> start.source().equals(event.node()), event);
+        default -> {}
+      }
+    }
+    starts.forEach(
+        start -> runs.add(new Run(start.node(), RoundFacts.getMillis(start), Long.MAX_VALUE, 0)));
+    runs.sort(Comparator.comparingLong(Run::startMillis));
+  }
+
+  /** Returns the disjoint times, within the given ones, at which {@code nodes} acknowledged. */
+  public List<Interval> listIntervals(Predicate<String> nodes, long fromMillis, long untilMillis) {
+    Deque<Interval> merged = new ArrayDeque<>();
+    for (Run run : runs) {
+      long startMillis = Math.max(fromMillis, run.startMillis());
+      long endMillis = Math.min(untilMillis, run.endMillis());
+      if (startMillis <= endMillis && nodes.test(run.node())) {
+        if (!merged.isEmpty() && startMillis - MIN_GAP_MILLIS < merged.getLast().endMillis()) {
+          endMillis = Math.max(endMillis, merged.getLast().endMillis());
+          startMillis = merged.removeLast().startMillis();
+        }
+        merged.add(new Interval(startMillis, endMillis));
+      }
+    }
+    return List.copyOf(merged);
+  }
+
+  /** Returns the time of the last ack from {@code node} within the given times. */
+  OptionalLong findLastAck(String node, long fromMillis, long untilMillis) {
+    return listIntervals(node::equals, fromMillis, untilMillis).stream()
+        .mapToLong(Interval::endMillis)
+        .max();
+  }
+
+  long countAcksAfterCancel(String node, long fromMillis, long untilMillis) {
+    return runs.stream()
+        .filter(
+            run ->
+                run.node().equals(node)
+                    && run.endMillis() >= fromMillis
+                    && run.endMillis() <= untilMillis)
+        .mapToLong(Run::afterCancelCount)
+        .sum();
+  }
+
+  /**
+   * Returns the longest interval without any ack that overlaps the given times, which may have
+   * length 0; empty if no worker recorded an earlier ack.
+   */
+  Optional<Interval> findLongestGap(long fromMillis, long untilMillis) {
+    List<Interval> active = listIntervals(node -> true, 0, Long.MAX_VALUE);
+    if (active.isEmpty() || active.get(0).startMillis() > fromMillis) {
+      return Optional.empty();
+    }
+    Interval longest = new Interval(fromMillis, fromMillis);
+    for (int index = 1; index < active.size(); index++) {
+      Interval gap =
+          new Interval(active.get(index - 1).endMillis(), active.get(index).startMillis());
+      if (gap.startMillis() < untilMillis
+          && gap.endMillis() > fromMillis
+          && gap.computeMillis() > longest.computeMillis()) {
+        longest = gap;
+      }
+    }
+    long lastMillis = active.get(active.size() - 1).endMillis();
+    return Optional.of(
+        untilMillis - lastMillis > Math.max(MIN_FINAL_GAP_MILLIS, longest.computeMillis())
+            ? new Interval(lastMillis, Long.MAX_VALUE)
+            : longest);
+  }
+
+  private void endRuns(List<Event> starts, Predicate<Event> ended, Event end) {
+    for (Event start : starts.stream().filter(ended).toList()) {
+      long startMillis = RoundFacts.getMillis(start);
+      runs.add(
+          new Run(
+              start.node(),
+              startMillis,
+              Math.max(startMillis, RoundFacts.getMillis(end)),
+              end.readNumber("after_cancel", 0)));
+    }
+    starts.removeIf(ended);
+  }
+}

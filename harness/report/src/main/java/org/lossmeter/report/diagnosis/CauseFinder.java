@@ -1,0 +1,86 @@
+package org.lossmeter.report.diagnosis;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.lossmeter.recording.cause.LossCause;
+import org.lossmeter.recording.cause.LossMechanism;
+import org.lossmeter.recording.observation.RoleObservation;
+import org.lossmeter.result.TrialResult;
+
+/**
+ * Selects the causes of one round's loss. A setting alone is no cause: each also needs an
+ * observation that its mechanism was at work. Without one, the cause stays unknown.
+ */
+final class CauseFinder {
+  private final RoundFacts round;
+  private final RestartedPrimary restarts;
+  private final Map<LossMechanism, LossCause> causes = new LinkedHashMap<>();
+
+  private CauseFinder(RoundFacts round) {
+    this.round = round;
+    this.restarts = new RestartedPrimary(round);
+  }
+
+  /** Returns the most direct cause first. */
+  static List<LossCause> findCauses(RoundFacts round, TrialResult.Round result) {
+    CauseFinder finder = new CauseFinder(round);
+    Optional<LossCause> replacedDisk = finder.restarts.findReplacedDisk();
+    if (replacedDisk.isPresent()) {
+      return List.of(replacedDisk.get());
+    }
+    new TreeMap<>(result.lostByNode())
+        .forEach(
+            (node, lostCount) -> finder.explainNode(node, lostCount).forEach(finder::addCause));
+    if (result.newPrimary() != null
+        && Objects.requireNonNull(result.counts()).acknowledgedLogOnly() > 0) {
+      finder.restarts.findUnsyncedCommit(result.newPrimary()).ifPresent(finder::addCause);
+    }
+    return List.copyOf(finder.causes.values());
+  }
+
+  private void addCause(LossCause cause) {
+    causes.putIfAbsent(cause.mechanism(), cause);
+  }
+
+  /** Explains the {@code lostCount} writes that {@code node} acknowledged. */
+  private List<LossCause> explainNode(String node, long lostCount) {
+    List<LossCause> found = new ArrayList<>();
+    String primary =
+        round.history().findLastPrimary(round.faultMillis()).map(RoleObservation::node).orElse("");
+    boolean replaced = false;
+    for (RoleObservation promotion : round.listPromotions()) {
+      if (primary.equals(node) && !promotion.node().equals(node)) {
+        replaced = true;
+        found.addAll(explainFailover(node, promotion, lostCount));
+      }
+      primary = promotion.node();
+    }
+    if (!replaced) {
+      restarts.findUnsyncedCommit(node).ifPresent(found::add);
+      restarts.findResumedRole(node, round.faultMillis()).ifPresent(found::add);
+    }
+    return found;
+  }
+
+  private List<LossCause> explainFailover(String node, RoleObservation successor, long lostCount) {
+    UnreplicatedAcks acks = new UnreplicatedAcks(round, node, successor);
+    DiscardedCopies copies = new DiscardedCopies(round, node, successor);
+    List<LossCause> found = new ArrayList<>(copies.listElectionCauses());
+    Optional<LossCause> unreplicated = acks.findCause();
+    // A deposed primary that waits for a replica acknowledges nothing new.
+    Optional<LossCause> twoPrimaries = unreplicated.flatMap(cause -> acks.findTwoPrimaries());
+    twoPrimaries
+        .flatMap(cause -> restarts.findResumedRole(node, successor.millis()))
+        .ifPresent(found::add);
+    if (found.isEmpty() || acks.hasImpairedLinks()) {
+      unreplicated.or(() -> acks.findCancelledCommit(lostCount)).ifPresent(found::add);
+    }
+    twoPrimaries.ifPresent(cause -> found.add(acks.hasImpairedLinks() ? found.size() : 0, cause));
+    return found.isEmpty() && restarts.listWipes().isEmpty() ? copies.listRestartCauses() : found;
+  }
+}

@@ -1,0 +1,123 @@
+package org.lossmeter.report.diagnosis;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.EventKinds;
+import org.lossmeter.recording.IdentitySet;
+import org.lossmeter.recording.Recording;
+import org.lossmeter.recording.TrialRecord;
+import org.lossmeter.recording.cause.LossCause;
+import org.lossmeter.recording.cause.LossMechanism;
+import org.lossmeter.report.campaign.RecordedSettings;
+import org.lossmeter.result.Anomaly;
+import org.lossmeter.result.Counts;
+import org.lossmeter.result.Diagnosis;
+import org.lossmeter.result.TrialResult;
+import org.lossmeter.rules.trial.Rounds;
+
+/** Computes a trial's {@link Diagnosis}: a pure function of its recording that changes no count. */
+public final class TrialDiagnosis {
+  private static final LossCause CALIBRATION =
+      LossCause.of(
+          LossMechanism.CALIBRATION,
+          "database.calibration_loss is set.",
+          "The database acknowledged some writes without storing them.",
+          "None is needed: a calibration checks lossmeter's count.");
+
+  private TrialDiagnosis() {}
+
+  public static Diagnosis diagnoseTrial(Recording recording, TrialResult result) {
+    TrialRecord trial = recording.trial();
+    Map<Integer, RoundFacts> rounds = RoundFacts.indexRounds(trial, recording.events());
+    List<@Nullable Long> downtimes = new ArrayList<>();
+    List<Integer> unrecovered = new ArrayList<>();
+    List<@Nullable Long> medians = new ArrayList<>();
+    List<@Nullable Long> tails = new ArrayList<>();
+    int roundCount = trial.observations() == null ? 0 : trial.observations().rounds().size();
+    for (int number = 1; number <= roundCount; number++) {
+      Optional<RoundFacts> round = Optional.ofNullable(rounds.get(number));
+      Optional<AckHistory.Interval> outage = round.flatMap(RoundFacts::findOutage);
+      if (outage.filter(AckHistory.Interval::isOpen).isPresent()) {
+        unrecovered.add(number);
+      }
+      downtimes.add(
+          outage.filter(gap -> !gap.isOpen()).map(AckHistory.Interval::computeMillis).orElse(null));
+      medians.add(round.flatMap(facts -> findLatency(facts, "p50_micros")).orElse(null));
+      tails.add(round.flatMap(facts -> findLatency(facts, "p99_micros")).orElse(null));
+    }
+    return new Diagnosis(
+        downtimes, unrecovered, medians, tails, explainLosses(recording, result, rounds));
+  }
+
+  /** A percentile of all clients lies between the lowest and the highest of the workers' values. */
+  private static Optional<Long> findLatency(RoundFacts round, String key) {
+    return round
+        .streamEvents(EventKinds.STEADY_LATENCY)
+        .map(event -> event.readNumber(key, 0))
+        .max(Comparator.naturalOrder());
+  }
+
+  private static List<Diagnosis.Explanation> explainLosses(
+      Recording recording, TrialResult result, Map<Integer, RoundFacts> rounds) {
+    Set<Integer> lateRounds = findRoundsWithLateLoss(recording, result);
+    List<Diagnosis.Explanation> single = new ArrayList<>();
+    for (TrialResult.Round round : result.rounds()) {
+      Counts counts = Objects.requireNonNullElse(round.counts(), Counts.ZERO);
+      long missingCount = counts.lost() + counts.acknowledgedLogOnly();
+      if (missingCount > 0) {
+        RoundFacts facts = rounds.get(round.number());
+        List<LossCause> causes = new ArrayList<>();
+        if (RecordedSettings.isCalibration(recording.trial().settings())) {
+          causes.add(CALIBRATION);
+        } else if (facts != null && !lateRounds.contains(round.number())) {
+          causes.addAll(CauseFinder.findCauses(facts, round));
+        }
+        single.add(new Diagnosis.Explanation(causes, List.of(round.number()), missingCount));
+      }
+    }
+    return single.stream()
+        .sorted(Diagnosis.Explanation.LARGEST_FIRST)
+        .collect(
+            Collectors.groupingBy(
+                Diagnosis.Explanation::formatTitle, LinkedHashMap::new, Collectors.toList()))
+        .values()
+        .stream()
+        .map(
+            group ->
+                new Diagnosis.Explanation(
+                    group.get(0).causes(),
+                    group.stream().map(explanation -> explanation.rounds().get(0)).toList(),
+                    group.stream().mapToLong(Diagnosis.Explanation::missingAcks).sum()))
+        .sorted(Diagnosis.Explanation.LARGEST_FIRST)
+        .toList();
+  }
+
+  /** A round's own fault does not explain writes that its read found and a later one did not. */
+  private static Set<Integer> findRoundsWithLateLoss(Recording recording, TrialResult result) {
+    Set<Integer> numbers = new HashSet<>();
+    for (Anomaly anomaly : result.anomalies()) {
+      if (anomaly.kind() == Anomaly.Kind.DISAPPEARED) {
+        IdentitySet writes = new IdentitySet();
+        anomaly
+            .identities()
+            .forEach(
+                range -> writes.add(range.clientId(), range.firstSequence(), range.lastSequence()));
+        List<IdentitySet> byRound = new Rounds(recording).splitByRound(writes);
+        IntStream.range(0, byRound.size())
+            .filter(index -> anomaly.omittedRangeCount() != null || !byRound.get(index).isEmpty())
+            .forEach(index -> numbers.add(index + 1));
+      }
+    }
+    return numbers;
+  }
+}

@@ -1,0 +1,185 @@
+package org.lossmeter.report.diagnosis;
+
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.lossmeter.common.Durations;
+import org.lossmeter.common.Event;
+import org.lossmeter.common.EventKinds;
+import org.lossmeter.common.Numbers;
+import org.lossmeter.recording.cause.LossCause;
+import org.lossmeter.recording.cause.LossMechanism;
+import org.lossmeter.recording.observation.RoleObservation;
+import org.lossmeter.report.view.Phrases;
+
+/**
+ * Finds why {@code node}, which {@code successor} replaced, acknowledged writes that no replica
+ * had.
+ */
+record UnreplicatedAcks(RoundFacts round, String node, RoleObservation successor) {
+  /** Covers a step's injection, and replies that were already under way. */
+  private static final long IN_FLIGHT_MILLIS = 300;
+
+  /** Covers the intervals at which a server's status and log are polled. */
+  private static final long POLL_DELAY_MILLIS = 700;
+
+  /** Returns the reason that the node waited for no replica. */
+  Optional<LossCause> findCause() {
+    return findAsync()
+        .or(this::findForcedShutdown)
+        .or(this::findNoReplicaWait)
+        .or(this::findFallback)
+        .map(cause -> cause.addObservation(describeIsolation()));
+  }
+
+  /** Requires at least as many acks after a cancel as the node's {@code lostCount}. */
+  Optional<LossCause> findCancelledCommit(long lostCount) {
+    long ackCount = round.acks().countAcksAfterCancel(node, round.faultMillis(), round.endMillis());
+    return round
+        .findAdapterCause(LossMechanism.CANCELLED_COMMIT, node)
+        .filter(cause -> ackCount >= lostCount)
+        .map(
+            cause ->
+                cause
+                    .addObservation(
+                        "%s acknowledged %s after clients had timed out and sent a cancel."
+                            .formatted(node, Numbers.formatCount(ackCount, "write")))
+                    .addObservation(describeIsolation()));
+  }
+
+  Optional<LossCause> findTwoPrimaries() {
+    // A later election may make the node the only primary again.
+    long untilMillis =
+        round.listPromotions().stream()
+            .filter(promotion -> promotion.millis() > successor.millis())
+            .filter(
+                promotion ->
+                    promotion.node().equals(node)
+                        && (promotion.term() > successor.term()
+                            || round.history().listPrimaries(promotion.millis()).size() == 1))
+            .mapToLong(promotion -> promotion.millis() - POLL_DELAY_MILLIS)
+            .reduce(round.endMillis(), Math::min);
+    return round
+        .acks()
+        .findLastAck(node, successor.millis() + IN_FLIGHT_MILLIS, untilMillis)
+        .stream()
+        .mapToObj(
+            millis ->
+                LossCause.of(
+                    LossMechanism.TWO_PRIMARIES,
+                    "Clients still received acks from %s %s after %s was promoted."
+                        .formatted(
+                            node,
+                            Phrases.formatMillis(millis - successor.millis()),
+                            successor.node()),
+                    "Two nodes accepted writes at once, and only one history survived.",
+                    "Fence the old primary before another node is promoted."))
+        .findFirst();
+  }
+
+  /** Returns whether steps slowed or cut the node's link to every replica before the promotion. */
+  boolean hasImpairedLinks() {
+    return round
+        .streamPeers(node)
+        .allMatch(
+            peer -> round.streamLinkSteps(node, peer, successor.millis()).findAny().isPresent());
+  }
+
+  private Optional<LossCause> findAsync() {
+    Optional<LossCause> specific = round.findAdapterCause(LossMechanism.ASYNC_REPLICATION, node);
+    if (specific.isPresent() || !round.readSetting("replication.mode").equals("async")) {
+      return specific;
+    }
+    return Optional.of(
+        LossCause.of(
+            LossMechanism.ASYNC_REPLICATION,
+            "Replication is async.",
+            "The primary acknowledged writes without waiting for a replica, and a stale replica was promoted.",
+            "Make each commit wait until a replica has synced it, with no fallback to async.",
+            "replication.mode=semi-sync",
+            "replication.fallback_timeout=never",
+            "replication.ack_point=fsync"));
+  }
+
+  private Optional<LossCause> findForcedShutdown() {
+    return round
+        .streamLogLines(LossMechanism.FORCED_SHUTDOWN, node)
+        .filter(this::isFollowedByAck)
+        .findFirst()
+        .map(
+            event ->
+                LossCause.of(
+                    LossMechanism.FORCED_SHUTDOWN,
+                    round.quoteLog(LossMechanism.FORCED_SHUTDOWN, node),
+                    "The shutdown ended the commits' wait for a replica, and they reported success.",
+                    "Stop the clients before a shutdown, or use SIGKILL on a primary whose commits are waiting."));
+  }
+
+  private Optional<LossCause> findNoReplicaWait() {
+    boolean ackedBeforeTimeout =
+        round.findIsolation(node).stream()
+            .anyMatch(
+                millis ->
+                    round
+                        .acks()
+                        .findLastAck(
+                            node,
+                            millis + IN_FLIGHT_MILLIS,
+                            millis + readFallbackMillis() - IN_FLIGHT_MILLIS)
+                        .isPresent());
+    return round
+        .findAdapterCause(LossMechanism.NO_REPLICA_WAIT, node)
+        .filter(cause -> ackedBeforeTimeout);
+  }
+
+  /** A demotion also switches semi-sync off, so the timeout must have had time to expire. */
+  private Optional<LossCause> findFallback() {
+    long timeoutMillis = readFallbackMillis();
+    return Stream.concat(
+            round.streamEvents(EventKinds.FALLBACK_TO_ASYNC, node),
+            round.streamLogLines(LossMechanism.FALLBACK, node))
+        .filter(event -> timeoutMillis > 0 && isFollowedByAck(event))
+        .map(event -> RoundFacts.getMillis(event) - round.faultMillis())
+        .filter(delayMillis -> delayMillis >= Math.max(0, timeoutMillis - IN_FLIGHT_MILLIS))
+        .findFirst()
+        .map(
+            delayMillis ->
+                LossCause.of(
+                        LossMechanism.FALLBACK,
+                        "The fallback timeout is %s, and %s fell back to async replication %s after the fault began."
+                            .formatted(
+                                Phrases.formatMillis(timeoutMillis),
+                                node,
+                                Phrases.formatMillis(delayMillis)),
+                        "After the timeout, the primary acknowledged writes that no replica had.",
+                        "Never let the wait for a replica time out. Writes then stop while no replica is reachable.",
+                        "replication.fallback_timeout=never")
+                    .addObservation(round.quoteLog(LossMechanism.FALLBACK, node)));
+  }
+
+  private boolean isFollowedByAck(Event event) {
+    return round
+        .acks()
+        .findLastAck(node, RoundFacts.getMillis(event) - POLL_DELAY_MILLIS, round.endMillis())
+        .isPresent();
+  }
+
+  /** Returns 0 if the primary never falls back. */
+  private long readFallbackMillis() {
+    String timeout = round.readSetting("replication.fallback_timeout");
+    return timeout.isEmpty() ? 0 : Durations.parse(timeout).toMillis();
+  }
+
+  private String describeIsolation() {
+    for (long millis : round.findIsolation(node).stream().toArray()) {
+      if (round
+          .acks()
+          .findLastAck(node, millis + IN_FLIGHT_MILLIS, successor.millis())
+          .isPresent()) {
+        return node + " acknowledged writes after it was cut off from every replica.";
+      }
+    }
+    return hasImpairedLinks()
+        ? "The fault impaired the link from " + node + " to every replica."
+        : "";
+  }
+}

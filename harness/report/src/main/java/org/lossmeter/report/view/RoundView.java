@@ -1,0 +1,82 @@
+package org.lossmeter.report.view;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.recording.LossBounds;
+import org.lossmeter.recording.Reason;
+import org.lossmeter.recording.TrialRecord;
+import org.lossmeter.result.Diagnosis;
+import org.lossmeter.result.TrialResult;
+
+/** The wording of one round of {@code result}. */
+public record RoundView(TrialResult result, TrialResult.Round round) {
+  static final Comparator<RoundView> WORST_FIRST =
+      Comparator.comparingLong((RoundView view) -> -view.getBounds().lower())
+          .thenComparingLong(view -> -view.getBounds().upper())
+          .thenComparing(view -> view.round.verdict().isConclusive())
+          .thenComparingLong(view -> -view.findDowntime().orElse(0L));
+
+  public static Table tabulateRounds(List<RoundView> rounds) {
+    return new Table.Builder<>(rounds)
+        .addText("Round", view -> Integer.toString(view.round.number()))
+        .addText("Verdict", view -> view.round.verdict().getLabel())
+        .addNumbers("Lost", view -> Phrases.formatBounds(view.getBounds()))
+        .addNumbers("Downtime", RoundView::formatDowntime)
+        .addText("Old primary", view -> Objects.requireNonNullElse(view.round.oldPrimary(), "-"))
+        .addText("New primary", view -> Objects.requireNonNullElse(view.round.newPrimary(), "-"))
+        .addText("Cause or reason", RoundView::describeCause)
+        .build();
+  }
+
+  public String describeRound() {
+    String cause = describeCause();
+    return "Round %s: %s, %s lost, downtime %s%s"
+        .formatted(
+            round.number(),
+            round.verdict().getLabel(),
+            Phrases.formatBounds(getBounds()),
+            formatDowntime(),
+            cause.isEmpty() ? "" : "; " + cause);
+  }
+
+  public Optional<String> formatReplayCommand() {
+    TrialRecord trial = Objects.requireNonNull(result.trial());
+    return RerunCommand.of(trial.settings(), trial.seed())
+        .map(
+            command ->
+                command
+                    .selectRound(round.number())
+                    .formatCommand("rerun-" + trial.attemptId() + "-" + round.number()));
+  }
+
+  private String describeCause() {
+    return Stream.concat(
+            result.diagnosis().explanations().stream()
+                .filter(explanation -> explanation.rounds().contains(round.number()))
+                .map(Diagnosis.Explanation::formatTitle),
+            round.reasons().stream().map(Reason::getLabel))
+        .collect(Collectors.joining("; "));
+  }
+
+  private String formatDowntime() {
+    return result.diagnosis().unrecoveredRounds().contains(round.number())
+        ? "never resumed"
+        : findDowntime().map(Phrases::formatMillis).orElse("-");
+  }
+
+  private Optional<Long> findDowntime() {
+    List<@Nullable Long> downtimes = result.diagnosis().writeDowntimeMillis();
+    return round.number() > downtimes.size()
+        ? Optional.empty()
+        : Optional.ofNullable(downtimes.get(round.number() - 1));
+  }
+
+  private LossBounds getBounds() {
+    return Objects.requireNonNullElse(round.lossBounds(), LossBounds.ZERO);
+  }
+}

@@ -1,0 +1,110 @@
+package org.lossmeter.report.view;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.StringJoiner;
+import java.util.function.Function;
+import java.util.function.IntToLongFunction;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.Numbers;
+import org.lossmeter.result.AttemptSummary;
+import org.lossmeter.result.Diagnosis;
+import org.lossmeter.rules.campaign.AttemptRules;
+
+/**
+ * The distributions of write downtime and steady latency over rounds. Each is null without a
+ * sample.
+ *
+ * @param unrecoveredRounds rounds whose acks never resumed; the downtime leaves them out
+ */
+public record Timings(
+    @Nullable Distribution writeDowntimeMillis,
+    int unrecoveredRounds,
+    @Nullable Distribution steadyLatencyP50Micros,
+    @Nullable Distribution steadyLatencyP99Micros) {
+  /** Percentiles by the nearest-rank method. */
+  public record Distribution(int count, long min, long p50, long p90, long p99, long max) {
+    static @Nullable Distribution of(
+        List<Diagnosis> diagnoses, Function<Diagnosis, List<@Nullable Long>> accessor) {
+      long[] sorted =
+          diagnoses.stream()
+              .flatMap(diagnosis -> accessor.apply(diagnosis).stream())
+              .filter(Objects::nonNull)
+              .mapToLong(Long::longValue)
+              .sorted()
+              .toArray();
+      IntToLongFunction percentile =
+          percent -> sorted[(int) ((sorted.length * (long) percent - 1) / 100)];
+      return sorted.length == 0
+          ? null
+          : new Distribution(
+              sorted.length,
+              sorted[0],
+              percentile.applyAsLong(50),
+              percentile.applyAsLong(90),
+              percentile.applyAsLong(99),
+              percentile.applyAsLong(100));
+    }
+  }
+
+  /** Leaves out the attempts that a rerun replaced. */
+  public static Timings ofAttempts(List<AttemptSummary> attempts) {
+    return of(
+        attempts.stream()
+            .filter(attempt -> !AttemptRules.isReplaceable(attempt))
+            .map(AttemptSummary::diagnosis)
+            .toList());
+  }
+
+  public static Timings of(List<Diagnosis> diagnoses) {
+    return new Timings(
+        Distribution.of(diagnoses, Diagnosis::writeDowntimeMillis),
+        diagnoses.stream().mapToInt(diagnosis -> diagnosis.unrecoveredRounds().size()).sum(),
+        Distribution.of(diagnoses, Diagnosis::steadyLatencyP50Micros),
+        Distribution.of(diagnoses, Diagnosis::steadyLatencyP99Micros));
+  }
+
+  public String formatDowntime(ToLongFunction<Distribution> statistic) {
+    return writeDowntimeMillis == null
+        ? "-"
+        : Phrases.formatMillis(statistic.applyAsLong(writeDowntimeMillis));
+  }
+
+  /** Formats a statistic of the rounds' median latencies. */
+  String formatMedianLatency(ToLongFunction<Distribution> statistic) {
+    return formatMicros(steadyLatencyP50Micros, statistic);
+  }
+
+  /** Formats a statistic of the rounds' 99th percentiles. */
+  String formatTailLatency(ToLongFunction<Distribution> statistic) {
+    return formatMicros(steadyLatencyP99Micros, statistic);
+  }
+
+  /** Returns up to three sentences; empty if nothing was measured. */
+  public String describeTimings() {
+    StringJoiner text = new StringJoiner(" ");
+    if (writeDowntimeMillis != null) {
+      text.add(
+          writeDowntimeMillis.count() == 1
+              ? "Writes were down for " + formatDowntime(Distribution::max) + "."
+              : "Writes were down for a median of %s per failover, and at most %s."
+                  .formatted(formatDowntime(Distribution::p50), formatDowntime(Distribution::max)));
+    }
+    if (unrecoveredRounds > 0) {
+      text.add("Writes never resumed in " + Numbers.formatCount(unrecoveredRounds, "round") + ".");
+    }
+    if (steadyLatencyP50Micros != null) {
+      text.add(
+          "Steady write latency was %s (p99 %s)."
+              .formatted(
+                  formatMedianLatency(Distribution::p50), formatTailLatency(Distribution::p50)));
+    }
+    return text.toString();
+  }
+
+  private static String formatMicros(
+      @Nullable Distribution micros, ToLongFunction<Distribution> statistic) {
+    return micros == null ? "-" : Numbers.formatMicros(statistic.applyAsLong(micros));
+  }
+}

@@ -1,0 +1,255 @@
+package org.lossmeter.report;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.lossmeter.report.SyntheticRounds.createEvent;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.common.Event;
+import org.lossmeter.common.EventKinds;
+import org.lossmeter.controller.EvidenceSummaries;
+import org.lossmeter.recording.Outcome;
+import org.lossmeter.recording.Outcomes;
+import org.lossmeter.recording.Recording;
+import org.lossmeter.recording.RowScan;
+import org.lossmeter.recording.TrialRecord;
+import org.lossmeter.recording.cause.LossCause;
+import org.lossmeter.recording.cause.LossMechanism;
+import org.lossmeter.recording.observation.LoadObservation;
+import org.lossmeter.recording.observation.NodeRole;
+import org.lossmeter.recording.observation.Observations;
+import org.lossmeter.recording.observation.ReadObservation;
+import org.lossmeter.recording.observation.RoleObservation;
+import org.lossmeter.recording.observation.RoundObservation;
+import org.lossmeter.recording.observation.StepObservation;
+import org.lossmeter.result.Diagnosis;
+import org.lossmeter.settings.SettingsLoader;
+
+/** One round, in which a fault at 10 s is followed by a promotion at 15 s and a read at 30 s. */
+class DiagnosisTest {
+  private static final String OLD = "database-1";
+  private static final String NEW = "database-2";
+  private static final String OTHER = "database-3";
+
+  private final List<Event> events = new ArrayList<>();
+  private final List<RoleObservation> roles = new ArrayList<>();
+  private final List<StepObservation> steps = new ArrayList<>();
+
+  @BeforeEach
+  void startCluster() {
+    addRole(0, OLD, NodeRole.PRIMARY, 1, "first");
+    addRole(0, NEW, NodeRole.REPLICA, 1, "first");
+    addRole(0, OTHER, NodeRole.REPLICA, 1, "first");
+    steps.add(SyntheticObservations.createKill(OLD, 10_000));
+  }
+
+  @Test
+  void measuresOnlyTimeInWhichNoWorkerHadAcks() {
+    failOver(10_000, "first");
+    events.add(new Event("worker-2", EventKinds.ACKS_STARTED, OLD, Map.of()).withMillis(0));
+    events.add(
+        new Event("agent", EventKinds.PROCESS_EXIT, "worker-2", Map.of()).withMillis(11_000));
+
+    assertThat(diagnoseTrial().writeDowntimeMillis()).containsExactly(4_100L);
+  }
+
+  @Test
+  void givesNoDowntimeWithoutEventsOrIfAcksNeverResume() {
+    assertThat(diagnoseTrial().writeDowntimeMillis()).containsOnlyNulls();
+    assertThat(diagnoseTrial().unrecoveredRounds()).isEmpty();
+
+    addAcks(OLD, 0, 10_000);
+
+    assertThat(diagnoseTrial().writeDowntimeMillis()).containsOnlyNulls();
+    assertThat(diagnoseTrial().unrecoveredRounds()).containsExactly(1);
+  }
+
+  @Test
+  void blamesNoUnsafeSettingWithoutObservation() {
+    failOver(10_000, "first");
+    Stream.of(
+            LossMechanism.CANCELLED_COMMIT,
+            LossMechanism.NO_REPLICA_WAIT,
+            LossMechanism.BACKLOG_LOST_AT_RESTART)
+        .forEach(this::addPossibleCause);
+    events.add(createEvent(EventKinds.BACKLOG_DISCARDED, NEW, 15_000, "records", "many"));
+
+    assertThat(
+            findMechanisms(
+                "replication.fallback_timeout=1s",
+                "replication.ack_point=receive",
+                "failover.require_quorum=false",
+                "failover.apply_backlog=false",
+                "failover.promotion=first-reachable"))
+        .isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "database-1,14000,1s,fallback",
+    "database-2,14000,1s,''",
+    "database-1,10000,1s,''",
+    "database-1,14000,never,''",
+    "database-1,20000,1s,two_primaries fallback"
+  })
+  void requiresAcksAfterFallbackOfSameNode(
+      String node, long lastAckMillis, String timeout, String expected) {
+    failOver(lastAckMillis, "first");
+    events.add(createEvent(EventKinds.FALLBACK_TO_ASYNC, node, 11_000));
+
+    assertThat(findMechanisms("replication.fallback_timeout=" + timeout)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5,cancelled_commit", "4,''"})
+  void requiresAnAckAfterCancelForEachLostWrite(String ackCount, String expected) {
+    failOver(10_000, "first");
+    addPossibleCause(LossMechanism.CANCELLED_COMMIT);
+    addAcks(OLD, 12_000, 12_010, "after_cancel", ackCount);
+
+    assertThat(findMechanisms()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"semi-sync,backlog_lost_at_restart", "async,async_replication"})
+  void blamesReplicaRestartOnlyByElimination(String mode, String expected) {
+    failOver(10_000, "second");
+    addPossibleCause(LossMechanism.BACKLOG_LOST_AT_RESTART);
+
+    assertThat(findMechanisms("replication.mode=" + mode)).isEqualTo(expected);
+  }
+
+  @Test
+  void statesHowFarPromotedReplicaLaggedInItsOwnTerm() {
+    failOver(10_000, "first");
+    events.add(
+        createEvent(
+            EventKinds.CANDIDATE_POSITION, OTHER, 14_000, "term", "3", "received", "99999"));
+    events.add(
+        createEvent(
+            EventKinds.CANDIDATE_POSITION,
+            OTHER,
+            14_900,
+            "term",
+            "2",
+            "received",
+            "5112",
+            "unit",
+            "records"));
+    events.add(
+        createEvent(EventKinds.CANDIDATE_POSITION, NEW, 14_900, "term", "2", "received", "1000"));
+
+    assertThat(diagnoseTrial("failover.promotion=most-applied").explanations().get(0).causes())
+        .extracting(LossCause::observed)
+        .containsExactly(
+            "database-2 was promoted 4,112 records behind database-3, by the policy most-applied.");
+  }
+
+  @Test
+  void findsPromotionOfReturnedReplicaWithoutQuorum() {
+    failOver(13_000, "second");
+    roles.add(RoleObservation.ofRole(10_100, NEW, NodeRole.UNREACHABLE));
+    roles.add(RoleObservation.ofRole(13_100, OTHER, NodeRole.UNREACHABLE));
+
+    assertThat(findMechanisms("failover.require_quorum=false")).isEqualTo("no_quorum");
+  }
+
+  @Test
+  void doesNotBlameAsyncForSecondWritablePrimary() {
+    failOver(10_000, "first");
+    addRole(17_000, OLD, NodeRole.PRIMARY, 1, "second");
+    addAcks(OLD, 17_000, 25_000);
+
+    assertThat(findMechanisms("replication.mode=async", "failover.restart_as_primary=true"))
+        .isEqualTo("two_primaries restarted_primary");
+  }
+
+  @Test
+  void doesNotBlameAsyncForEmptyRestartedPrimary() {
+    addAcks(OLD, 0, 10_000);
+    steps.add(
+        new StepObservation(
+            "wipe",
+            "wipe",
+            List.of(OLD),
+            List.of(),
+            10_100,
+            10_200L,
+            StepObservation.Status.APPLIED,
+            "",
+            List.of()));
+    addRole(12_000, OLD, NodeRole.PRIMARY, 1, "second");
+
+    assertThat(findMechanisms("replication.mode=async")).isEqualTo("replaced_disk");
+  }
+
+  private void failOver(long lastAckMillis, String newProcess) {
+    addAcks(OLD, 0, lastAckMillis);
+    roles.add(RoleObservation.ofRole(lastAckMillis + 100, OLD, NodeRole.UNREACHABLE));
+    addRole(15_000, NEW, NodeRole.PRIMARY, 2, newProcess);
+    addAcks(NEW, 15_100, 30_000);
+  }
+
+  private void addAcks(String node, long startMillis, long endMillis, String... details) {
+    events.add(createEvent(EventKinds.ACKS_STARTED, node, startMillis));
+    events.add(createEvent(EventKinds.ACKS_STOPPED, node, endMillis, details));
+  }
+
+  private void addRole(long millis, String node, NodeRole role, int term, String process) {
+    roles.add(new RoleObservation(millis, node, role, term, process, null, false));
+  }
+
+  private void addPossibleCause(LossMechanism mechanism) {
+    Stream.of(OLD, NEW, OTHER)
+        .map(LossCause.of(mechanism, "", "", "")::toEvent)
+        .forEach(events::add);
+  }
+
+  private String findMechanisms(String... overrides) {
+    return diagnoseTrial(overrides).explanations().get(0).causes().stream()
+        .map(cause -> cause.mechanism().getLabel())
+        .collect(Collectors.joining(" "));
+  }
+
+  /** {@link #OLD} acknowledged five writes that are lost. */
+  private Diagnosis diagnoseTrial(String... overrides) {
+    roles.sort(Comparator.comparingLong(RoleObservation::millis));
+    RoundObservation round =
+        new RoundObservation(
+            steps, true, 10_200L, null, null, null, null, new ReadObservation(NEW, 30_000, 31_000));
+    Observations observations =
+        new Observations(
+            roles,
+            List.of(round),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            false,
+            new LoadObservation(30_000, 0, 0, 0, 0, 0, Map.of()),
+            null);
+    TrialRecord trial =
+        SyntheticAttempt.LOSS.createTrialRecord(
+            "a", "test", SettingsLoader.load(null, List.of(overrides), 2), Map.of());
+    Outcomes outcomes = new Outcomes();
+    outcomes.add(1, 1, 5, Outcome.ACKNOWLEDGED, OLD);
+    return TrialAnalyzer.analyze(
+            new Recording(
+                EvidenceSummaries.addObservations(trial, observations),
+                events,
+                outcomes,
+                List.of(),
+                RowScan.empty(),
+                RowScan.empty(),
+                Map.of()))
+        .diagnosis();
+  }
+}
