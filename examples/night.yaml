@@ -1,4 +1,4 @@
-# A full night: 12 faults x 25 repeats of 200 million writes each, plus a control and a calibration.
+# A full night: 12 faults x 25 repeats of 200 million writes and 120 rounds each, plus a control and a calibration.
 # A trial takes 56 minutes. To see the machines that this needs:
 #   lossmeter campaign examples/night.yaml --dry-run
 faults: all
@@ -10,6 +10,7 @@ profiles:
   safe-semi-sync:
     settings:
       load.writes: 200_000_000
+      fault.count: 120
       replication.mode: semi-sync
 
   # Shows that the fault can lose writes and that the harness sees it.

@@ -1,16 +1,22 @@
-# Many short failovers. 300 clean ones bound a fault's chance of losing writes below 1% (95%).
+# Many failovers under a light load: 312 rounds of each fault.
+# 299 clean ones bound a fault's chance of losing writes below 1% (95%).
 faults: all
-repeats: 300
+repeats: 12
 settings:
-  load: {clients: 40, workers: 2, rate: 4_000, duration: 8s}
+  load: {clients: 40, workers: 2, rate: 4_000}
 
+# The load runs until the last round has ended. These durations give each round 5 s of steady load.
 profiles:
   safe-semi-sync:
     settings:
       replication.mode: semi-sync
+      fault.count: 26
+      load.duration: 130s
 
   async-control:
     expect: loss
-    repeats: 5
+    repeats: 1
     settings:
       replication.mode: async
+      fault.count: 10
+      load.duration: 50s

@@ -35,7 +35,7 @@ class MainTest {
   @ParameterizedTest
   @ValueSource(strings = {"night", "short-trials", "semi-sync-profiles"})
   void estimatesExampleCampaign(String name) {
-    assertThat(executeCommand("campaign ../examples/" + name + ".yaml --dry-run --output OUT"))
+    assertThat(executeCommand("campaign ../../examples/" + name + ".yaml --dry-run --output OUT"))
         .isZero();
     assertThat(output.toString()).contains("cores", "disk", "hours");
     assertThat(directory).isEmptyDirectory();
@@ -50,9 +50,9 @@ class MainTest {
     "trial --output OUT --data-budget -1, --data-budget",
     "trial --output OUT --credentials OUT, requires --inventory",
     "trial --output OUT --set load.rate=600000 --set load.duration=100h, not enough disk space",
-    "campaign ../examples/night.yaml, --output",
-    "campaign ../examples/night.yaml --output OUT --parallel 0, --parallel is 0",
-    "campaign ../examples/night.yaml --output OUT --deadline 8, invalid duration",
+    "campaign ../../examples/night.yaml, --output",
+    "campaign ../../examples/night.yaml --output OUT --parallel 0, --parallel is 0",
+    "campaign ../../examples/night.yaml --output OUT --deadline 8, invalid duration",
     "status OUT, campaign.json",
     "confirm OUT, running trial"
   })
@@ -67,7 +67,7 @@ class MainTest {
     Path file = Files.createDirectory(directory.resolve("out")).resolve("result.json");
     Files.writeString(file, "earlier result");
 
-    assertThat(executeCommand("trial ../examples/trial.yaml --output OUT")).isEqualTo(2);
+    assertThat(executeCommand("trial ../../examples/trial.yaml --output OUT")).isEqualTo(2);
     assertThat(output.toString()).contains("is not empty");
     assertThat(file).hasContent("earlier result");
   }

@@ -33,6 +33,7 @@ import org.lossmeter.result.TrialResult;
 import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.ReplicationMode;
+import org.lossmeter.settings.RoundSchedule;
 import org.lossmeter.settings.TrialSettings;
 
 /** Runs one attempt directly in the output directory. Used once. */
@@ -142,8 +143,11 @@ public final class TrialRun {
                     Numbers.formatCount(placement.processesByAgent().size(), "machine"),
                     Numbers.formatCount(load.clients(), "client"),
                     Numbers.formatCount(load.getPeakRate()),
-                    ProgressText.formatElapsed(load.computeDuration()),
-                    settings.fault().type()));
+                    ProgressText.formatElapsed(new RoundSchedule(settings).estimateLoadDuration()),
+                    settings.fault().type()
+                        + (settings.fault().count() > 1
+                            ? " in " + Numbers.formatCount(settings.fault().count(), "round")
+                            : "")));
   }
 
   private void logProgress(AttemptProgress progress) {

@@ -45,7 +45,15 @@ public final class CampaignEstimate {
 
   public List<String> formatLines() {
     List<String> lines = new ArrayList<>();
-    lines.add("Planned: %s.".formatted(Numbers.formatCount(plan.trials().size(), "trial")));
+    long faultCount =
+        plan.trials().stream().mapToLong(trial -> trial.settings().fault().count()).sum();
+    lines.add(
+        "Planned: %s%s."
+            .formatted(
+                Numbers.formatCount(plan.trials().size(), "trial"),
+                faultCount > plan.trials().size()
+                    ? " with " + Numbers.formatCount(faultCount, "round")
+                    : ""));
     trialCounts.forEach(
         (shape, count) ->
             lines.add(
@@ -71,14 +79,14 @@ public final class CampaignEstimate {
   private String describeRequirement() {
     Duration target = Objects.requireNonNullElse(limits.deadline(), DEFAULT_TARGET_DURATION);
     Shape dominant = Collections.max(trialCounts.keySet(), Comparator.comparing(this::sumDuration));
-    long roundCount = target.dividedBy(dominant.duration);
-    if (roundCount == 0) {
+    long batchCount = target.dividedBy(dominant.duration);
+    if (batchCount == 0) {
       return "A single trial takes longer than " + formatHours(target) + ".";
     }
     Duration total =
         trialCounts.keySet().stream().map(this::sumDuration).reduce(Duration.ZERO, Duration::plus);
     long parallelCount =
-        (long) Math.ceil((double) total.toMillis() / dominant.duration.toMillis() / roundCount);
+        (long) Math.ceil((double) total.toMillis() / dominant.duration.toMillis() / batchCount);
     return "Needed to finish in %s: %s at once, with %s."
         .formatted(
             formatHours(target),
@@ -96,9 +104,9 @@ public final class CampaignEstimate {
       Placer.requirePlacement(shape.demand, machines);
       int parallelCount = Placer.countConcurrentTrials(shape.demand, machines, limit);
       shared = shared.plus(sumDuration(shape).dividedBy(parallelCount));
-      int roundCount = (entry.getValue() + parallelCount - 1) / parallelCount;
-      if (shape.duration.multipliedBy(roundCount).compareTo(longest) > 0) {
-        longest = shape.duration.multipliedBy(roundCount);
+      int batchCount = (entry.getValue() + parallelCount - 1) / parallelCount;
+      if (shape.duration.multipliedBy(batchCount).compareTo(longest) > 0) {
+        longest = shape.duration.multipliedBy(batchCount);
         longestParallelCount = parallelCount;
       }
     }

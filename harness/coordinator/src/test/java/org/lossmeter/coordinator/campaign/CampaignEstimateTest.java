@@ -20,7 +20,10 @@ class CampaignEstimateTest {
   @Test
   void needs38FullTrialsAtOnceForEightHours() {
     assertThat(formatEstimate(10_000 * GIGABYTE, new CampaignLimits(38, null)))
-        .contains("302 trials", "finish in 8.00 hours: 38 trials at once", "(7:25:30)");
+        .contains(
+            "302 trials with 36,002 rounds",
+            "finish in 8.00 hours: 38 trials at once",
+            "(7:25:30)");
   }
 
   @Test
