@@ -42,7 +42,7 @@ class PostgresqlSettingsTest {
   void refusesUnsupportedSettingByName(String override, String expectedName) {
     TrialSettings settings = loadSettings(override);
 
-    assertThatThrownBy(() -> adapter.validate(settings))
+    assertThatThrownBy(() -> Adapters.validateSettings(settings))
         .isInstanceOf(UsageException.class)
         .hasMessageContaining(expectedName);
   }
