@@ -189,13 +189,13 @@ class SupervisionTest extends AgentFixture {
 
   @Test
   void stopsRestartingAProcessInACrashLoopAndReportsItsError() {
-    // The controller's classes are not on this module's class path.
+    // FakeAdapter gives a controller no cluster observer.
     startAttempt("controller");
 
     waitUntil(() -> !api.getAttempt(ATTEMPT_ID).join().failures().isEmpty());
 
     assertThat(api.getAttempt(ATTEMPT_ID).join().failures().get(0).description())
-        .contains("crash loop", "controller exited with code 1", "ClassNotFoundException");
+        .contains("crash loop", "controller exited with code 1", "UnsupportedOperationException");
     int incarnation = getProcess().incarnation();
     await().during(OBSERVATION_PERIOD).until(() -> getProcess().incarnation() == incarnation);
   }

@@ -7,6 +7,12 @@ import java.util.concurrent.CompletableFuture;
 public interface LinkControl {
   CompletableFuture<Void> addRule(LinkRule rule);
 
+  /** Adds {@code rules} in one step, where that is faster than adding each. */
+  default CompletableFuture<Void> addRules(List<LinkRule> rules) {
+    return CompletableFuture.allOf(
+        rules.stream().map(this::addRule).toArray(CompletableFuture<?>[]::new));
+  }
+
   /** Removes every rule named {@code id}, which releases the bytes that only those rules held. */
   CompletableFuture<Void> removeRules(String id);
 

@@ -13,8 +13,19 @@ public final class ReservedPorts {
 
   /** Returns the socket that holds {@code address} until it is closed. */
   public static Socket reservePort(InetSocketAddress address) throws IOException {
+    return bindSocket(address, /* reuseAddress= */ false);
+  }
+
+  /** Like {@link #reservePort}, but succeeds although the port's connections are in TIME_WAIT. */
+  public static Socket restorePort(InetSocketAddress address) throws IOException {
+    return bindSocket(address, /* reuseAddress= */ true);
+  }
+
+  private static Socket bindSocket(InetSocketAddress address, boolean reuseAddress)
+      throws IOException {
     Socket socket = new Socket();
     try {
+      socket.setReuseAddress(reuseAddress);
       socket.bind(address);
       socket.setReuseAddress(true);
       return socket;

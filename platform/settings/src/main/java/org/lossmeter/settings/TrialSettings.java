@@ -56,6 +56,20 @@ public record TrialSettings(
         placement);
   }
 
+  public TrialSettings withConditions(Conditions newConditions) {
+    return new TrialSettings(
+        seed,
+        database,
+        replication,
+        failover,
+        ledger,
+        load,
+        fault,
+        harnessFaults,
+        newConditions,
+        placement);
+  }
+
   public int countProcesses(Role role) {
     return switch (role) {
       case CONTROLLER -> 1;
@@ -78,7 +92,9 @@ public record TrialSettings(
                 role ->
                     IntStream.rangeClosed(1, countProcesses(role))
                         .mapToObj(number -> ProcessSpec.of(role, number)));
-    return Stream.concat(harness, describeTopology().processes().stream()).toList();
+    return Stream.concat(harness, describeTopology().processes().stream())
+        .map(process -> conditions.usesNamespaces() ? process.withLinks(List.of()) : process)
+        .toList();
   }
 
   public Map<String, ProcessSpec> indexProcesses() {

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.agent.network.NamespaceBackend;
 import org.lossmeter.agent.network.NetworkBackend;
 import org.lossmeter.agent.network.ProxyBackend;
 import org.lossmeter.agent.process.OsProcesses;
@@ -29,6 +30,7 @@ import org.lossmeter.control.Phase;
 import org.lossmeter.process.BlockingTasks;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.TrialSettings;
 
 /** The life cycle of one attempt on one agent: prepared, running, stopped. Thread-safe. */
 public final class Attempt {
@@ -44,9 +46,10 @@ public final class Attempt {
   private final String attemptId;
   private final AttemptFiles files;
   private final AgentContext context;
-  private final NetworkBackend network;
+
   private final ChangeCounter changes = new ChangeCounter();
   private final Set<String> confirmedSteps = ConcurrentHashMap.newKeySet();
+  private NetworkBackend network;
   private volatile State state = new State(List.of(), null, false);
   private volatile @Nullable Deployment deployment;
   private volatile @Nullable AttemptProgress progress;
@@ -68,7 +71,9 @@ public final class Attempt {
   }
 
   /** Returns an address for each of {@code portNodes}. */
-  public synchronized List<Endpoint> reservePorts(List<String> portNodes) throws IOException {
+  public synchronized List<Endpoint> reservePorts(TrialSettings settings, List<String> portNodes)
+      throws IOException {
+    selectNetwork(settings);
     // The lease also frees the ports of a reservation that fails halfway.
     state = new State(List.of(), null, true);
     startLease();
@@ -110,6 +115,7 @@ public final class Attempt {
     }
     AttemptPlan plan = state.plan();
     if (plan != null && state.active()) {
+      selectNetwork(plan.settings());
       deployment =
           new Deployment(plan, state.addresses(), network, files, context, changes::recordChange);
       if (context.options().resumeAttempts()) {
@@ -260,6 +266,17 @@ public final class Attempt {
   public Deployment getDeployment() throws IOException {
     return Optional.ofNullable(deployment)
         .orElseThrow(() -> new IOException("attempt " + attemptId + " has not been started"));
+  }
+
+  private void selectNetwork(TrialSettings settings) {
+    if (settings.conditions().usesNamespaces()) {
+      network =
+          new NamespaceBackend(
+              settings.describeTopology(),
+              network,
+              files.getStateFile().resolveSibling("network"),
+              context.group());
+    }
   }
 
   private Path resolveMarker(String name) {

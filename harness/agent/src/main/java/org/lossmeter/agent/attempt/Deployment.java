@@ -87,7 +87,7 @@ public final class Deployment {
     this.specs = plan.settings().indexProcesses();
     this.changeListener = changeListener;
     this.network = network;
-    this.links = new LinkFaults(network.getLinkControl());
+    this.links = new LinkFaults(network::getLinkControl);
     // The coordinator may know this agent by any name, so the reserved addresses identify it.
     this.localAgents =
         plan.processes().stream()

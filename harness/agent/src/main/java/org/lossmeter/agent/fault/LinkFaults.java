@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.lossmeter.agent.process.Incarnation;
 import org.lossmeter.common.Durations;
@@ -35,14 +36,14 @@ public final class LinkFaults {
   private static final Duration SAVE_TIMEOUT = Duration.ofMillis(200);
 
   private final Map<Incarnation, LinkControl> controls = new HashMap<>();
-  private final LinkControl backendControl;
+  private final Supplier<LinkControl> backendControl;
   private final List<LinkRule> activeRules = new ArrayList<>();
 
   /** The last count that each link table reported, by rule ID. Entries outlive their process. */
   private final Map<String, Map<LinkControl, List<LinkCount>>> countsByRule =
       new ConcurrentHashMap<>();
 
-  public LinkFaults(LinkControl backendControl) {
+  public LinkFaults(Supplier<LinkControl> backendControl) {
     this.backendControl = backendControl;
   }
 
@@ -101,8 +102,7 @@ public final class LinkFaults {
             .flatMap(target -> createRules(bound, target, kind).stream())
             .toList();
     try {
-      callControls(
-          () -> activeRules.addAll(rules), control -> requestEach(rules, control::addRule));
+      callControls(() -> activeRules.addAll(rules), control -> control.addRules(rules));
     } finally {
       // The rules are active even if a process was too slow to confirm them.
       applied.addEffect(createEffect(bound, rules));
@@ -178,7 +178,7 @@ public final class LinkFaults {
     List<BooleanSupplier> settled = new ArrayList<>();
     synchronized (this) {
       update.run();
-      settled.add(request.apply(backendControl)::isDone);
+      settled.add(request.apply(backendControl.get())::isDone);
       controls.keySet().removeIf(incarnation -> !incarnation.isAlive());
       controls.forEach(
           (incarnation, control) -> {

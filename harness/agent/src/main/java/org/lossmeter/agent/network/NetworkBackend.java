@@ -22,7 +22,10 @@ public interface NetworkBackend {
   /** Starts the links of {@code plan} that begin at this backend's addresses. */
   void startLinks(AttemptPlan plan) throws IOException;
 
-  /** Applies link rules, and counts the traffic that they affect. */
+  /**
+   * Applies link rules, and counts the traffic that they affect. {@link #startLinks} may replace
+   * it.
+   */
   LinkControl getLinkControl();
 
   /** Returns whether {@code process} must apply link rules to its own connections. */

@@ -63,13 +63,12 @@ public final class ProxyBackend implements NetworkBackend {
         "no port is free in the range " + options.firstPort() + "-" + options.lastPort());
   }
 
-  /** Succeeds although the port's connections may be in TIME_WAIT. */
   @Override
   public void restoreAddress(Endpoint address) throws IOException {
-    Socket socket = new Socket();
-    reservations.put(address, socket);
-    socket.setReuseAddress(true);
-    socket.bind(new InetSocketAddress(options.listenAddress().host(), address.port()));
+    reservations.put(
+        address,
+        ReservedPorts.restorePort(
+            new InetSocketAddress(options.listenAddress().host(), address.port())));
   }
 
   @Override

@@ -18,6 +18,7 @@ import org.lossmeter.agent.MachineRequirements;
 import org.lossmeter.agent.attempt.Attempt;
 import org.lossmeter.agent.attempt.AttemptFiles;
 import org.lossmeter.agent.attempt.Deployment;
+import org.lossmeter.agent.network.NamespaceBackend;
 import org.lossmeter.common.DurableFiles;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Event;
@@ -107,9 +108,12 @@ public final class AgentService implements AgentApi {
                     + MAX_PORT_COUNT);
           }
           MachineRequirements.checkOpenFileLimit(settings.load());
+          NamespaceBackend.checkMachine(settings);
           Adapters.checkMachine(
               settings, LocalConfiguration.load(options.localConfigurationFile()));
-          return admitCoordinator(generation).addAttempt(attemptId).reservePorts(portNodes);
+          return admitCoordinator(generation)
+              .addAttempt(attemptId)
+              .reservePorts(settings, portNodes);
         });
   }
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.lossmeter.adapter.Adapters;
 import org.lossmeter.agent.MachineRequirements;
+import org.lossmeter.agent.network.NamespaceBackend;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.coordinator.placement.MachineLoad;
 import org.lossmeter.coordinator.placement.Placement;
@@ -33,6 +34,7 @@ public final class Preflight {
       if (options.isLocal()) {
         configuration.findCluster(settings);
         MachineRequirements.checkOpenFileLimit(settings.load());
+        NamespaceBackend.checkMachine(settings);
         Adapters.checkMachine(settings, configuration);
         checkHooks(settings, configuration);
       }

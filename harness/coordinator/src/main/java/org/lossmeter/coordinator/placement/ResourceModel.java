@@ -10,6 +10,7 @@ import org.lossmeter.settings.Action;
 import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.PlacementMode;
 import org.lossmeter.settings.Role;
+import org.lossmeter.settings.RoundSchedule;
 import org.lossmeter.settings.TrialSettings;
 import org.lossmeter.settings.topology.ProcessSpec;
 
@@ -44,7 +45,14 @@ public final class ResourceModel {
         settings.database().cluster() != null
             ? new ResourceEstimate(0, 0, 0)
             : Adapters.find(settings.database().type()).estimateNodeResources(settings);
-    long writeCount = (long) load.computeSlotsThrough(load.computeDuration().toNanos());
+    long writeCount =
+        (long)
+            load.computeSlotsThrough(new RoundSchedule(settings).estimateLoadDuration().toNanos());
+    // Rounds may prolong the load beyond the length for which the adapter estimates.
+    long nodeDiskBytes =
+        Math.round(
+            node.diskBytes()
+                * Math.max(1, (double) writeCount / Math.max(1, load.computeWriteCount())));
     long workerMillicores =
         Math.round(WORKER_MICROS_PER_WRITE * load.getPeakRate() / load.workers() / 1e3);
     long warmUpMillicores = WARM_UP_CPU_MILLIS / estimateDuration(settings).toSeconds();
@@ -59,7 +67,7 @@ public final class ResourceModel {
               PROCESS_DISK_BYTES);
       Resources forWrites =
           switch (role) {
-            case DATABASE -> new Resources(Math.round(node.cores() * 1e3), 0, node.diskBytes());
+            case DATABASE -> new Resources(Math.round(node.cores() * 1e3), 0, nodeDiskBytes);
             case LEDGER -> new Resources(0, 0, writeCount * LEDGER_BYTES_PER_WRITE);
             case WORKER -> new Resources(workerMillicores, 0, 0);
             case FAILOVER_MANAGER, CONTROLLER -> Resources.NONE;
@@ -83,7 +91,7 @@ public final class ResourceModel {
   }
 
   public static Duration estimateDuration(TrialSettings settings) {
-    return settings.load().computeDuration().plus(TRIAL_OVERHEAD);
+    return new RoundSchedule(settings).estimateLoadDuration().plus(TRIAL_OVERHEAD);
   }
 
   public static Resources sumResources(List<ProcessDemand> processes) {
@@ -96,6 +104,9 @@ public final class ResourceModel {
 
   /** An external step may hit a whole machine, and must then hit only its targets. */
   private static PlacementMode selectMode(TrialSettings settings) {
+    if (settings.conditions().usesNamespaces()) {
+      return PlacementMode.COMPACT;
+    }
     boolean hasExternalStep =
         Stream.concat(
                 settings.fault().steps().stream(),

@@ -28,10 +28,11 @@ public final class RecordedSettings {
           "failover.apply_backlog=true",
           "failover.require_quorum=true",
           "failover.restart_as_primary=false",
+          "conditions.network=proxy",
           "database.calibration_loss=0.0");
 
   private static final Pattern DATABASE_KEYS =
-      Pattern.compile("database\\.(calibration_loss|cluster|settings\\..*)");
+      Pattern.compile("database\\.(calibration_loss|cluster|settings\\..*)|conditions\\.network");
 
   /** Settings that only lossmeter's own failover manager obeys. */
   private static final Pattern OWN_MANAGER_KEYS =

@@ -60,12 +60,12 @@ class InventoryCampaignTest {
 
   @Test
   void sendsNoFurtherTrialToMachineThatFailedAStart() throws Exception {
-    fleet.failCalls(0, "startAttempt");
+    fleet.failCalls(1, "startAttempt");
     fixture.writeCampaign(1, 1, LOAD);
     LossmeterProcess campaign = fixture.startCampaign("out");
 
     SimulatedController rerun = fleet.awaitControllers(2).get(1);
-    assertThat(rerun.getPlan().getAgents()).doesNotContain(fleet.listAgents().get(0));
+    assertThat(rerun.getPlan().getAgents()).doesNotContain(fleet.listAgents().get(1));
     rerun.finishAttempt(0);
 
     assertThat(campaign.awaitExit(0).readStderr()).contains("No space left on device");

@@ -4,6 +4,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.settings.Action;
 import org.lossmeter.settings.FaultStep;
@@ -41,7 +42,27 @@ final class StepValidator {
       } else {
         checkHarnessStep(sourced, targets);
       }
+      checkNetwork(sourced, targets, peers);
       checkEffect(sourced, targets, peers);
+    }
+  }
+
+  /** A link with a harness process at one end is emulated in that process, in every mode. */
+  private void checkNetwork(SourcedStep sourced, List<String> targets, List<String> peers) {
+    Action action = sourced.step().action();
+    if (!action.isLinkFault()
+        || !Stream.of(targets, peers)
+            .allMatch(names -> names.stream().map(binding::getRole).anyMatch(Role::isUnderTest))) {
+      return;
+    }
+    if (settings.conditions().usesNamespaces()) {
+      if (action != Action.LINK_STALL) {
+        throw sourced.createError(
+            "with conditions.network: namespace, the only link fault between servers is link-stall");
+      }
+    } else if (settings.describeTopology().discoversPeers()) {
+      throw sourced.createError(
+          "these servers find their peers themselves, so a link fault between them needs conditions.network: namespace");
     }
   }
 

@@ -2,6 +2,7 @@ package org.lossmeter.settings.reader;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.apache.commons.lang3.ObjectUtils;
@@ -13,6 +14,7 @@ import org.lossmeter.settings.FailoverSettings;
 import org.lossmeter.settings.LedgerSettings;
 import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.LoadStage;
+import org.lossmeter.settings.NetworkMode;
 import org.lossmeter.settings.PayloadSize;
 import org.lossmeter.settings.PlacementMode;
 import org.lossmeter.settings.PromotionPolicy;
@@ -42,7 +44,7 @@ public final class TrialReader {
     ReplicationSettings replication = readReplication(section);
     FailoverSettings failover = readFailover(section, database);
     FaultReader faultReader = new FaultReader(database, replication, failover, load);
-    TrialSettings settings =
+    TrialSettings proxied =
         new TrialSettings(
             section
                 .findValue("seed")
@@ -55,16 +57,50 @@ public final class TrialReader {
             load,
             faultReader.readFault(section),
             section.getList("harness_faults", MAX_LIST_SIZE, faultReader::readHarnessFault),
-            new Conditions(
-                section.getDuration("conditions.link_latency", "250us", "0s", "250ms"),
-                section.getDuration("conditions.clock_skew", "0s", "0s", "168h"),
-                section.getDecimal("conditions.timeout_share", 0, 0.5)),
+            readConditions(section, NetworkMode.PROXY),
             section.getChoice("placement", PlacementMode.AUTO));
+    TrialSettings settings =
+        proxied.describeTopology().discoversPeers()
+            ? proxied.withConditions(readConditions(section, NetworkMode.NAMESPACE))
+            : proxied;
     section.refuseUnknownNames();
+    checkNamespaces(section, settings);
     checkAttachment(section, settings);
     faultReader.checkOffsets(settings);
     new StepValidator(settings, faultReader.getSourcedSteps()).checkSteps();
     return settings;
+  }
+
+  private static Conditions readConditions(Section section, NetworkMode defaultNetwork) {
+    NetworkMode network = section.getChoice("conditions.network", defaultNetwork);
+    return new Conditions(
+        section.getDuration(
+            "conditions.link_latency",
+            network == NetworkMode.PROXY ? "250us" : "0s",
+            "0s",
+            "250ms"),
+        section.getDuration("conditions.clock_skew", "0s", "0s", "168h"),
+        section.getDecimal("conditions.timeout_share", 0, 0.5),
+        network);
+  }
+
+  private static void checkNamespaces(Section section, TrialSettings settings) {
+    Map.of(
+            "conditions.link_latency",
+            !settings.conditions().linkLatency().isZero(),
+            "database.cluster",
+            settings.database().cluster() != null,
+            "placement",
+            settings.placement() == PlacementMode.SPREAD)
+        .forEach(
+            (name, conflicts) -> {
+              if (conflicts && settings.conditions().usesNamespaces()) {
+                throw section
+                    .findValue(name)
+                    .orElseThrow()
+                    .createError("needs conditions.network: proxy");
+              }
+            });
   }
 
   private static DatabaseSettings readDatabase(Section section) {

@@ -14,8 +14,11 @@ import org.lossmeter.settings.Role;
  * process, such as a monitor, a consensus store or a router, has {@link Role#FAILOVER_MANAGER}.
  *
  * @param clientEndpoints the processes to whose main ports the workers connect
+ * @param discoversPeers whether processes learn addresses from each other, and so bypass link
+ *     proxies
  */
-public record Topology(List<ProcessSpec> processes, List<String> clientEndpoints) {
+public record Topology(
+    List<ProcessSpec> processes, List<String> clientEndpoints, boolean discoversPeers) {
   /** A name is also a directory name, and must differ from the harness's names. */
   private static final Pattern NAME =
       Pattern.compile("(?!agent|controller|hooks|ledger|worker)[a-z][a-z0-9-]{0,63}");
@@ -40,6 +43,10 @@ public record Topology(List<ProcessSpec> processes, List<String> clientEndpoints
     }
   }
 
+  public Topology(List<ProcessSpec> processes, List<String> clientEndpoints) {
+    this(processes, clientEndpoints, /* discoversPeers= */ false);
+  }
+
   /** Returns {@code nodeCount} database servers that connect to each other and serve clients. */
   public static Topology ofServers(int nodeCount) {
     List<String> names =
@@ -53,7 +60,14 @@ public record Topology(List<ProcessSpec> processes, List<String> clientEndpoints
 
   public Topology addProcess(ProcessSpec process) {
     return new Topology(
-        Stream.concat(processes.stream(), Stream.of(process)).toList(), clientEndpoints);
+        Stream.concat(processes.stream(), Stream.of(process)).toList(),
+        clientEndpoints,
+        discoversPeers);
+  }
+
+  /** Makes {@code conditions.network} default to {@code namespace}. */
+  public Topology withPeerDiscovery() {
+    return new Topology(processes, clientEndpoints, /* discoversPeers= */ true);
   }
 
   /** Adds the process {@code failover-manager}, which connects to every database server. */

@@ -1,0 +1,60 @@
+package org.lossmeter.agent.network;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A child process that runs until its standard input ends, and so cannot outlive the agent. */
+final class HelperProcess {
+  static final String READY_LINE = "ready";
+
+  private final Process process;
+
+  private final String description;
+
+  private HelperProcess(Process process, String description) {
+    this.description = description;
+    this.process = process;
+  }
+
+  /** Returns once the process has printed {@link #READY_LINE}, or throws with its output. */
+  static HelperProcess startProcess(ProcessBuilder builder, String description) throws IOException {
+    HelperProcess helper =
+        new HelperProcess(builder.redirectErrorStream(true).start(), description);
+    helper.exchangeLines("", READY_LINE);
+    return helper;
+  }
+
+  /** Sends {@code input}, and returns the lines that the process prints before {@code endLine}. */
+  List<String> exchangeLines(String input, String endLine) throws IOException {
+    process.outputWriter(StandardCharsets.UTF_8).append(input).flush();
+    BufferedReader output = process.inputReader(StandardCharsets.UTF_8);
+    List<String> lines = new ArrayList<>();
+    for (String line = output.readLine(); line != null; line = output.readLine()) {
+      if (line.equals(endLine)) {
+        return lines;
+      }
+      lines.add(line);
+    }
+    throw new IOException(description + " failed: " + String.join(" ", lines));
+  }
+
+  /** Keeps output that nothing reads from filling the pipe and blocking the process. */
+  void discardOutput() throws IOException {
+    process.getInputStream().close();
+  }
+
+  /** Throws once the process has exited, because its PID may then belong to another one. */
+  long requirePid() throws IOException {
+    if (!process.isAlive()) {
+      throw new IOException("the process of " + description + " has exited");
+    }
+    return process.pid();
+  }
+
+  void stopProcess() {
+    process.destroyForcibly().onExit().join();
+  }
+}

@@ -1,0 +1,212 @@
+package org.lossmeter.agent.network;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.apache.commons.io.function.Uncheck;
+import org.lossmeter.common.Json;
+import org.lossmeter.network.LinkControl;
+import org.lossmeter.network.LinkCount;
+import org.lossmeter.network.LinkRule;
+
+/**
+ * Drops and counts the packets between nodes, with nftables in the router's namespace. Each method
+ * blocks, and throws an {@link UncheckedIOException} if the change was not applied. Thread-safe.
+ */
+final class PacketFilter implements LinkControl {
+  /** Counting precedes dropping, so that each of several overlapping rules counts a packet. */
+  private static final String TABLE =
+      """
+      table ip faults {
+        set discarded { type ipv4_addr . inet_service . ipv4_addr . inet_service; timeout 10m; }
+        chain counts { type filter hook forward priority 0; }
+        chain drops { type filter hook forward priority 1; }
+        chain discards {
+          type filter hook forward priority 2;
+          tcp flags & rst == 0 ip saddr . tcp sport . ip daddr . tcp dport @discarded drop
+        }
+      }
+      """;
+
+  /** The local and the remote address in a line of ss(8), also if they are mapped to IPv6. */
+  private static final Pattern CONNECTION =
+      Pattern.compile("([\\d.]+)]?:(\\d+) +(?:\\[::ffff:)?([\\d.]+)]?:(\\d+)");
+
+  /** One direction between two processes under one rule ID. */
+  private record Cut(String ruleId, String sender, String receiver, String counterName) {}
+
+  private final RoutedNetwork network;
+  private final Map<String, String> hostsByProcess;
+  private final List<Cut> allCuts = new ArrayList<>();
+  private final List<Cut> activeCuts = new ArrayList<>();
+  private int counterCount;
+
+  /** A running nft applies a change in about 1 ms, and a new one takes over 30 ms to exit. */
+  private final HelperProcess session;
+
+  private PacketFilter(
+      RoutedNetwork network, Map<String, String> hostsByProcess, HelperProcess session) {
+    this.session = session;
+    this.network = network;
+    this.hostsByProcess = hostsByProcess;
+  }
+
+  static PacketFilter installFilter(RoutedNetwork network, Map<String, String> hostsByProcess)
+      throws IOException {
+    network.getRouter().runCommand("nft", TABLE);
+    ProcessBuilder builder =
+        network
+            .getRouter()
+            .createAdminProcess(
+                "sh", "-c", "echo " + HelperProcess.READY_LINE + "; exec nft --interactive");
+    // nft would otherwise write its history to the home directory.
+    builder.environment().put("HOME", "/dev/null");
+    return new PacketFilter(
+        network, hostsByProcess, network.startHelper(builder, "the packet filter"));
+  }
+
+  @Override
+  public CompletableFuture<Void> addRule(LinkRule rule) {
+    return addRules(List.of(rule));
+  }
+
+  /** Ignores the processes that run outside the namespaces, which apply the rules themselves. */
+  @Override
+  public synchronized CompletableFuture<Void> addRules(List<LinkRule> rules) {
+    List<Cut> cuts = new ArrayList<>();
+    for (LinkRule rule : rules) {
+      for (String sender : rule.senders()) {
+        for (String receiver : rule.receivers()) {
+          if (hostsByProcess.containsKey(sender) && hostsByProcess.containsKey(receiver)) {
+            if (rule.kind() != LinkRule.Kind.STALL) {
+              throw new IllegalArgumentException(
+                  "network namespaces cannot apply a rule of kind " + rule.kind());
+            }
+            cuts.add(new Cut(rule.id(), sender, receiver, "cut" + counterCount++));
+          }
+        }
+      }
+    }
+    runScript(
+        cuts.stream()
+                .map(cut -> "add counter ip faults " + cut.counterName + "\n")
+                .collect(Collectors.joining())
+            + formatRules(cuts));
+    allCuts.addAll(cuts);
+    activeCuts.addAll(cuts);
+    return CompletableFuture.allOf();
+  }
+
+  @Override
+  public synchronized CompletableFuture<Void> removeRules(String id) {
+    List<Cut> remaining = activeCuts.stream().filter(cut -> !cut.ruleId.equals(id)).toList();
+    if (remaining.size() < activeCuts.size()) {
+      runScript(
+          "flush chain ip faults counts\nflush chain ip faults drops\n" + formatRules(remaining));
+      activeCuts.retainAll(remaining);
+    }
+    return CompletableFuture.allOf();
+  }
+
+  /** Lists only the directions in which a packet was dropped. */
+  @Override
+  public synchronized CompletableFuture<List<LinkCount>> listCounts(String id) {
+    Map<String, Cut> cutsByCounter =
+        allCuts.stream()
+            .filter(cut -> cut.ruleId.equals(id))
+            .collect(Collectors.toMap(Cut::counterName, cut -> cut));
+    List<LinkCount> counts = new ArrayList<>();
+    if (!cutsByCounter.isEmpty()) {
+      JsonNode listing =
+          Uncheck.get(
+              () ->
+                  Json.getMapper()
+                      .readTree(network.getRouter().runCommand("nft", "--json", "list counters")));
+      for (JsonNode counter : listing.findValues("counter")) {
+        Cut cut = cutsByCounter.get(counter.required("name").asText());
+        long packetCount = counter.required("packets").asLong();
+        if (cut != null && packetCount > 0) {
+          counts.add(new LinkCount(cut.sender, cut.receiver, packetCount));
+        }
+      }
+    }
+    return CompletableFuture.completedFuture(counts);
+  }
+
+  /** The kernel goes on sending a closed socket's buffer, which a dead machine would not. */
+  @Override
+  public synchronized CompletableFuture<Void> discardFrom(String deadProcess) {
+    String host = hostsByProcess.get(deadProcess);
+    if (host != null && !activeCuts.isEmpty()) {
+      String sockets =
+          Uncheck.get(
+              () ->
+                  network
+                      .getNode(host)
+                      .runCommand(
+                          "ss",
+                          "-Htn",
+                          "state",
+                          "fin-wait-1",
+                          "state",
+                          "last-ack",
+                          "state",
+                          "closing"));
+      runScript(
+          CONNECTION
+              .matcher(sockets)
+              .results()
+              .filter(socket -> isCut(host, socket.group(3)) || isCut(socket.group(3), host))
+              .map(
+                  socket ->
+                      "add element ip faults discarded { %s . %s . %s . %s }\n"
+                          .formatted(
+                              socket.group(1), socket.group(2), socket.group(3), socket.group(4)))
+              .collect(Collectors.joining()));
+    }
+    return CompletableFuture.allOf();
+  }
+
+  private boolean isCut(String senderHost, String receiverHost) {
+    return activeCuts.stream()
+        .anyMatch(
+            cut ->
+                senderHost.equals(hostsByProcess.get(cut.sender))
+                    && receiverHost.equals(hostsByProcess.get(cut.receiver)));
+  }
+
+  private String formatRules(List<Cut> cuts) {
+    return cuts.stream()
+        .map(
+            cut ->
+                """
+            add rule ip faults counts ip saddr %1$s ip daddr %2$s counter name %3$s
+            add rule ip faults drops ip saddr %1$s ip daddr %2$s drop
+            """
+                    .formatted(
+                        hostsByProcess.get(cut.sender),
+                        hostsByProcess.get(cut.receiver),
+                        cut.counterName))
+        .collect(Collectors.joining());
+  }
+
+  /** The kernel applies all commands of {@code script} atomically. */
+  private void runScript(String script) {
+    if (!script.isEmpty()) {
+      List<String> errors =
+          Uncheck.get(
+              () ->
+                  session.exchangeLines(
+                      script.replace('\n', ';') + "\nlist tables\n", "table ip faults"));
+      if (!errors.isEmpty()) {
+        throw new UncheckedIOException(new IOException("nft refused a change: " + errors.get(0)));
+      }
+    }
+  }
+}

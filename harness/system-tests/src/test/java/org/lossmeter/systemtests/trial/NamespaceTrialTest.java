@@ -1,0 +1,99 @@
+package org.lossmeter.systemtests.trial;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.agent.network.NamespaceBackend;
+import org.lossmeter.common.UsageException;
+import org.lossmeter.settings.SettingsLoader;
+import org.lossmeter.systemtests.LossmeterProcess;
+
+/** Trials whose link faults between servers are packet drops in the kernel. */
+class NamespaceTrialTest {
+  private static final String NETWORK = "conditions.network=namespace";
+
+  @TempDir Path directory;
+
+  @BeforeEach
+  void assumeNamespaces() {
+    try {
+      NamespaceBackend.checkMachine(SettingsLoader.load(null, List.of(NETWORK), 2));
+    } catch (UsageException e) {
+      Assumptions.abort(e.getMessage());
+    }
+  }
+
+  @Test
+  void partitionCountsDroppedPacketsForEachPeer() throws IOException {
+    try (RunningTrial trial =
+        new RunningTrial(directory, NETWORK, "fault.type=one-way-partition")) {
+      trial.awaitResult(0);
+
+      assertThat(
+              trial.readJson("recording/trial.json").at("/observations/rounds/0/steps/0/effects"))
+          .filteredOn(effect -> effect.has("peer") && effect.get("count").asLong() > 0)
+          .extracting(effect -> effect.get("peer").asText())
+          .containsExactlyInAnyOrder("database-2", "database-3", "failover-manager");
+      assertThat(trial.process.readStdout()).contains("network=namespace");
+    }
+  }
+
+  @Test
+  void healDeliversNothingFromTheSocketsOfADeadPrimary() throws IOException {
+    String steps =
+        "fault.steps=[{action: link-stall, target: primary, peers: replicas}, {action: wait, duration: 1s}, {name: fault, action: power-cut, target: primary}, {action: heal}]";
+    try (RunningTrial trial =
+        new RunningTrial(directory, NETWORK, "replication.mode=async", steps)) {
+      assertThat(trial.awaitResult(3).at("/counts/lost").asLong()).isGreaterThan(800);
+    }
+  }
+
+  @Test
+  void noProcessAndSoNoNamespaceOutlivesAKilledAgent() throws Exception {
+    try (RunningTrial trial = new RunningTrial(directory, NETWORK)) {
+      ProcessHandle node = trial.awaitLoad().get("database-1");
+      ProcessHandle agent = node.parent().orElseThrow();
+      List<ProcessHandle> descendants = agent.descendants().toList();
+      assertThat(readNamespace(node)).isPresent().isNotEqualTo(readNamespace(agent));
+
+      agent.destroyForcibly();
+
+      await()
+          .atMost(LossmeterProcess.TIMEOUT)
+          .until(() -> descendants.stream().allMatch(process -> readNamespace(process).isEmpty()));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "fault.type=replica-lag, link-stall",
+    "placement=spread, network: proxy",
+    "conditions.link_latency=1ms, network: proxy"
+  })
+  void refusesWhatNamespacesCannotApply(String setting, String expectedMessage) {
+    assertThatThrownBy(() -> SettingsLoader.load(null, List.of(NETWORK, setting), 2))
+        .isInstanceOf(UsageException.class)
+        .hasMessageContaining(expectedMessage);
+  }
+
+  /** Returns empty once {@code process} has exited. */
+  private static Optional<Path> readNamespace(ProcessHandle process) {
+    try {
+      return Optional.of(Files.readSymbolicLink(Path.of("/proc/" + process.pid() + "/ns/net")));
+    } catch (IOException e) {
+      return Optional.empty();
+    }
+  }
+}
