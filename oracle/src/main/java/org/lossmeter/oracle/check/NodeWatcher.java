@@ -19,6 +19,9 @@ final class NodeWatcher {
   /** The pause after a dump, as a multiple of its duration. */
   private static final int DUMP_PAUSE_FACTOR = 2;
 
+  /** A new primary may be replaced soon, so its dumps have no such pause for this long. */
+  private static final int FREQUENT_DUMP_MILLIS = 2000;
+
   enum Role {
     WRITABLE,
     READ_ONLY,
@@ -90,7 +93,9 @@ final class NodeWatcher {
           addDump(
               period.startMillis(),
               new WritablePeriod.Dump(startMillis, System.currentTimeMillis(), stored));
-          pauseMillis += DUMP_PAUSE_FACTOR * (System.currentTimeMillis() - startMillis);
+          boolean isRecent = startMillis - period.firstSeenMillis() < FREQUENT_DUMP_MILLIS;
+          pauseMillis +=
+              isRecent ? 0 : DUMP_PAUSE_FACTOR * (System.currentTimeMillis() - startMillis);
         }
       } catch (Exception e) {
         LOGGER.debug("Cannot dump {}", node.name(), e);

@@ -53,6 +53,11 @@ record ReadCheck(List<WritablePeriod> periods, WireHistory wire) {
             .intersectWith(wire.acknowledged));
   }
 
+  /** Without such a dump, a loss that only {@code read} found is reported as misclassified. */
+  boolean hasUsableDump(RecordedRead read) {
+    return findPeriod(read).flatMap(period -> period.findFirstUsableDump(wire)).isPresent();
+  }
+
   private Optional<WritablePeriod> findPeriod(RecordedRead read) {
     return periods.stream()
         .filter(

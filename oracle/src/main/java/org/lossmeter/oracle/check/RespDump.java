@@ -56,16 +56,14 @@ final class RespDump implements NodeDump {
     return new RoleConnection(() -> jedis.info().lines().anyMatch("role:master"::equals), jedis);
   }
 
-  private Set<String> scanKeys(String address) {
+  private Set<String> scanKeys(Jedis jedis) {
     Set<String> keys = new LinkedHashSet<>();
-    try (Jedis jedis = openConnection(address, DUMP_TIMEOUT_MILLIS)) {
-      String cursor = ScanParams.SCAN_POINTER_START;
-      do {
-        ScanResult<String> page = jedis.scan(cursor, new ScanParams().count(PAGE_ROWS));
-        keys.addAll(page.getResult());
-        cursor = page.getCursor();
-      } while (!cursor.equals(ScanParams.SCAN_POINTER_START));
-    }
+    String cursor = ScanParams.SCAN_POINTER_START;
+    do {
+      ScanResult<String> page = jedis.scan(cursor, new ScanParams().count(PAGE_ROWS));
+      keys.addAll(page.getResult());
+      cursor = page.getCursor();
+    } while (!cursor.equals(ScanParams.SCAN_POINTER_START));
     keys.removeIf(key -> !key.startsWith(keyPrefix) || key.startsWith(keyPrefix + "lossmeter:"));
     return keys;
   }
@@ -93,10 +91,9 @@ final class RespDump implements NodeDump {
 
   private Map<String, Response<Long>> readLengths(String address) {
     Map<String, Response<Long>> lengths = new LinkedHashMap<>();
-    Set<String> keys = scanKeys(address);
     try (Jedis jedis = openConnection(address, DUMP_TIMEOUT_MILLIS);
         Pipeline pipeline = jedis.pipelined()) {
-      for (String key : keys) {
+      for (String key : scanKeys(jedis)) {
         lengths.put(key, pipeline.llen(key));
         if (lengths.size() % PIPELINE_DEPTH == 0) {
           pipeline.sync();

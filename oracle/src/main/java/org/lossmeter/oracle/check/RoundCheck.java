@@ -39,6 +39,11 @@ final class RoundCheck {
     CheckReport report = CheckReport.forResult(round.result());
     report.figures().put("rounds", 1L);
     report.figures().put("rounds_" + report.verdict(), 1L);
+    report
+        .figures()
+        .put(
+            "undumped_intermediate_reads",
+            round.intermediateReads().stream().filter(read -> !reads.hasUsableDump(read)).count());
     if (result.path("rounds").size() > 1) {
       expected.checkCounts(round.result(), round.writes(), wire, report);
       checkRead(round, report);
