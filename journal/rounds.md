@@ -1,0 +1,62 @@
+# Rounds in the controller
+
+## Problem
+
+One failover per trial bounds each fault's chance of loss at 11.3% per night. A failback also hid the first failover's
+loss: 21 and 2 writes were reported where 365 were lost. Both need a read while the load runs.
+
+## The cut
+
+The order is cursor, checkpoint, rows. The simulation's mutation `TAKE_CURSOR_LATE` reverses the first two, and seed 2
+then reports a write as lost that no primary lacked.
+
+- **A worker that misses the checkpoint.** A partial cut would need a cursor per client. Instead a read counts only if
+  every worker confirms. If that keeps failing, no node is restored and the final read serves the round.
+- **A repeated read** could replace its marker, as the load window does. A late request of a dead controller would then
+  move the marker past a recorded read, which gives a false loss. So each try has a new name, and a worker refuses a name twice.
+- **The last round** has no read of its own, so a trial with one round keeps its path.
+- **The cursor** stays in memory, since it can have 4 MiB. A successor pays one complete read.
+
+## Where the rows go
+
+Decisions are limited to 8 MiB in total, and the size of a scan is unbounded. A stream per read would lengthen every
+heartbeat, which lists all streams. So each controller has one stream, and a decision names a range of its entries.
+
+The controller follows the workers' streams only to leave each round's loss with the agents. The recording replays them
+again, against the seal's digests. The published loss omits workers that died before the checkpoint.
+
+The controller's role history starts again at each restore, so a poll costs the same in round 120 as in round 1.
+
+## Nodes that return before the read
+
+Holding the next step or the heal until a read has finished would be exact, but it changes the fault: a second fault would
+miss the catch-up, and a paused primary would wake after its clients had closed their sockets. So an elected primary is read
+in the background, and a short-lived one stays unread. The node must acknowledge a write after the read, because it might
+have a successor that only the controller cannot reach.
+
+Two failures in the simulation were errors of its own model. Its read did not wait for the backlog (seeds 575 and 1219),
+and its truth had no primary to compare with once a resumed one was fenced after the trial (seed 5977).
+
+## Cost
+
+`benchmarks/round_cost.py`, 7 rounds in 11.34 million writes, one run each, at load averages of 70 to 240 on 32 vCPUs. The
+baselines used 353 (first two rows) and 300 core-seconds, so the two halves are only roughly comparable.
+
+| Fault | The nodes' JIT mode | Core-seconds per added round | Of these, database nodes |
+|---|---|---|---|
+| `cluster-power-cut` | eager | 29.1 | 25.3 |
+| `kill-9` | eager | 16.4 | 11.8 |
+| `kill-9` | default tiers | 8.6 | 5.7 |
+| `kill-9` | quick compiler only | 5.4 | 1.6 |
+
+I had budgeted for the reads, but agent and controller add only 1.7 together. The cost was a restarted JVM that compiles
+everything again. Nodes of a trial with frequent rounds now use the quick compiler, up to the measured 60,000 writes/s.
+The run of `cluster-power-cut` in that mode was stopped before its end to relieve the machine.
+
+## External steps
+
+The load window ended at the prompt. The real instant is unknown, and acks stop both at a fault and on an idle primary.
+Ending the window at the confirmation would fail every operator who confirms after the fault. So the controller samples the
+counters every 100 ms, each before a probe of all nodes, and ends the window at the last sample before a target changed.
+A partition changes no target; its instant is taken as one detection timeout before the election. Idle time can therefore
+still go unseen if `failover.detection_timeout` overstates the tool's real one, by up to the difference.
