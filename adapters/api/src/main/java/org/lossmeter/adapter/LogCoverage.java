@@ -5,7 +5,8 @@ public enum LogCoverage {
   COMPLETE,
 
   /**
-   * The server has deleted the log's oldest part, so the state may hold rows that the log lacks.
+   * The server has deleted or lost a part of the log, so the state may hold rows that the log
+   * lacks.
    */
   PURGED
 }

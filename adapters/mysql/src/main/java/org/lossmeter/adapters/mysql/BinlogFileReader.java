@@ -7,12 +7,14 @@ import com.github.shyiko.mysql.binlog.event.EventHeaderV4;
 import com.github.shyiko.mysql.binlog.event.TableMapEventData;
 import com.github.shyiko.mysql.binlog.event.WriteRowsEventData;
 import com.github.shyiko.mysql.binlog.event.deserialization.EventDeserializer;
+import com.github.shyiko.mysql.binlog.network.ServerException;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.logging.Level;
 import java.util.logging.Logger;
+import java.util.regex.Pattern;
 import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapters.sql.ProbeTable;
@@ -33,6 +35,8 @@ final class BinlogFileReader extends BinaryLogClient.AbstractLifecycleListener {
 
   private static final int READ_TIMEOUT_MILLIS = 60_000;
   private static final int FIRST_EVENT_OFFSET = 4;
+  private static final Pattern TORN_FILE_ERROR =
+      Pattern.compile("bogus data in log event|binlog truncated in the middle of event");
   private static final Duration SYNC_TIMEOUT = Duration.ofSeconds(1);
 
   static {
@@ -59,6 +63,15 @@ final class BinlogFileReader extends BinaryLogClient.AbstractLifecycleListener {
     return fileName.endsWith(".000001");
   }
 
+  /**
+   * Returns whether the server found the rest of the file incomplete, as after a power cut with
+   * {@code sync_binlog=0}.
+   */
+  boolean isTorn() {
+    return failure instanceof ServerException error
+        && TORN_FILE_ERROR.matcher(String.valueOf(error.getMessage())).find();
+  }
+
   /** Makes the read start at the event at {@code offset}. */
   void skipTo(long offset) {
     nextOffset = offset;
@@ -78,7 +91,7 @@ final class BinlogFileReader extends BinaryLogClient.AbstractLifecycleListener {
     }
   }
 
-  /** Returns whether it reached the end of the file. */
+  /** Returns whether it reached the last complete event of the file. */
   private boolean readAvailableRows(String node, RowSink sink) throws IOException {
     try (Socket socket = new Socket()) {
       socket.setSoTimeout(READ_TIMEOUT_MILLIS);
@@ -93,7 +106,7 @@ final class BinlogFileReader extends BinaryLogClient.AbstractLifecycleListener {
           });
       client.connect();
     }
-    return nextOffset == fileBytes;
+    return nextOffset == fileBytes || isTorn();
   }
 
   @Override

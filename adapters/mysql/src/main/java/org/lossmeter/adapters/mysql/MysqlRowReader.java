@@ -136,7 +136,9 @@ record MysqlRowReader(AdapterContext context, Flavor flavor) implements RowReade
             reader.readRows(node, sink);
           }
         });
-    return !listing.reset() && readers.get(0).isFirstFile()
+    return !listing.reset()
+            && readers.get(0).isFirstFile()
+            && readers.stream().noneMatch(BinlogFileReader::isTorn)
         ? LogCoverage.COMPLETE
         : LogCoverage.PURGED;
   }

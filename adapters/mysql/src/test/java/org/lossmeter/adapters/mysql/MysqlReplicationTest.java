@@ -11,7 +11,9 @@ import static org.lossmeter.adapters.testkit.ServerCluster.TIMEOUT;
 import static org.lossmeter.adapters.testkit.ServerCluster.awaitReply;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
@@ -48,7 +50,7 @@ class MysqlReplicationTest {
     checkDemotionNeverAcknowledgesWaitingCommit();
     checkRestartAfterFencePreventsPromotion();
     checkReadNeedsNoReplica();
-    checkPurgedLogIsReported();
+    checkPurgedLogIsReported(directory.resolve(NODE_2 + "-data/server/data/binlog.000001"));
   }
 
   /**
@@ -98,9 +100,13 @@ class MysqlReplicationTest {
     assertThat(awaitReply(waitingWrite)).isEqualTo("closed");
   }
 
-  private void checkPurgedLogIsReported() throws IOException {
+  private void checkPurgedLogIsReported(Path firstLogFile) throws IOException {
     RowReader reader = cluster.createRowReader();
     RowSink sink = (key, keyOffset, keyLength, value, valueOffset, valueLength) -> {};
+    byte[] intactContent = Files.readAllBytes(firstLogFile);
+    Files.write(firstLogFile, new byte[100], StandardOpenOption.APPEND);
+    assertThat(reader.readLog(NODE_2, () -> sink)).as("a torn file").isEqualTo(LogCoverage.PURGED);
+    Files.write(firstLogFile, intactContent);
     assertThat(reader.readLog(NODE_2, () -> sink)).isEqualTo(LogCoverage.COMPLETE);
 
     MysqlStatements.executeStatements(cluster, NODE_2, "PURGE BINARY LOGS TO 'binlog.000002'");
