@@ -44,3 +44,6 @@ at 1 million rows; 0.217, 0.561, 0.277, 0.222, 0.273 and 0.204 s at 200 million.
 
 - "Caught up" first meant within 5 s of the primary. On a machine with a load average of 134, a MariaDB applier stayed 6 s behind at
   500 writes/s, so the restore never ended. The wait now lasts while the replica makes progress.
+- Every binary log file was expected to be readable up to its listed size. After a power cut with `sync_binlog=0`, MariaDB listed
+  4,096 bytes and could send 325, so the trial ended as `final_read_failed`. The server's own error for a torn file now ends that file.
+- The refusal of link faults under Sentinel took the list of all possible steps for a sequence, and refused five of eleven presets.
