@@ -47,3 +47,5 @@ at 1 million rows; 0.217, 0.561, 0.277, 0.222, 0.273 and 0.204 s at 200 million.
 - Every binary log file was expected to be readable up to its listed size. After a power cut with `sync_binlog=0`, MariaDB listed
   4,096 bytes and could send 325, so the trial ended as `final_read_failed`. The server's own error for a torn file now ends that file.
 - The refusal of link faults under Sentinel took the list of all possible steps for a sequence, and refused five of eleven presets.
+- Dropping a restored node's binary log seemed harmless once every replica had caught up. With `sync_binlog=0` and `cluster-power-cut`,
+  a MariaDB replica fell back behind it, and 4 of 8 rounds had `no_failover`. Syncing the replicas' logs after the restore is untried.
