@@ -37,6 +37,7 @@
 @if(view.hasRounds())
   <section id="rounds">
     <h2>Rounds, worst first</h2>
+    !{var commands = view.listReplayCommands();}
     @for(RoundView round : view.listRounds().stream().limit(TrialDetail.MAX_TIMELINES).toList())
       !{Timeline timeline = detail.createTimeline(round.round().number());}
       <details class="${round.round().verdict().getLabel()}">
@@ -46,7 +47,9 @@
           @if(timeline != null)
             @template.timeline(timeline)
           @endif
-          <pre>${round.formatReplayCommand().orElse("")}</pre>
+          @if(!commands.isEmpty())
+            <pre>${commands.get(round.round().number() - 1)}</pre>
+          @endif
         </div>
       </details>
     @endfor

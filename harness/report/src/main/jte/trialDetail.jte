@@ -44,6 +44,9 @@
 @elseif(!detail.listWindows(round).isEmpty())
   <p class="note">No client that lost writes has a fault marker, so there are no offsets to plot.</p>
 @endif
+@if(view.result().omittedLossWindows() != null)
+  <p class="note">The trial has too many loss windows to list, so clients with small losses may be missing from the plot.</p>
+@endif
 </div>
 </div>
 !{String command = view.formatRerunCommand().orElse(null);}

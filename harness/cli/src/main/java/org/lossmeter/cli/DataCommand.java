@@ -29,8 +29,10 @@ import org.lossmeter.report.view.Table;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /**
  * Works while a campaign runs on the agents: it claims none of them, and skips running attempts.
@@ -48,6 +50,8 @@ final class DataCommand implements Callable<Integer> {
   @Nullable Path directory;
 
   @Mixin InventoryMixin inventory;
+
+  @Spec CommandSpec spec;
 
   @Option(
       names = "--older-than",
@@ -95,7 +99,7 @@ final class DataCommand implements Callable<Integer> {
   }
 
   private int visitAgents(FleetOptions options, Path dataDirectory) throws IOException {
-    try (Fleet fleet = Fleet.open(options, dataDirectory, System.err::println)) {
+    try (Fleet fleet = Fleet.open(options, dataDirectory, spec.commandLine().getErr()::println)) {
       if (pruneAll) {
         StoredAttempt.requireInactive(StoredAttempt.listAttempts(fleet).values().stream());
       }

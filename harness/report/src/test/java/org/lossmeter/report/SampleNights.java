@@ -2,15 +2,21 @@ package org.lossmeter.report;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.commons.io.function.Uncheck;
 import org.junit.jupiter.api.Test;
+import org.lossmeter.common.Json;
+import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.Expectation;
+import org.lossmeter.result.TrialSummary;
 import org.lossmeter.settings.reader.FaultReader;
 
 /**
@@ -18,7 +24,10 @@ import org.lossmeter.settings.reader.FaultReader;
  * benchmarks/checks/screenshot-reports: a clean one, a mixed one, and one with harness failures.
  */
 final class SampleNights {
-  private static final int REPEAT_COUNT = 25;
+  private static final int TRIAL_COUNT = 300;
+
+  /** Further trials of each fault reuse the recordings of these, which saves minutes. */
+  private static final int REPEAT_COUNT = 2;
 
   /** The first attempts of the first trials of the third night. A clean rerun follows each. */
   private static final List<SyntheticAttempt> FAILURES =
@@ -58,6 +67,7 @@ final class SampleNights {
         night.addAttempts(SyntheticAttempt.CLEAN);
       }
     }
+    List<TrialSummary> copies = copyTrials(night);
     night.clientCount = 400;
     planTrial(night, "control", Expectation.LOSS, "replica-lag", "replication.mode=async")
         .addAttempts(SyntheticAttempt.LOSS);
@@ -71,10 +81,33 @@ final class SampleNights {
               "database.calibration_loss=0.0001")
           .addAttempts(SyntheticAttempt.SCATTERED_LOSS);
     }
-    CampaignFiles.writeJson(night.directory, night.build());
-    CampaignFiles.writeReports(night.directory, night.build());
-    assertThat(night.build().totals().failovers()).isGreaterThan(36_000);
+    CampaignResult written = night.build();
+    CampaignResult result =
+        CampaignResult.of(
+            written.campaigns(),
+            written.settings(),
+            Stream.concat(written.trials().stream(), copies.stream()).toList());
+    CampaignFiles.writeReports(night.directory, result);
+    assertThat(result.totals().failovers()).isGreaterThan(36_000);
     assertThat(Files.size(night.directory.resolve(TrialFiles.REPORT))).isLessThan(5_000_000);
+  }
+
+  private static List<TrialSummary> copyTrials(SyntheticCampaign night) throws IOException {
+    List<TrialSummary> originals = night.build().trials();
+    List<TrialSummary> copies = new ArrayList<>();
+    for (int index = originals.size(); index < TRIAL_COUNT; index++) {
+      TrialSummary original = originals.get(index % originals.size());
+      AttemptSummary last = original.attempts().get(original.attempts().size() - 1);
+      String directory = "trials/copy-" + index;
+      Files.createSymbolicLink(
+          night.directory.resolve(directory), night.directory.resolve(last.directory()));
+      ObjectNode copy =
+          Json.getMapper()
+              .valueToTree(original.withAttempts(List.of(last.withDirectory(directory))));
+      copy.put("trial_id", "copy-" + index).withObject("/attempts/0/evidence").put("seed", index);
+      copies.add(Json.getMapper().convertValue(copy, TrialSummary.class));
+    }
+    return copies;
   }
 
   private static SyntheticCampaign planTrial(

@@ -104,7 +104,9 @@ public final class AckHistory {
     Interval longest = new Interval(fromMillis, fromMillis);
     for (int index = 1; index < active.size(); index++) {
       Interval gap =
-          new Interval(active.get(index - 1).endMillis(), active.get(index).startMillis());
+          new Interval(
+              /* startMillis= */ active.get(index - 1).endMillis(),
+              /* endMillis= */ active.get(index).startMillis());
       if (gap.startMillis() < untilMillis
           && gap.endMillis() > fromMillis
           && gap.computeMillis() > longest.computeMillis()) {

@@ -72,8 +72,11 @@ final class CauseFinder {
     DiscardedCopies copies = new DiscardedCopies(round, node, successor);
     List<LossCause> found = new ArrayList<>(copies.listElectionCauses());
     Optional<LossCause> unreplicated = acks.findCause();
-    // A deposed primary that waits for a replica acknowledges nothing new.
-    Optional<LossCause> twoPrimaries = unreplicated.flatMap(cause -> acks.findTwoPrimaries());
+    // A deposed primary accepts no new write if it waits for a replica or is shutting down.
+    Optional<LossCause> twoPrimaries =
+        unreplicated
+            .filter(cause -> cause.mechanism() != LossMechanism.FORCED_SHUTDOWN)
+            .flatMap(cause -> acks.findTwoPrimaries());
     twoPrimaries
         .flatMap(cause -> restarts.findResumedRole(node, successor.millis()))
         .ifPresent(found::add);

@@ -66,7 +66,7 @@ record RestartedPrimary(RoundFacts round) {
                 new LossCause(
                     LossMechanism.RESTARTED_PRIMARY,
                     "The old primary " + node + " restarted and was writable again.",
-                    "It resumed its role without a comparison of its log with the other nodes'.",
+                    "The restarted node resumed its role without a comparison of its log with the other nodes'.",
                     "Restart every node read-only, and let the failover tool choose the primary.",
                     DiscardedCopies.listQuorumOverrides(round)));
   }

@@ -66,12 +66,12 @@ record UnreplicatedAcks(RoundFacts round, String node, RoleObservation successor
             millis ->
                 LossCause.of(
                     LossMechanism.TWO_PRIMARIES,
-                    "Clients still received acks from %s %s after %s was promoted."
+                    "After %s was promoted, clients received acks from %s for another %s."
                         .formatted(
+                            successor.node(),
                             node,
-                            Phrases.formatMillis(millis - successor.millis()),
-                            successor.node()),
-                    "Two nodes accepted writes at once, and only one history survived.",
+                            Phrases.formatMillis(millis - successor.millis())),
+                    "Two nodes were writable at once, and only one history survived.",
                     "Fence the old primary before another node is promoted."))
         .findFirst();
   }

@@ -1,12 +1,15 @@
 package org.lossmeter.report.html;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -28,37 +31,29 @@ public record LoadPlot(
 
   private record Interval(long endMillis, long rate, long backlogBytes) {}
 
-  /** Returns no samples if {@code metricsFile} is missing or malformed. */
-  static List<JsonNode> readSamples(Path metricsFile) throws IOException {
-    if (!Files.exists(metricsFile)) {
-      return List.of();
-    }
+  /** Returns the samples by time; none if {@code metricsFile} is missing or malformed. */
+  static NavigableMap<Long, JsonNode> readSamples(Path metricsFile) throws IOException {
+    NavigableMap<Long, JsonNode> samples = new TreeMap<>();
     try {
-      return Json.fromBytes(Files.readAllBytes(metricsFile), JsonNode.class)
+      Json.getMapper()
+          .readTree(Files.readAllBytes(metricsFile))
           .path("samples")
-          .valueStream()
-          .toList();
-    } catch (UncheckedIOException e) {
-      return List.of();
+          .forEach(sample -> samples.put(getMillis(sample), sample));
+      return samples;
+    } catch (NoSuchFileException | JsonProcessingException e) {
+      return new TreeMap<>();
     }
   }
 
   /** Returns the plot of the whole load, or null if there are under two samples. */
-  static @Nullable LoadPlot of(List<JsonNode> samples) {
-    return of(
-        samples,
-        new TimeAxis(0, samples.stream().mapToLong(LoadPlot::getMillis).reduce(1, Math::max)));
+  static @Nullable LoadPlot of(NavigableMap<Long, JsonNode> samples) {
+    return of(samples, new TimeAxis(0, samples.keySet().stream().reduce(1L, Math::max)));
   }
 
   /** Returns null if under two of {@code samples} lie on {@code axis}. */
-  static @Nullable LoadPlot of(List<JsonNode> samples, TimeAxis axis) {
+  static @Nullable LoadPlot of(NavigableMap<Long, JsonNode> samples, TimeAxis axis) {
     List<JsonNode> visible =
-        samples.stream()
-            .filter(
-                sample ->
-                    getMillis(sample) >= axis.startMillis()
-                        && getMillis(sample) <= axis.endMillis())
-            .toList();
+        List.copyOf(samples.subMap(axis.startMillis(), axis.endMillis() + 1).values());
     List<Interval> intervals = mergeSamples(visible);
     if (intervals.isEmpty()) {
       return null;

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.recording.observation.NodeRole;
@@ -43,7 +44,8 @@ public record Timeline(
   /** One node's roles, and the times at which clients received its acks. */
   public record Lane(String node, long lostCount, List<Span> roles, List<Span> acks) {}
 
-  static Timeline of(RoundFacts round, Map<String, Long> lostByNode, List<JsonNode> samples) {
+  static Timeline of(
+      RoundFacts round, Map<String, Long> lostByNode, NavigableMap<Long, JsonNode> samples) {
     List<Milestone> milestones = Milestone.listMilestones(round);
     Optional<AckHistory.Interval> outage =
         round.findOutage().filter(gap -> gap.computeMillis() > 0);

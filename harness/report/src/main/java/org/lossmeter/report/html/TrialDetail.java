@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.recording.file.Manifest;
@@ -26,7 +27,7 @@ import org.lossmeter.result.TrialResult;
 public record TrialDetail(
     TrialView view,
     Map<Integer, RoundFacts> facts,
-    List<JsonNode> samples,
+    NavigableMap<Long, JsonNode> samples,
     List<String> retention,
     int maxPlotSegments) {
   public static final int MAX_WINDOW_ROWS = 1_000;

@@ -77,6 +77,9 @@ record EvidenceView(TrialResult result, TrialRecord trial) {
   }
 
   private String describePrimaries() {
+    if (trial.countPlannedRounds() > 1) {
+      return ", " + formatCount(trial.countPlannedRounds(), "planned round");
+    }
     FailoverEvidence failover = trial.failover();
     return failover == null
         ? ""

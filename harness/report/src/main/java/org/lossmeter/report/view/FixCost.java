@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.lossmeter.common.Numbers;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.report.campaign.RecordedSettings;
 import org.lossmeter.result.AttemptSummary;
@@ -65,7 +66,7 @@ record FixCost(ProfileView losing, List<String> overrides, List<String> faults) 
     Timings before = Timings.ofAttempts(listAttempts(losing, shared));
     Timings after = Timings.ofAttempts(attempts);
     List<String> others = listOtherDifferences(fixed);
-    return "Profile %s has the fix, and lost %s under %s. Median latency goes from %s to %s, p99 latency from %s to %s, and median downtime from %s to %s.%s"
+    return "Profile %s has the fix, and lost %s under %s. Median latency goes from %s to %s, p99 latency from %s to %s, and median downtime from %s to %s, measured over %s with the fix.%s"
         .formatted(
             fixed.getName(),
             Phrases.formatBounds(
@@ -79,6 +80,11 @@ record FixCost(ProfileView losing, List<String> overrides, List<String> faults) 
             after.formatTailLatency(Timings.Distribution::p50),
             before.formatDowntime(Timings.Distribution::p50),
             after.formatDowntime(Timings.Distribution::p50),
+            Numbers.formatCount(
+                attempts.stream()
+                    .mapToInt(attempt -> attempt.evidence().rounds().conclusive())
+                    .sum(),
+                "round"),
             others.isEmpty()
                 ? ""
                 : " That profile also differs in " + String.join(", ", others) + ".");

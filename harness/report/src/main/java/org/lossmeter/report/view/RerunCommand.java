@@ -13,49 +13,53 @@ import org.lossmeter.common.Json;
 import org.lossmeter.settings.SettingsLoader;
 import org.lossmeter.settings.TrialSettings;
 
-/** Builds the shell command that runs a trial again with the same seed. */
+/** Builds the shell command that runs a trial again with the same seed. Immutable. */
 final class RerunCommand {
   private static final Pattern SHELL_SAFE = Pattern.compile("[A-Za-z0-9_.,:=/@%+-]+");
 
   private final TrialSettings settings;
   private final Map<String, String> valuesByKey = new LinkedHashMap<>();
 
-  private RerunCommand(TrialSettings settings) {
+  private RerunCommand(TrialSettings settings, Map<String, String> values) {
     this.settings = settings;
-    addOverrides(SettingsLoader.formatOverrides(settings));
+    valuesByKey.putAll(values);
   }
 
   /** Returns empty if this build cannot decode {@code recordedSettings}. */
   static Optional<RerunCommand> of(JsonNode recordedSettings, long seed) {
     try {
+      TrialSettings settings =
+          Json.fromBytes(Json.toBytes(recordedSettings), TrialSettings.class).withSeed(seed);
       return Optional.of(
-          new RerunCommand(
-              Json.fromBytes(Json.toBytes(recordedSettings), TrialSettings.class).withSeed(seed)));
+          new RerunCommand(settings, Map.of())
+              .addOverrides(SettingsLoader.formatOverrides(settings)));
     } catch (UncheckedIOException e) {
       return Optional.empty();
     }
   }
 
   RerunCommand addOverrides(List<String> overrides) {
+    RerunCommand copy = new RerunCommand(settings, valuesByKey);
     for (String override : overrides) {
       // The user changes an attached cluster's settings on its servers.
       if (settings.database().cluster() == null || !override.startsWith("database.settings.")) {
         String[] parts = override.split("=", 2);
-        valuesByKey.put(parts[0], parts[parts.length - 1]);
+        copy.valuesByKey.put(parts[0], parts[parts.length - 1]);
       }
     }
-    return this;
+    return copy;
   }
 
   /** Limits a trial of several rounds to one, under the default length of the load. */
   RerunCommand selectRound(int number) {
+    RerunCommand copy = new RerunCommand(settings, valuesByKey);
     if (settings.fault().count() > 1) {
-      valuesByKey.put("fault.replay_round", Integer.toString(number));
+      copy.valuesByKey.put("fault.replay_round", Integer.toString(number));
       if (settings.harnessFaults().isEmpty()) {
-        valuesByKey.keySet().removeAll(Set.of("load.duration", "load.writes", "fault.at"));
+        copy.valuesByKey.keySet().removeAll(Set.of("load.duration", "load.writes", "fault.at"));
       }
     }
-    return this;
+    return copy;
   }
 
   String formatCommand(String outputName) {

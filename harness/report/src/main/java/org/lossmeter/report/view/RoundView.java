@@ -9,7 +9,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Reason;
-import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.result.Diagnosis;
 import org.lossmeter.result.TrialResult;
 
@@ -42,16 +41,6 @@ public record RoundView(TrialResult result, TrialResult.Round round) {
             Phrases.formatBounds(getBounds()),
             formatDowntime(),
             cause.isEmpty() ? "" : "; " + cause);
-  }
-
-  public Optional<String> formatReplayCommand() {
-    TrialRecord trial = Objects.requireNonNull(result.trial());
-    return RerunCommand.of(trial.settings(), trial.seed())
-        .map(
-            command ->
-                command
-                    .selectRound(round.number())
-                    .formatCommand("rerun-" + trial.attemptId() + "-" + round.number()));
   }
 
   private String describeCause() {

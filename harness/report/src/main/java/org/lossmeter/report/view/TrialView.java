@@ -7,6 +7,7 @@ import static org.lossmeter.report.view.Table.Column.ofText;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.TreeMap;
@@ -112,7 +113,13 @@ public record TrialView(TrialResult result) {
     new TreeMap<>(result.rounds().get(number - 1).lostByNode())
         .forEach(
             (node, count) ->
-                text.add(node + " acknowledged " + formatCount(count) + " of the lost writes."));
+                text.add(
+                    node
+                        + " acknowledged "
+                        + formatCount(count)
+                        + (hasRounds()
+                            ? " of that round's lost writes."
+                            : " of the lost writes.")));
     return text.toString();
   }
 
@@ -158,11 +165,30 @@ public record TrialView(TrialResult result) {
   }
 
   public Optional<String> formatRerunCommand() {
-    return Optional.ofNullable(result.trial())
+    return createRerunCommand().map(command -> command.formatCommand(formatOutputName()));
+  }
+
+  /** Returns the command that replays each round, in order; none if they cannot be built. */
+  public List<String> listReplayCommands() {
+    return createRerunCommand().stream()
         .flatMap(
-            trial ->
-                RerunCommand.of(trial.settings(), trial.seed())
-                    .map(command -> command.formatCommand("rerun-" + trial.attemptId())));
+            command ->
+                result.rounds().stream()
+                    .map(
+                        round ->
+                            command
+                                .selectRound(round.number())
+                                .formatCommand(formatOutputName() + "-" + round.number())))
+        .toList();
+  }
+
+  private Optional<RerunCommand> createRerunCommand() {
+    return Optional.ofNullable(result.trial())
+        .flatMap(trial -> RerunCommand.of(trial.settings(), trial.seed()));
+  }
+
+  private String formatOutputName() {
+    return "rerun-" + Objects.requireNonNull(result.trial()).attemptId();
   }
 
   /** Returns the windows of the {@code limit} clients that lost the most writes. */

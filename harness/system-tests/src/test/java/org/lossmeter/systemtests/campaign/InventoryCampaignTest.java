@@ -8,7 +8,10 @@ import static org.lossmeter.result.Verdict.ZERO_LOSS;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -16,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.report.CampaignFiles;
 import org.lossmeter.report.CampaignResult;
+import org.lossmeter.report.DataFiles;
 import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.Role;
 import org.lossmeter.systemtests.LossmeterProcess;
@@ -107,6 +111,33 @@ class InventoryCampaignTest {
 
     fixture.startCampaign("out", "--resume").awaitExit(3);
     assertThat(fixture.readVerdicts("out")).containsExactly(List.of(LOSS));
+  }
+
+  @Test
+  void startsNewNightWithNewSeedBesideKeptDataAndPrunesIt() throws Exception {
+    fixture.writeCampaign(1, 0, LOAD);
+    LossmeterProcess first = fixture.startCampaign("first", "--resume");
+    SimulatedController earlier = fleet.awaitControllers(1).get(0);
+    // Simulated trials have no data directories, so this stands for the coordinator's decision.
+    try (Stream<Path> attempts = Files.list(directory.resolve("first/trials"))) {
+      DataFiles.write(
+          attempts.findFirst().orElseThrow().resolve(DataFiles.KEPT), Map.of("database-1", 1L));
+    }
+    earlier.finishAttempt(0);
+    first.awaitExit(0);
+
+    LossmeterProcess second = fixture.startCampaign("second", "--resume");
+    SimulatedController later = fleet.awaitControllers(2).get(1);
+    later.finishAttempt(0);
+    second.awaitExit(0);
+    List<String> prune = new ArrayList<>(List.of("data", "--prune-all"));
+    prune.addAll(fleet.listOptions());
+
+    assertThat(later.getPlan().settings().seed()).isNotEqualTo(earlier.getPlan().settings().seed());
+    assertThat(fleet.countStoredAttempts()).isPositive();
+    assertThat(new LossmeterProcess(directory, prune).awaitExit(0).readStdout())
+        .contains(earlier.getPlan().attemptId());
+    assertThat(fleet.countStoredAttempts()).isZero();
   }
 
   @Test
