@@ -42,8 +42,7 @@ public enum Deficiency {
       "%s was not the only primary, with no election, from failover.settle_time before the read to its end"),
   NO_READ(Reason.UNREAD_PRIMARY, "no read of the primary covered the writes around the fault"),
   UNREAD_SUCCESSOR(
-      Reason.UNREAD_PRIMARY,
-      "a former primary returned before its successor was read; the primaries were %s"),
+      Reason.UNREAD_PRIMARY, "a primary was replaced before it was read; the primaries were %s"),
   HIDDEN_PRIMARY(
       Reason.UNREAD_PRIMARY,
       "another primary may have come and gone while no controller observed the cluster");

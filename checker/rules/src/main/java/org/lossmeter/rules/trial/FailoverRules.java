@@ -76,7 +76,7 @@ record FailoverRules(RoundRules round, RoleHistory history, Reasons reasons) {
         && settled.equals(history.findSettledPrimary(fromMillis, read.endMillis(), settleMillis));
   }
 
-  /** The last primary needs a read, and so does each one after which a former primary returned. */
+  /** The last primary needs a read, and so does each one that served or preceded a return. */
   private void checkReads(ReadObservation last, List<String> succession) {
     List<Rounds.Read> reads =
         round.rounds().reads.stream().filter(read -> read.round() == round.number()).toList();
@@ -86,10 +86,11 @@ record FailoverRules(RoundRules round, RoleHistory history, Reasons reasons) {
       reasons.add(Deficiency.NO_READ);
     }
     List<Integer> readIndexes = reads.stream().map(Rounds.Read::successionIndex).toList();
-    for (int index = 0; index < succession.size(); index++) {
+    for (int index = 1; index < succession.size() - 1; index++) {
       List<String> later = succession.subList(index + 1, succession.size());
+      boolean served = !round.getAcks(succession.get(index)).isEmpty();
       if (!readIndexes.contains(index)
-          && succession.stream().limit(index).anyMatch(later::contains)) {
+          && (served || succession.stream().limit(index).anyMatch(later::contains))) {
         reasons.add(Deficiency.UNREAD_SUCCESSOR, String.join(", ", succession));
       }
     }

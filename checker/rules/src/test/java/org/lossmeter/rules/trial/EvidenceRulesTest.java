@@ -51,6 +51,7 @@ class EvidenceRulesTest {
   private long effectsEndMillis = 9_000;
   private RangeSet.Range acksAfterFault = new RangeSet.Range(9_001, 20_000);
   private String readNode = NEW;
+  private boolean intermediateAck;
   private boolean requiresFailover = true;
   private @Nullable LoadInterval externalWindow = createExternalWindow(500);
 
@@ -239,6 +240,16 @@ class EvidenceRulesTest {
         new LoadObservation(5_000, 5_000, 5_000, 0, 0, 0, Map.of(OLD, 5_000 - idleMillis)));
   }
 
+  @Test
+  void intermediatePrimaryThatAcknowledgedWritesMustBeRead() {
+    observeRole(10_000, NEW, NodeRole.UNREACHABLE, 0);
+    observeRole(11_000, OTHER, NodeRole.PRIMARY, 3);
+    readNode = OTHER;
+    assertThat(findReasons()).isEmpty();
+    intermediateAck = true;
+    assertThat(findReasons()).containsOnlyKeys(Reason.UNREAD_PRIMARY);
+  }
+
   private void observeRole(long millis, String node, NodeRole role, long term) {
     roles.add(new RoleObservation(millis, node, role, term, "1", null, false));
   }
@@ -314,6 +325,9 @@ class EvidenceRulesTest {
                 end,
                 null));
     Outcomes outcomes = new Outcomes();
+    if (intermediateAck) {
+      outcomes.add(1, 7_000, 7_000, Outcome.ACKNOWLEDGED, NEW);
+    }
     outcomes.add(1, 1, lastAckBeforeFault, Outcome.ACKNOWLEDGED, OLD);
     outcomes.add(1, acksAfterFault.first(), acksAfterFault.last(), Outcome.ACKNOWLEDGED, readNode);
     List<Marker> markers =
