@@ -56,3 +56,10 @@ is a rule.
 
 The three changes were not measured apart. In a profile of the first version the lookup by client, CSV parsing and range
 intersection led, and the role history did not appear. The second extrapolates to 56 to 62 s for 300 trials on 8 cores.
+
+## Unread primaries without a return
+
+In A, B, C with B unread, a write that only B lacked went unseen. Requiring a read of every primary that acknowledged a
+write cut the conclusive rounds of the simulated night to 689 of 720, because some draws switch over and hit the new
+primary within milliseconds. There, B is the old primary of the measured failover. The requirement therefore applies to
+nodes promoted after the step `fault`.

@@ -30,7 +30,7 @@ record FailoverRules(RoundRules round, RoleHistory history, Reasons reasons) {
     if (!hasSettled(read, trial.findMillis("/failover/settle_time").orElse(null))) {
       reasons.add(Deficiency.UNSETTLED, read.node());
     }
-    checkReads(read, history.listSuccession(faultMillis, read.endMillis()));
+    checkReads(read, faultMillis);
     long detectionMillis = trial.findMillis("/failover/detection_timeout").orElse(0L);
     if (history.mayHidePrimary(faultMillis, read.endMillis(), detectionMillis)) {
       reasons.add(Deficiency.HIDDEN_PRIMARY);
@@ -76,8 +76,8 @@ record FailoverRules(RoundRules round, RoleHistory history, Reasons reasons) {
         && settled.equals(history.findSettledPrimary(fromMillis, read.endMillis(), settleMillis));
   }
 
-  /** The last primary needs a read, and so does each one that served or preceded a return. */
-  private void checkReads(ReadObservation last, List<String> succession) {
+  /** The last primary needs a read, and so does a successor that served or preceded a return. */
+  private void checkReads(ReadObservation last, long faultMillis) {
     List<Rounds.Read> reads =
         round.rounds().reads.stream().filter(read -> read.round() == round.number()).toList();
     boolean finalRead =
@@ -85,10 +85,13 @@ record FailoverRules(RoundRules round, RoleHistory history, Reasons reasons) {
     if (!finalRead && reads.stream().noneMatch(Rounds.Read::settled)) {
       reasons.add(Deficiency.NO_READ);
     }
+    long referenceMillis = round.observed().findReferenceStep().orElseThrow().startMillis();
+    int referenceIndex = history.listSuccession(faultMillis, referenceMillis).size() - 1;
+    List<String> succession = history.listSuccession(faultMillis, last.endMillis());
     List<Integer> readIndexes = reads.stream().map(Rounds.Read::successionIndex).toList();
     for (int index = 1; index < succession.size() - 1; index++) {
       List<String> later = succession.subList(index + 1, succession.size());
-      boolean served = !round.getAcks(succession.get(index)).isEmpty();
+      boolean served = index > referenceIndex && !round.getAcks(succession.get(index)).isEmpty();
       if (!readIndexes.contains(index)
           && (served || succession.stream().limit(index).anyMatch(later::contains))) {
         reasons.add(Deficiency.UNREAD_SUCCESSOR, String.join(", ", succession));
