@@ -1,0 +1,67 @@
+# Placement and overload
+
+On sixteen 8-core machines behind a software tunnel, only 12 of 38 full-rate trials were conclusive. The cores were at
+most 60% busy. Placement kept each trial's processes apart and counted no network traffic.
+
+Cluster figures are single runs with 409 clients at 59,900 writes/s, summarized by
+`benchmarks/checks/summarize_campaign.py` and `benchmarks/machine-load`. Processor speeds differed by up to a factor of 2.
+
+## What a trial sends
+
+`benchmarks/traffic`, over 5 s on loopback, with 400 clients and 8-byte payloads. Cells are TCP segments/s and Mbit/s
+of payload, sent plus received.
+
+| Load | Workers and primary | Primary and one replica | One worker and one ledger node |
+|---|---|---|---|
+| 60,000/s | 73,600; 31 | 123; 10 | 136; 0.21 |
+| 10,000/s | 19,400; 5.1 | 130; 1.7 | 136; 0.11 |
+| 60,000/s on 8 connections | 2,700; 31 | 135; 10 | 136; 0.23 |
+
+`TrafficModel` takes 0.9 packets per request and one reply per connection and group commit: 74,000 and 19,000. Its
+bytes are rounded up. It was fitted to the built-in database only.
+
+A compact trial used 32 µs of CPU per write (1.9 cores, against about 2.5 reserved) and 37 bytes per write and database
+node. A ledger node wrote 0.7 bytes per write. Its reservation stays at 8, because timeouts and many clients split its ranges.
+
+## Options
+
+| Placement | At once | Load | Result |
+|---|--:|--:|---|
+| Compact | 38 | 90 s | 38 of 38 first attempts, in two runs. At most 7,000 packets/s per machine; cores 32 to 76% busy |
+| Spread, 250,000 packets/s per machine | 9 | 45 s | 26 of 26; at most 176,000 packets/s |
+| Spread, 400,000 | 14 | 60 s | None of 14 degraded (two hit a recovery rule that was since fixed); one machine 86% busy |
+| Spread, no network limit | 31 | 60 s | 9 of 38 first attempts, and one agent lost. Only 8 attempts ended early; 24 got their fault although degraded |
+| The same, after the controller also checked acks and the window's marker | 31, then 10 or 11 | 60 s | 22 attempts ended early and queued again; 37 of 38 trials conclusive; no agent lost |
+
+docs/scale.md has the full-length runs.
+
+The default of 250,000 is cautious. Feedback alone settled at 10 or 11 trials, and 14 worked, but overloaded machines
+carried only 100,000 to 200,000 packets/s, and an attempt that degrades after its fault cannot be replaced. For the
+same reason every database node reserves a primary's traffic.
+
+## Heartbeats and the ledger on a saturated network
+
+Ten spread trials on six machines, with no limit, showed the mechanism. The guess was a long queue, and it was wrong: the
+coordinator's round trips stayed under 84 ms. The tunnel device dropped 0.5 to 2.2% of the run's packets, below the
+queueing discipline, so socket priorities cannot help. One ledger lost its majority, presumably to TCP's backoff.
+
+`TCP_THIN_LINEAR_TIMEOUTS` on ledger and RPC connections (37b9d72, removed in 0d617e2) was expected to fix that. Six light
+trials per build ran side by side under random packet loss for 30 s. Cells give the median and the maximum of each
+ledger node's longest gap in majority contact; the limit is 2 s.
+
+| Loss | Without | With |
+|---|---|---|
+| 20% | 0.40 s, 0.59 s | 0.39 s, 0.86 s |
+| 33% | 1.4 s, 1.9 s | 1.8 s, 3.1 s |
+
+It gained nothing. No agent and no ledger was lost in either build. What protects them is that admission avoids
+saturation, and that degraded attempts end within seconds. Heartbeats also left the connection of file transfers and
+the event loops of the link proxies, and late replies now count; those three changes were not measured by themselves.
+
+That experiment also moved the controller. It first joined a ledger node, to outlive the database's machine. Under 20%
+loss its probes timed out, and it ended 4 of 12 healthy trials as degraded. It now runs beside the database.
+
+## Crash loops
+
+Three crashes end an attempt, but a kill from outside takes twenty, because operators kill processes on purpose. After
+set-up, a ledger node's loop only warns: ending the attempt would discard counts that the other nodes still hold.
