@@ -39,7 +39,8 @@ final class CheckCommand implements Callable<Integer> {
   public Integer call() throws Exception {
     TrialFiles files = new TrialFiles(trialDirectory);
     TrialChecker checker =
-        new TrialChecker(files, new Launcher(List.of(launcher)), WireHistory.readFiles(tapFiles));
+        new TrialChecker(
+            files, new Launcher(List.of(launcher)), WireHistory.readFiles(tapFiles, files));
     return printReport(checker.checkTrial(() -> observeCluster(files), Optional.empty()));
   }
 

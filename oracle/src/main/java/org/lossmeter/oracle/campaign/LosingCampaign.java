@@ -171,7 +171,8 @@ public enum LosingCampaign {
       }
       attempt.awaitResult();
       return WritablePeriod.findPromotionLoss(
-              watcher.listWritablePeriods(), WireHistory.readFiles(List.of(tapFile)))
+              watcher.listWritablePeriods(),
+              WireHistory.readFiles(List.of(tapFile), attempt.files()))
           .countIdentities();
     }
   }

@@ -57,7 +57,7 @@ public final class ScenarioRunner {
       trial.awaitResult();
       tap.close();
       report =
-          new TrialChecker(files, launcher, WireHistory.readFiles(List.of(tapFile)))
+          new TrialChecker(files, launcher, WireHistory.readFiles(List.of(tapFile), files))
               .checkTrial(
                   watcher::awaitSettledCluster,
                   primaryFault.isDone() ? primaryFault.get() : Optional.empty());

@@ -30,12 +30,27 @@ public final class WireHistory {
         connection -> connection.ranges().forEach(range -> addWrites(connection, range)));
   }
 
-  public static WireHistory readFiles(List<Path> tapFiles) throws IOException {
+  /** Replaces each server's address with its name in {@code files}. */
+  public static WireHistory readFiles(List<Path> tapFiles, TrialFiles files) throws IOException {
+    Map<String, String> namesByAddress = new HashMap<>();
+    files
+        .listProcesses()
+        .forEach(
+            process ->
+                namesByAddress.put(
+                    process.path("address").asText(), process.required("name").asText()));
     List<ConnectionRecord> connections = new ArrayList<>();
     for (Path file : tapFiles) {
       try (MappingIterator<ConnectionRecord> records =
           OracleJson.MAPPER.readerFor(ConnectionRecord.class).readValues(file.toFile())) {
-        records.forEachRemaining(connections::add);
+        records.forEachRemaining(
+            record ->
+                connections.add(
+                    new ConnectionRecord(
+                        namesByAddress.getOrDefault(record.node(), record.node()),
+                        record.worker(),
+                        record.ackPeriods(),
+                        record.ranges())));
       }
     }
     return new WireHistory(connections);

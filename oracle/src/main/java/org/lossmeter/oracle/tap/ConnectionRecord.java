@@ -6,6 +6,7 @@ import java.util.List;
  * What the tap saw on one closed connection. A tap file holds one per line, as JSON. Times are
  * milliseconds since the epoch.
  *
+ * @param node the dialed node's name or, behind a router, the address that the server stated
  * @param worker identifies the client's process
  * @param ackPeriods when the acks that reached the client were forwarded
  */

@@ -4,7 +4,9 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.oracle.tap.ConnectionRecord.AckPeriod;
 import org.lossmeter.oracle.tap.ConnectionRecord.Reply;
 import org.lossmeter.oracle.tap.ConnectionRecord.WriteRange;
@@ -26,6 +28,7 @@ final class ConnectionRecorder {
   private final Map<Integer, Deque<WriteRange>> rangesByClient = new TreeMap<>();
   private long lastRequestMillis;
   private long replyMillis;
+  private @Nullable String serverAddress;
   private final Deque<AckPeriod> ackPeriods = new ArrayDeque<>();
 
   void recordWrite(int clientId, long sequence, long nowMillis) {
@@ -40,6 +43,15 @@ final class ConnectionRecorder {
         && computeAgeMillis(recentExchanges.getFirst()) == ConnectionRecord.MAX_REPLY_AGE_MILLIS) {
       appendExchange(recentExchanges.removeFirst());
     }
+  }
+
+  void setServerAddress(String address) {
+    serverAddress = address;
+  }
+
+  /** Returns the address that the server stated, which identifies it behind a router. */
+  Optional<String> findServerAddress() {
+    return Optional.ofNullable(serverAddress);
   }
 
   void recordOtherCommand() {

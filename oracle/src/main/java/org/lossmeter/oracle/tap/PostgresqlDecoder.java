@@ -6,6 +6,8 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.lossmeter.oracle.tap.ConnectionRecord.Reply;
 
 /**
@@ -18,13 +20,20 @@ final class PostgresqlDecoder implements WireDecoder {
   private static final char COMMAND_COMPLETE = 'C';
   private static final char ERROR_RESPONSE = 'E';
   private static final char READY_FOR_QUERY = 'Z';
+  private static final char DATA_ROW = 'D';
+
+  /** A row of one column in which the server states its own address. */
+  private static final Pattern ADDRESS_ROW =
+      Pattern.compile("(?s)\\x00\\x01.{4}((?:\\d+\\.){3}\\d+:\\d+)");
 
   private record Message(char type, String body) {}
 
+  private final ExchangeListener listener;
   private final SqlInserts inserts;
   private Reply pendingReply = Reply.ERROR;
 
   PostgresqlDecoder(ExchangeListener listener) {
+    this.listener = listener;
     inserts = new SqlInserts(listener);
   }
 
@@ -52,6 +61,12 @@ final class PostgresqlDecoder implements WireDecoder {
       case COMMAND_COMPLETE -> pendingReply = Reply.ACK;
       case ERROR_RESPONSE -> pendingReply = Reply.ERROR;
       case READY_FOR_QUERY -> inserts.recordReply(pendingReply);
+      case DATA_ROW -> {
+        Matcher row = ADDRESS_ROW.matcher(message.body());
+        if (row.matches()) {
+          listener.recorder().setServerAddress(row.group(1));
+        }
+      }
       default -> {}
     }
   }

@@ -67,7 +67,12 @@ final class Tunnel {
     replyDecoder.close();
     List<WriteRange> ranges = recorder.finishRanges();
     if (!ranges.isEmpty()) {
-      server.appendRecord(new ConnectionRecord(node, worker, recorder.listAckPeriods(), ranges));
+      server.appendRecord(
+          new ConnectionRecord(
+              recorder.findServerAddress().orElse(node),
+              worker,
+              recorder.listAckPeriods(),
+              ranges));
     }
   }
 

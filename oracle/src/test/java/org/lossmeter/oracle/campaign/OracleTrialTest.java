@@ -60,7 +60,7 @@ class OracleTrialTest {
     IdentitySet stored = cluster.stored();
     Callable<List<String>> check =
         () ->
-            new TrialChecker(files, LAUNCHER, WireHistory.readFiles(List.of(tapFile)))
+            new TrialChecker(files, LAUNCHER, WireHistory.readFiles(List.of(tapFile), files))
                 .checkTrial(() -> cluster, Optional.empty())
                 .listMessages();
     assertThat(check.call()).isEmpty();
