@@ -52,7 +52,10 @@ public final class Adapters {
         .findCluster(settings)
         .ifPresentOrElse(
             AttachedCluster::readPassword,
-            () -> find(settings.database().type()).checkMachine(settings, configuration));
+            () -> {
+              find(settings.database().type()).checkMachine(settings, configuration);
+              findFailoverTool(settings).checkMachine(settings, configuration);
+            });
   }
 
   private static void requireCapability(

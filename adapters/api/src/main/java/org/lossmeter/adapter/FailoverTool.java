@@ -2,6 +2,7 @@ package org.lossmeter.adapter;
 
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
+import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.ProcessConfiguration;
 import org.lossmeter.settings.TrialSettings;
 import org.lossmeter.settings.topology.ManagerType;
@@ -23,6 +24,9 @@ public interface FailoverTool {
 
   /** Throws a {@code UsageException} that names any fault or setting that this tool excludes. */
   default void validate(TrialSettings settings) {}
+
+  /** Throws a {@code UsageException} if this machine cannot run the tool with {@code settings}. */
+  default void checkMachine(TrialSettings settings, LocalConfiguration localConfiguration) {}
 
   /** Adds the tool's processes, ports and client endpoints to the database servers. */
   default Topology extendTopology(Topology servers, TrialSettings settings) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.settings.topology.Link;
 
@@ -64,6 +65,15 @@ public record AttemptPlan(
                     nodes.get(process.number() - 1)));
     return new AttemptPlan(
         attemptId, token, labels, settings, attached, List.of(), controllerGeneration);
+  }
+
+  /** Returns the process that {@code from} reaches at {@code address}, or null if there is none. */
+  public @Nullable String findRouteTarget(String from, String address) {
+    return processes.stream()
+        .map(ProcessPlan::name)
+        .filter(to -> resolveRoute(from, to).toString().equals(address))
+        .findFirst()
+        .orElse(null);
   }
 
   /** Returns the address that {@code from} dials to reach the main port of {@code to}. */

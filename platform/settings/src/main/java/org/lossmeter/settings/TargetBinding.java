@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.UsageException;
+import org.lossmeter.recording.observation.ProcessNames;
 
 /** Resolves the selectors in the steps of one fault to process names. Not thread-safe. */
 public final class TargetBinding {
@@ -64,20 +65,21 @@ public final class TargetBinding {
       namesBySelector.put(Role.FAILOVER_MANAGER.getLabel(), managers);
     }
     namesBySelector.put("clients", Stream.concat(workers.stream(), routers.stream()).toList());
-    namesBySelector.put(
-        "odd-workers",
-        IntStream.range(0, workers.size())
-            .filter(index -> index % 2 == 0)
-            .mapToObj(workers::get)
-            .toList());
-    namesBySelector.put(
-        "even-workers",
-        IntStream.range(0, workers.size())
-            .filter(index -> index % 2 == 1)
-            .mapToObj(workers::get)
-            .toList());
+    namesBySelector.put("odd-workers", selectWorkers(workers, 0, routers));
+    namesBySelector.put("even-workers", selectWorkers(workers, 1, routers));
     namesBySelector.put("ledgers", listNames(Role.LEDGER));
     namesBySelector.put("all", List.copyOf(roles.keySet()));
+  }
+
+  /** Returns every second worker from {@code firstIndex}, each with its own router, if any. */
+  private static List<String> selectWorkers(
+      List<String> workers, int firstIndex, List<String> routers) {
+    return IntStream.range(0, workers.size())
+        .filter(index -> index % 2 == firstIndex)
+        .mapToObj(workers::get)
+        .flatMap(worker -> Stream.of(worker, ProcessNames.formatRouter(worker)))
+        .filter(process -> ProcessNames.isWorker(process) || routers.contains(process))
+        .toList();
   }
 
   /** Updates the selectors that follow a promotion. {@code formerPrimary} is empty before one. */

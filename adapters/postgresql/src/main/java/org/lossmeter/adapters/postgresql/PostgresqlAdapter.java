@@ -7,6 +7,7 @@ import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.Capability;
 import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapter.DatabaseAdapter;
+import org.lossmeter.adapter.FailoverTool;
 import org.lossmeter.adapter.NodeLauncher;
 import org.lossmeter.adapter.ResourceEstimate;
 import org.lossmeter.adapter.RowReader;
@@ -54,11 +55,18 @@ public final class PostgresqlAdapter implements DatabaseAdapter {
   }
 
   @Override
+  public List<FailoverTool> listFailoverTools() {
+    return List.of(FailoverTool.createBuiltin(), new PatroniTool(), FailoverTool.createExternal());
+  }
+
+  @Override
   public void validate(TrialSettings settings) {
     ServerFaults.validateFaults(settings);
     ServerParameters.validateParameters(settings);
     // The failover tool of an attached cluster may fall back, which set-up checks.
-    if (settings.replication().fallbackTimeout() != null && settings.database().cluster() == null) {
+    if (settings.replication().fallbackTimeout() != null
+        && settings.database().cluster() == null
+        && !PatroniTool.isSelected(settings)) {
       throw new UsageException(
           "replication.fallback_timeout is not supported: PostgreSQL never stops waiting for a synchronous standby");
     }
@@ -67,6 +75,7 @@ public final class PostgresqlAdapter implements DatabaseAdapter {
           "failover.apply_backlog: false is not supported: PostgreSQL replays all received WAL before a promotion");
     }
     if (settings.replication().mode() == ReplicationMode.SYNC
+        && settings.failover().hasBuiltinManager()
         && ServerFaults.listSteps(settings).stream()
             .anyMatch(step -> step.action() == Action.SWITCHOVER)) {
       throw new UsageException(
@@ -113,6 +122,9 @@ public final class PostgresqlAdapter implements DatabaseAdapter {
 
   @Override
   public ClusterObserver createClusterObserver(AdapterContext context) {
+    if (PatroniTool.isSelected(context.plan().settings())) {
+      return new PatroniObserver(context);
+    }
     return context.plan().settings().database().cluster() == null
         ? new PostgresqlClusterAdmin(context)
         : new PostgresqlObserver(context);

@@ -18,7 +18,7 @@ import org.lossmeter.settings.FailoverSettings;
  * restart and often pg_rewind, so a replaced primary stays read-only until a {@link
  * StandbyRestore}. Thread-safe.
  */
-final class PostgresqlClusterAdmin extends PostgresqlObserver implements ClusterAdmin {
+class PostgresqlClusterAdmin extends PostgresqlObserver implements ClusterAdmin {
   private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(10);
   private static final String PRIMARY_CONNINFO = "primary_conninfo";
 

@@ -49,12 +49,11 @@ final class PostgresqlSetup implements ServerSetup {
       """;
 
   /**
-   * The index of a round's read, and what pg_rewind needs. The functions reach only the data
-   * directory.
+   * What pg_rewind and {@link PatroniSettings} need. The functions reach only the data directory.
    */
-  private static final String ROUNDS_SCRIPT =
+  private static final String FILE_ACCESS_SCRIPT =
       """
-      CREATE INDEX ON %s (%s)
+      GRANT EXECUTE ON FUNCTION pg_read_file(text, bigint, bigint, boolean) TO lossmeter
       GRANT pg_checkpoint TO lossmeter
       GRANT EXECUTE ON FUNCTION pg_ls_dir(text, boolean, boolean), pg_stat_file(text, boolean), \
       pg_read_binary_file(text), pg_read_binary_file(text, bigint, bigint, boolean) TO lossmeter
@@ -67,6 +66,9 @@ final class PostgresqlSetup implements ServerSetup {
     if (!node.plan().token().matches("[\\w-]+")) {
       throw new IOException("the token of the attempt must match [A-Za-z0-9_-]+");
     }
+    if (node.plan().getProcess(node.name()).role() != Role.DATABASE) {
+      return PatroniSetup.prepareService(node, directory);
+    }
     Path serverProgram =
         ServerPrograms.findProgram(node, PostgresqlAdapter.SERVER_PROGRAM).toRealPath();
     directory.writeFile("postgresql.conf", ServerParameters.formatConfiguration(node));
@@ -74,6 +76,12 @@ final class PostgresqlSetup implements ServerSetup {
     directory.writeFile("pg_ident.conf", "");
     directory.writeFile("passwords", "*:*:*:*:" + node.plan().token() + "\n");
     boolean restarted = Files.exists(directory.resolveLocalPath(DATA_DIRECTORY));
+    if (PatroniTool.isSelected(node.plan().settings())) {
+      if (node.incarnation() == 1 && node.name().equals(FIRST_NODE)) {
+        initializeData(node.plan(), directory, serverProgram);
+      }
+      return PatroniSetup.preparePatroni(node, directory, serverProgram);
+    }
     if (restarted) {
       removeLockFile(directory);
     } else if (node.name().equals(FIRST_NODE)) {
@@ -97,14 +105,21 @@ final class PostgresqlSetup implements ServerSetup {
 
   @Override
   public void releaseResources(ServerDirectory directory) throws IOException {
-    SharedMemory.removeSegment(directory.resolveLocalPath(LOCK_FILE));
+    // Under Patroni, the segment ends with the node's IPC namespace.
+    if (!Files.exists(directory.resolveLocalPath(PatroniSetup.CONFIGURATION_FILE))) {
+      SharedMemory.removeSegment(directory.resolveLocalPath(LOCK_FILE));
+    }
   }
 
   @Override
   public void restoreServer(RestoreRequest request, ServerDirectory directory) throws IOException {
     try (SqlSessionPool pool =
         new SqlSessionPool(PostgresqlConnector.forAdministration(request.context()))) {
-      new StandbyRestore(request, directory, pool).restoreStandby();
+      if (PatroniTool.isSelected(request.node().plan().settings())) {
+        PatroniSetup.restoreNode(request, directory, pool);
+      } else {
+        new StandbyRestore(request, directory, pool).restoreStandby();
+      }
     }
   }
 
@@ -130,13 +145,16 @@ final class PostgresqlSetup implements ServerSetup {
             "--encoding=UTF8",
             "--no-locale"));
     ProbeTable table = ProbeTable.forAttempt(plan.attemptId());
+    boolean hasRounds = plan.settings().fault().count() > 1;
     runScript(
         directory,
         serverProgram,
         "postgres",
         SETUP_SCRIPT.formatted(plan.token(), PostgresqlDialect.formatCreateTable(table))
-            + (plan.settings().fault().count() > 1
-                ? ROUNDS_SCRIPT.formatted(table.name(), PostgresqlRowReader.IDENTITY_EXPRESSION)
+            + (hasRounds || PatroniTool.isSelected(plan.settings()) ? FILE_ACCESS_SCRIPT : "")
+            + (hasRounds
+                ? "CREATE INDEX ON %s (%s)\n"
+                    .formatted(table.name(), PostgresqlRowReader.IDENTITY_EXPRESSION)
                 : ""));
     runScript(
         directory, serverProgram, "template1", "ALTER DATABASE postgres RENAME TO lossmeter\n");

@@ -182,6 +182,13 @@ final class ServerParameters {
 
   /** Returns the configuration file of a node that has no term yet. */
   static String formatConfiguration(ProcessConfiguration node) {
+    return deriveParameters(node).entrySet().stream()
+        .map(entry -> entry.getKey() + " = '" + entry.getValue() + "'\n")
+        .collect(Collectors.joining());
+  }
+
+  /** Returns a mutable map of the parameters in {@link #formatConfiguration}. */
+  static Map<String, Object> deriveParameters(ProcessConfiguration node) {
     AttemptPlan plan = node.plan();
     TrialSettings settings = plan.settings();
     List<String> otherNodes =
@@ -215,8 +222,6 @@ final class ServerParameters {
     parameters.put(READ_ONLY, settings.failover().hasBuiltinManager() ? "on" : "off");
     parameters.put(TERM_RECORD, "");
     parameters.putAll(settings.database().settings());
-    return parameters.entrySet().stream()
-        .map(entry -> entry.getKey() + " = '" + entry.getValue() + "'\n")
-        .collect(Collectors.joining());
+    return parameters;
   }
 }

@@ -47,7 +47,11 @@ public class RedisAdapter implements DatabaseAdapter {
 
   @Override
   public List<FailoverTool> listFailoverTools() {
-    return List.of(FailoverTool.createBuiltin(), new SentinelTool(), FailoverTool.createExternal());
+    return List.of(
+        FailoverTool.createBuiltin(),
+        SentinelTool.SINGLE,
+        SentinelTool.QUORUM,
+        FailoverTool.createExternal());
   }
 
   @Override

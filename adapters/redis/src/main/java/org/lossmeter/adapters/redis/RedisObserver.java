@@ -7,6 +7,7 @@ import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapter.PermanentSetupException;
+import org.lossmeter.adapter.Position;
 import org.lossmeter.adapters.SettingConflict;
 import org.lossmeter.recording.ProbeCodec;
 import org.lossmeter.recording.observation.ServerObservation;
@@ -48,7 +49,22 @@ class RedisObserver implements ClusterObserver {
   @Override
   public NodeStatus getStatus(String node) throws IOException {
     ServerInfo info = connector.queryInfo(node);
-    return NodeStatus.ofRole(node, info.getText("run_id"), info.isPrimary());
+    String upstream =
+        "up".equals(info.fields().get("master_link_status"))
+            ? plan.findRouteTarget(
+                node, info.getText("master_host") + ":" + info.getText("master_port"))
+            : null;
+    Position position = new Position(0, Long.parseLong(info.getText("master_repl_offset")));
+    return new NodeStatus(
+        node,
+        info.getText("run_id"),
+        info.isPrimary(),
+        0,
+        upstream,
+        List.of(),
+        position,
+        position,
+        position);
   }
 
   @Override

@@ -2,18 +2,20 @@ package org.lossmeter.adapters.redis;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.lossmeter.adapter.ManagerClient;
 import org.lossmeter.common.Endpoint;
+import org.lossmeter.process.BlockingTasks;
 import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.Role;
 
-/**
- * Configures the Sentinel of {@code failover.manager: sentinel}, which decides alone (quorum 1).
- */
-record Sentinel(AttemptPlan plan, RedisConnector connector, RedisObserver observer)
-    implements ManagerClient {
+/** Configures and queries the started Sentinels, of which a majority decides. */
+record Sentinel(AttemptPlan plan, RedisConnector connector) implements ManagerClient {
+  /** The name of a single Sentinel. */
   static final String PROCESS_NAME = Role.FAILOVER_MANAGER.formatName(1);
 
   private static final String GROUP_NAME = "lossmeter";
@@ -22,72 +24,121 @@ record Sentinel(AttemptPlan plan, RedisConnector connector, RedisObserver observ
    * Each replica knows the primary by the address of its own link proxy. After this timeout,
    * Sentinel would replace that address with its own, and link faults would miss the replica.
    */
-  private static final Duration FAILOVER_TIMEOUT = Duration.ofDays(20);
+  private static final Duration PROXIED_FAILOVER_TIMEOUT = Duration.ofDays(20);
+
+  private static final long MIN_FAILOVER_TIMEOUT_MILLIS = 5_000;
 
   @Override
   public void startMonitoring() throws IOException {
     String primary = Role.DATABASE.formatName(1);
     // Sentinel's first INFO must list the replicas.
-    observer.confirmReplication(primary);
+    requireCount(
+        "online replicas", connector.queryInfo(primary).countOnlineReplicas(), countReplicas());
     Endpoint route = plan.resolveRoute(PROCESS_NAME, primary);
-    List<List<String>> commands =
-        List.of(
-            List.of(
-                "SENTINEL",
-                "MONITOR",
-                GROUP_NAME,
-                route.host(),
-                Integer.toString(route.port()),
-                "1"),
-            List.of(
-                "SENTINEL",
-                "SET",
-                GROUP_NAME,
-                "auth-pass",
-                plan.token(),
-                "down-after-milliseconds",
-                Long.toString(plan.settings().failover().detectionTimeout().toMillis()),
-                "failover-timeout",
-                Long.toString(FAILOVER_TIMEOUT.toMillis())));
-    connector.runQuery(
-        PROCESS_NAME,
-        RedisConnector.STATUS_TIMEOUT,
-        jedis ->
-            jedis.sentinelMasters().isEmpty()
-                ? RedisConnector.runPipeline(jedis, commands)
-                : List.of());
+    queryAll(
+        jedis -> {
+          List<List<String>> commands =
+              List.of(
+                  List.of(
+                      "SENTINEL",
+                      "MONITOR",
+                      GROUP_NAME,
+                      route.host(),
+                      Integer.toString(route.port()),
+                      Integer.toString(listSentinels().size() / 2 + 1)),
+                  List.of(
+                      "SENTINEL",
+                      "SET",
+                      GROUP_NAME,
+                      "auth-pass",
+                      plan.token(),
+                      "down-after-milliseconds",
+                      Long.toString(plan.settings().failover().detectionTimeout().toMillis()),
+                      "failover-timeout",
+                      Long.toString(computeFailoverTimeoutMillis())));
+          return jedis.sentinelMasters().isEmpty()
+              ? RedisConnector.runPipeline(jedis, commands)
+              : List.of();
+        });
   }
 
   @Override
   public void confirmMonitoring() throws IOException {
-    int expectedReplicaCount = plan.settings().database().nodes() - 1;
-    long replicaCount =
-        connector
-            .runQuery(
-                PROCESS_NAME,
-                RedisConnector.STATUS_TIMEOUT,
-                jedis -> jedis.sentinelReplicas(GROUP_NAME))
-            .stream()
-            .filter(replica -> "ok".equals(replica.get("master-link-status")))
-            .count();
-    if (replicaCount != expectedReplicaCount) {
-      throw new IOException(
-          "Sentinel sees "
-              + replicaCount
-              + " connected replicas; expected "
-              + expectedReplicaCount);
+    for (List<Map<String, String>> replicas :
+        queryAll(jedis -> jedis.sentinelReplicas(GROUP_NAME))) {
+      requireCount(
+          "connected replicas in a Sentinel's view",
+          replicas.stream()
+              .filter(
+                  replica ->
+                      "ok".equals(replica.get("master-link-status"))
+                          && "slave".equals(replica.get("flags")))
+              .count(),
+          countReplicas());
+    }
+    for (Map<String, String> view : queryViews()) {
+      requireCount(
+          "other Sentinels in a Sentinel's view",
+          Long.parseLong(view.getOrDefault("num-other-sentinels", "0")),
+          listSentinels().size() - 1);
     }
   }
 
+  /** A Sentinel that has not yet learned of a failover has an older configuration epoch. */
   @Override
   public boolean isElectionUnderWay() throws IOException {
-    String flags =
-        connector
-            .runQuery(
-                PROCESS_NAME,
+    List<Map<String, String>> views = queryViews();
+    return views.stream().map(view -> view.getOrDefault("config-epoch", "")).distinct().count() > 1
+        || views.stream()
+            .anyMatch(
+                view ->
+                    view.getOrDefault("flags", "").matches(".*([so]_down|failover_in_progress).*"));
+  }
+
+  /** The Sentinel promotes a replica at once, and demotes the old primary only later. */
+  @Override
+  public CompletableFuture<Void> requestSwitchover() {
+    return BlockingTasks.runAsync(
+        () ->
+            connector.runQuery(
+                listSentinels().get(0).name(),
                 RedisConnector.STATUS_TIMEOUT,
-                jedis -> jedis.sentinelMaster(GROUP_NAME))
-            .getOrDefault("flags", "");
-    return Stream.of("s_down", "o_down", "failover_in_progress").anyMatch(flags::contains);
+                jedis -> jedis.sentinelFailover(GROUP_NAME)));
+  }
+
+  /** Sentinels repeat a split vote after twice this timeout, so two repeats fit in the deadline. */
+  private long computeFailoverTimeoutMillis() {
+    return plan.settings().conditions().usesNamespaces()
+        ? Math.max(
+            MIN_FAILOVER_TIMEOUT_MILLIS, plan.settings().failover().deadline().toMillis() / 6)
+        : PROXIED_FAILOVER_TIMEOUT.toMillis();
+  }
+
+  private List<Map<String, String>> queryViews() throws IOException {
+    return queryAll(jedis -> jedis.sentinelMaster(GROUP_NAME));
+  }
+
+  private <T> List<T> queryAll(RedisConnector.Query<T> query) throws IOException {
+    List<T> replies = new ArrayList<>();
+    for (ProcessPlan sentinel : listSentinels()) {
+      replies.add(connector.runQuery(sentinel.name(), RedisConnector.STATUS_TIMEOUT, query));
+    }
+    return replies;
+  }
+
+  private List<ProcessPlan> listSentinels() {
+    return plan.getProcesses(Role.FAILOVER_MANAGER);
+  }
+
+  private int countReplicas() {
+    return plan.settings().database().nodes() - 1;
+  }
+
+  private static void requireCount(String description, long count, int expectedCount)
+      throws IOException {
+    if (count != expectedCount) {
+      throw new IOException(
+          "there are %s %s; expected %s".formatted(count, description, expectedCount));
+    }
   }
 }

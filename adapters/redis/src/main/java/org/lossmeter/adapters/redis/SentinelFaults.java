@@ -46,6 +46,9 @@ final class SentinelFaults {
       Duration duration = step.duration() == null ? detectionTimeout : step.duration();
       if (step.action() == Action.WAIT) {
         failureDuration = primaryFailed ? failureDuration.plus(duration) : Duration.ZERO;
+      } else if (step.action() == Action.SWITCHOVER) {
+        primaryFailed = true;
+        failureDuration = detectionTimeout;
       } else if (step.action() == Action.HEAL) {
         primaryFailed &= processEnded || failureDuration.compareTo(detectionTimeout) >= 0;
       } else if (duration.compareTo(detectionTimeout) >= 0) {

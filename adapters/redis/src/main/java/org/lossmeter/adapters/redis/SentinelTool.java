@@ -5,29 +5,50 @@ import java.time.Duration;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.FailoverTool;
 import org.lossmeter.adapter.ManagerClient;
+import org.lossmeter.adapters.server.ServerFaults;
+import org.lossmeter.settings.Role;
 import org.lossmeter.settings.TrialSettings;
 import org.lossmeter.settings.topology.ManagerType;
+import org.lossmeter.settings.topology.ProcessSpec;
 import org.lossmeter.settings.topology.Topology;
 
-/** {@code failover.manager: sentinel}: one Sentinel, which {@link RedisSetup} starts. */
-final class SentinelTool implements FailoverTool {
+/** The {@code failover.manager} called {@code name}: Sentinels that {@link RedisSetup} starts. */
+record SentinelTool(String name, int sentinelCount) implements FailoverTool {
+  static final SentinelTool SINGLE = new SentinelTool("sentinel", 1);
+
+  /** Sentinels tell each other the servers' addresses, so several cannot use link proxies. */
+  static final SentinelTool QUORUM = new SentinelTool("sentinel-quorum", 3);
+
   @Override
   public ManagerType getType() {
-    return new ManagerType("sentinel", Duration.ofSeconds(3), false);
+    return new ManagerType(name, Duration.ofSeconds(3), true);
   }
 
   @Override
   public void validate(TrialSettings settings) {
-    SentinelFaults.validateSteps(settings);
+    if (sentinelCount == 1) {
+      SentinelFaults.validateSteps(settings);
+    } else {
+      ServerFaults.requireNamespaces(settings);
+    }
   }
 
   @Override
   public Topology extendTopology(Topology servers, TrialSettings settings) {
-    return servers.addSingleManager();
+    if (sentinelCount == 1) {
+      return servers.addSingleManager();
+    }
+    Topology topology = servers.withPeerDiscovery();
+    for (int number = 1; number <= sentinelCount; number++) {
+      topology =
+          topology.addProcess(
+              ProcessSpec.of(Role.FAILOVER_MANAGER, number, Sentinel.PROCESS_NAME + "-" + number));
+    }
+    return topology;
   }
 
   @Override
   public ManagerClient createClient(AdapterContext context, EventLoopGroup group) {
-    return new Sentinel(context.plan(), new RedisConnector(context), new RedisObserver(context));
+    return new Sentinel(context.plan(), new RedisConnector(context));
   }
 }

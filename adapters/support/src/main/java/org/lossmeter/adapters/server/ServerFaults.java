@@ -64,6 +64,15 @@ public final class ServerFaults {
     }
   }
 
+  /** Throws a {@link UsageException} unless each node of the trial has a network namespace. */
+  public static void requireNamespaces(TrialSettings settings) {
+    if (!settings.conditions().usesNamespaces()) {
+      throw new UsageException(
+          "failover.manager: %s needs conditions.network: namespace, because its processes find their peers themselves"
+              .formatted(settings.failover().manager()));
+    }
+  }
+
   /** Throws a {@link UsageException} if a fault needs a disk image that cannot be mounted here. */
   public static void checkMachine(TrialSettings settings) {
     List<String> imageActions = listImageActions(settings);

@@ -18,6 +18,8 @@ public final class ServerPrograms {
   private static final List<String> SUPERVISION_PREFIX =
       List.of("setpriv", "--pdeathsig", "TERM", "timeout", "--verbose", "--kill-after=5s", "120s");
 
+  private static final String SYSTEM_PATH = "/usr/sbin:/sbin";
+
   private ServerPrograms() {}
 
   /**
@@ -27,11 +29,37 @@ public final class ServerPrograms {
    * @throws UsageException if there is none
    */
   public static Path findProgram(String type, LocalConfiguration configuration, String... names) {
+    return searchDirectories("database.type " + type, type, "", configuration, names);
+  }
+
+  /**
+   * Like {@link #findProgram}, for a program of a failover tool, whose {@code binary_directories}
+   * entry has the program's {@code name}. It also searches the system directories that an ordinary
+   * user's PATH lacks.
+   */
+  public static Path findTool(String name, LocalConfiguration configuration) {
+    return searchDirectories("failover.manager", name, ":" + SYSTEM_PATH, configuration, name);
+  }
+
+  /** Returns the local configuration of the machine that runs {@code node}. */
+  public static LocalConfiguration loadConfiguration(ProcessConfiguration node) {
+    String file = node.localConfigurationFile();
+    return LocalConfiguration.load(file == null ? null : Path.of(file));
+  }
+
+  private static Path searchDirectories(
+      String setting,
+      String type,
+      String pathSuffix,
+      LocalConfiguration configuration,
+      String... names) {
     String configuredDirectory = configuration.binaryDirectories().get(type);
     List<String> directories =
         configuredDirectory != null
             ? List.of(configuredDirectory)
-            : List.of(System.getenv().getOrDefault("PATH", "").split(File.pathSeparator, -1));
+            : List.of(
+                (System.getenv().getOrDefault("PATH", "") + pathSuffix)
+                    .split(File.pathSeparator, -1));
     return Stream.of(names)
         .flatMap(name -> directories.stream().map(directory -> Path.of(directory, name)))
         .filter(path -> path.isAbsolute() && Files.isRegularFile(path) && Files.isExecutable(path))
@@ -39,9 +67,9 @@ public final class ServerPrograms {
         .orElseThrow(
             () ->
                 new UsageException(
-                    "database.type %s needs the program %s, which is not in %s; set binary_directories.%s in the local configuration"
+                    "%s needs the program %s, which is not in %s; set binary_directories.%s in the local configuration"
                         .formatted(
-                            type,
+                            setting,
                             String.join(" or ", names),
                             Objects.requireNonNullElse(configuredDirectory, "PATH"),
                             type)));
@@ -49,11 +77,7 @@ public final class ServerPrograms {
 
   /** Like the other overload, for the database type and the machine of {@code node}. */
   public static Path findProgram(ProcessConfiguration node, String... names) {
-    String file = node.localConfigurationFile();
-    return findProgram(
-        node.plan().settings().database().type(),
-        LocalConfiguration.load(file == null ? null : Path.of(file)),
-        names);
+    return findProgram(node.plan().settings().database().type(), loadConfiguration(node), names);
   }
 
   /**
@@ -74,7 +98,7 @@ public final class ServerPrograms {
   /** PATH gains the directories of the mount tools. */
   private static ProcessBuilder createBuilder(List<String> command) {
     ProcessBuilder builder = new ProcessBuilder(command);
-    builder.environment().merge("PATH", "/usr/sbin:/sbin", (path, added) -> path + ":" + added);
+    builder.environment().merge("PATH", SYSTEM_PATH, (path, added) -> path + ":" + added);
     return builder;
   }
 }

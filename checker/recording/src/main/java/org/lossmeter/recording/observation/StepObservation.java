@@ -46,6 +46,10 @@ public record StepObservation(
     effects = List.copyOf(effects);
   }
 
+  public boolean hasProcess(String process) {
+    return targets.contains(process) || peers.contains(process);
+  }
+
   /** Returns the sum of the effects on {@code target} and its links. */
   public long countEffects(String target) {
     return effects.stream()

@@ -6,6 +6,7 @@ import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.observation.LoadInterval;
 import org.lossmeter.recording.observation.LoadObservation;
+import org.lossmeter.recording.observation.ProcessNames;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.result.Deficiency;
@@ -76,7 +77,7 @@ record LoadRules(RoundRules round, Reasons reasons) {
     }
     for (StepObservation step : round.rounds().observations.harnessSteps()) {
       if (Set.of("link-stall", "link-reset").contains(step.action())
-          && step.targets().stream().anyMatch(StepRules::isWorker)
+          && step.targets().stream().anyMatch(ProcessNames::isWorker)
           && step.peers().stream().anyMatch(round.rounds().history.listNodes()::contains)
           && step.startMillis() < end.millis()
           && (step.endMillis() == null || step.endMillis() > start.millis())) {

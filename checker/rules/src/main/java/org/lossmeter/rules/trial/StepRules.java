@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import org.lossmeter.recording.StepEvidence;
+import org.lossmeter.recording.observation.ProcessNames;
 import org.lossmeter.recording.observation.StepObservation;
 
 /**
@@ -12,10 +13,6 @@ import org.lossmeter.recording.observation.StepObservation;
  * @param endMillis the time after which no change is credited to {@code steps}
  */
 public record StepRules(RoleHistory history, List<StepObservation> steps, long endMillis) {
-  static boolean isWorker(String process) {
-    return process.startsWith("worker-");
-  }
-
   public List<StepEvidence> assessSteps() {
     return steps.stream()
         .filter(step -> step.status() != StepObservation.Status.SKIPPED)
@@ -54,10 +51,8 @@ public record StepRules(RoleHistory history, List<StepObservation> steps, long e
   private StepEvidence assessLinks(StepObservation step) {
     List<String> missed = new ArrayList<>();
     for (String target : step.targets()) {
-      List<String> requiredPeers =
-          step.peers().stream()
-              .filter(peer -> sendsTo(step, target, peer) || sendsTo(step, peer, target))
-              .toList();
+      List<String> requiredPeers = new ArrayList<>(step.peers());
+      requiredPeers.removeIf(peer -> !sendsTo(step, target, peer) && !sendsTo(step, peer, target));
       if (step.countTraffic(target) <= 0 && !requiredPeers.isEmpty()) {
         missed.add(target);
         continue;
@@ -71,11 +66,15 @@ public record StepRules(RoleHistory history, List<StepObservation> steps, long e
     return assessCount(step, step.targets().stream().mapToLong(step::countTraffic).sum(), missed);
   }
 
-  /** Workers and replicas talk to the primary, and a failover manager to every node. */
+  /** Replicas and workers or their routers talk to the primary, and a manager to every node. */
   private boolean sendsTo(StepObservation step, String process, String node) {
+    if (ProcessNames.isWorker(process) && step.hasProcess(ProcessNames.formatRouter(process))) {
+      return node.equals(ProcessNames.formatRouter(process));
+    }
+    boolean client = ProcessNames.isWorker(process) || ProcessNames.isRouter(process);
     return process.startsWith("failover-manager")
         ? history.listNodes().contains(node)
-        : isPrimary(step, node) && (isWorker(process) || history.listNodes().contains(process));
+        : isPrimary(step, node) && (client || history.listNodes().contains(process));
   }
 
   /** The target's state changed before the next step, or it was the primary and got a successor. */

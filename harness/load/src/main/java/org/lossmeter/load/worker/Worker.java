@@ -99,7 +99,7 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
         new ConnectionPool(
             writeClient,
             loop,
-            plan.settings().describeTopology().clientEndpoints(),
+            plan.settings().describeTopology().listEndpoints(configuration.name()),
             (clientIds.length + load.clientsPerConnection() - 1) / load.clientsPerConnection(),
             connectionIndex -> cancelsOnTimeout(load, workerNumber, connectionIndex),
             node -> new ClientConnection(node, recorder, acks, this::readClockMicros));

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.lossmeter.recording.observation.ProcessNames;
 import org.lossmeter.settings.Role;
 
 /**
@@ -68,6 +69,28 @@ public record Topology(
   /** Makes {@code conditions.network} default to {@code namespace}. */
   public Topology withPeerDiscovery() {
     return new Topology(processes, clientEndpoints, /* discoversPeers= */ true);
+  }
+
+  /**
+   * Adds the process {@code router-N} for each worker N, as that worker's only endpoint. A
+   * partition can then separate the routers as it separates the workers.
+   */
+  public Topology addRouters(int workerCount) {
+    int managerCount = listNames(Role.FAILOVER_MANAGER).size();
+    List<ProcessSpec> extended = new ArrayList<>(processes);
+    List<String> routers = new ArrayList<>();
+    for (int number = 1; number <= workerCount; number++) {
+      String router = ProcessNames.formatRouter(Role.WORKER.formatName(number));
+      routers.add(router);
+      extended.add(ProcessSpec.of(Role.FAILOVER_MANAGER, managerCount + number, router));
+    }
+    return new Topology(List.copyOf(extended), List.copyOf(routers), discoversPeers);
+  }
+
+  /** Returns the processes to which {@code worker} connects. */
+  public List<String> listEndpoints(String worker) {
+    String router = ProcessNames.formatRouter(worker);
+    return clientEndpoints.contains(router) ? List.of(router) : clientEndpoints;
   }
 
   /** Adds the process {@code failover-manager}, which connects to every database server. */

@@ -1,0 +1,81 @@
+package org.lossmeter.adapters.postgresql;
+
+import java.io.IOException;
+import java.sql.SQLTimeoutException;
+import java.util.List;
+import org.lossmeter.adapter.AdapterContext;
+import org.lossmeter.adapter.NodeStatus;
+import org.lossmeter.adapter.PermanentSetupException;
+import org.lossmeter.adapters.ReplicaCatchUp;
+import org.lossmeter.common.Polling;
+
+/**
+ * Observes the servers of a started Patroni cluster. Of the inherited operations that change a
+ * server, the harness uses only the apply stall. Thread-safe.
+ */
+final class PatroniObserver extends PostgresqlClusterAdmin {
+  PatroniObserver(AdapterContext context) {
+    super(context);
+  }
+
+  /** Patroni assigns the roles. It drops a parameter that it does not know, with only a warning. */
+  @Override
+  public void initializeCluster() throws IOException {
+    String droppedNames =
+        pool.runQuery(
+            nodes.get(0),
+            STATUS_TIMEOUT,
+            session ->
+                session.queryText(
+                    "SELECT string_agg(name, ', ') FROM pg_settings WHERE source = 'default' AND name = ANY (string_to_array(?, ','))",
+                    String.join(",", plan.settings().database().settings().keySet())));
+    if (!droppedNames.isEmpty()) {
+      throw new PermanentSetupException(
+          "this version of Patroni ignores database.settings " + droppedNames);
+    }
+  }
+
+  @Override
+  public NodeStatus getStatus(String node) throws IOException {
+    return pool.runQuery(
+        node,
+        STATUS_TIMEOUT,
+        session -> {
+          WalState state = WalState.queryState(session);
+          String sender =
+              session.queryText(
+                  "SELECT max(sender_host || ':' || sender_port) FROM pg_stat_wal_receiver");
+          return new NodeStatus(
+              node,
+              state.startTime(),
+              state.writable(),
+              0,
+              plan.findRouteTarget(node, sender),
+              List.of(),
+              state.received(),
+              state.synced(),
+              state.applied());
+        });
+  }
+
+  @Override
+  public void restoreReplication(String primary) throws IOException {
+    pool.runUpdate(
+        primary,
+        STATUS_TIMEOUT,
+        session -> {
+          String target = session.queryText("SELECT pg_current_wal_flush_lsn()");
+          Polling.awaitCondition(
+              "the standbys of " + primary + " to replay up to " + target,
+              ReplicaCatchUp.TIMEOUT,
+              SQLTimeoutException::new,
+              () ->
+                  session
+                          .queryRows(
+                              "SELECT DISTINCT application_name FROM pg_stat_replication WHERE state = 'streaming' AND replay_lsn >= ?::pg_lsn",
+                              target)
+                          .size()
+                      >= nodes.size() - 1);
+        });
+  }
+}

@@ -1,0 +1,175 @@
+package org.lossmeter.adapters.postgresql;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.lossmeter.adapter.RestoreRequest;
+import org.lossmeter.adapters.server.ServerDirectory;
+import org.lossmeter.adapters.server.ServerFaults;
+import org.lossmeter.adapters.server.ServerPrograms;
+import org.lossmeter.adapters.sql.SqlSessionPool;
+import org.lossmeter.common.Endpoint;
+import org.lossmeter.common.Json;
+import org.lossmeter.common.Polling;
+import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.LocalConfiguration;
+import org.lossmeter.settings.ProcessConfiguration;
+import org.lossmeter.settings.ProcessPlan;
+import org.lossmeter.settings.Role;
+
+/** Creates the files and command lines of Patroni, etcd and HAProxy. */
+final class PatroniSetup {
+  static final String CONFIGURATION_FILE = "patroni.yml";
+
+  /**
+   * etcd has no authentication, so its client and peer ports are not in the topology, and only the
+   * trial's namespaces reach them. Its main port serves metrics.
+   */
+  static final int ETCD_CLIENT_PORT = 2379;
+
+  private static final int ETCD_PEER_PORT = 2380;
+  private static final String ROUTER_FILE = "haproxy.cfg";
+  private static final int HEALTH_CHECKS_PER_TTL = 10;
+
+  /**
+   * Patroni detaches the server from itself. As the first process of a PID namespace it adopts the
+   * server again, so that signals reach the whole node and the server cannot outlive it.
+   */
+  private static final List<String> NAMESPACE_PREFIX =
+      List.of("unshare", "--map-current-user", "--pid", "--ipc", "--mount-proc", "--kill-child");
+
+  private PatroniSetup() {}
+
+  static List<String> preparePatroni(
+      ProcessConfiguration node, ServerDirectory directory, Path serverProgram) throws IOException {
+    // Outside a network namespace, every local user could connect as the superuser.
+    ServerFaults.requireNamespaces(node.plan().settings());
+    directory.writeFile(
+        CONFIGURATION_FILE,
+        Json.getMapper()
+            .writerWithDefaultPrettyPrinter()
+            .writeValueAsString(
+                PatroniConfiguration.createConfiguration(node, directory, serverProgram)));
+    return createPatroniCommand(ServerPrograms.loadConfiguration(node), CONFIGURATION_FILE);
+  }
+
+  static List<String> createPatroniCommand(LocalConfiguration machine, String argument) {
+    List<String> command = new ArrayList<>(NAMESPACE_PREFIX);
+    command.addAll(createCommand(machine, PatroniTool.PATRONI, argument));
+    return command;
+  }
+
+  /** Returns the command of an etcd member or a router. */
+  static List<String> prepareService(ProcessConfiguration process, ServerDirectory directory)
+      throws IOException {
+    AttemptPlan plan = process.plan();
+    ServerFaults.requireNamespaces(plan.settings());
+    String name = process.name();
+    LocalConfiguration machine = ServerPrograms.loadConfiguration(process);
+    if (!PatroniTool.ETCD_MEMBERS.contains(name)) {
+      directory.writeFile(ROUTER_FILE, formatRouterFile(plan, plan.getProcess(name)));
+      return createCommand(machine, PatroniTool.HAPROXY, "-db", "-f", ROUTER_FILE);
+    }
+    String clientUrl = formatUrl(plan, name, ETCD_CLIENT_PORT);
+    String peerUrl = formatUrl(plan, name, ETCD_PEER_PORT);
+    return createCommand(
+        machine,
+        PatroniTool.ETCD,
+        "--name=" + name,
+        "--data-dir=etcd",
+        "--listen-metrics-urls=http://" + plan.getProcess(name).address(),
+        "--listen-client-urls=" + clientUrl,
+        "--advertise-client-urls=" + clientUrl,
+        "--listen-peer-urls=" + peerUrl,
+        "--initial-advertise-peer-urls=" + peerUrl,
+        PatroniTool.ETCD_MEMBERS.stream()
+            .map(member -> member + "=" + formatUrl(plan, member, ETCD_PEER_PORT))
+            .collect(Collectors.joining(",", "--initial-cluster=", "")));
+  }
+
+  /**
+   * Patroni rewinds a node itself. One that does not replicate within {@code failover.deadline}
+   * loses its data, and Patroni then copies the leader's.
+   */
+  static void restoreNode(RestoreRequest request, ServerDirectory directory, SqlSessionPool pool)
+      throws IOException {
+    Polling.Condition<IOException> replicating =
+        () ->
+            !pool.runQuery(
+                    request.primary(),
+                    PostgresqlObserver.STATUS_TIMEOUT,
+                    session ->
+                        session.queryRows(
+                            "SELECT 1 FROM pg_stat_replication WHERE application_name = ? AND state IN ('catchup', 'streaming')",
+                            request.node().name()))
+                .isEmpty();
+    if (request.process().startProcess()
+        && Polling.waitUntil(request.node().plan().settings().failover().deadline(), replicating)) {
+      return;
+    }
+    // The data is deleted only while there is a primary to copy.
+    if (!pool.runQuery(request.primary(), PostgresqlObserver.STATUS_TIMEOUT, WalState::queryState)
+        .writable()) {
+      throw new IOException(request.primary() + " is no longer the primary");
+    }
+    request.stopForRebuild(new IOException("Patroni did not make it a standby"));
+    directory.deleteRecursively(PostgresqlSetup.DATA_DIRECTORY);
+    request.process().startOrThrow();
+  }
+
+  /** The tools get an empty environment, because variables would override their configuration. */
+  private static List<String> createCommand(
+      LocalConfiguration machine, String tool, String... arguments) {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                "env",
+                "-i",
+                "LANG=C.UTF-8",
+                "PATH=" + System.getenv().getOrDefault("PATH", "/usr/bin:/bin"),
+                ServerPrograms.findTool(tool, machine).toString()));
+    command.addAll(List.of(arguments));
+    return command;
+  }
+
+  private static String formatUrl(AttemptPlan plan, String member, int port) {
+    return "http://" + plan.getProcess(member).address().host() + ":" + port;
+  }
+
+  private static String formatRouterFile(AttemptPlan plan, ProcessPlan router) throws IOException {
+    long intervalMillis =
+        plan.settings().failover().detectionTimeout().toMillis() / HEALTH_CHECKS_PER_TTL;
+    StringBuilder text =
+        new StringBuilder(
+            """
+            listen primary
+              bind %s
+              mode tcp
+              timeout connect 4s
+              timeout client 30m
+              timeout server 30m
+              option httpchk OPTIONS /primary
+              default-server check inter %sms fall 3 rise 2 on-marked-down shutdown-sessions
+            """
+                .formatted(requireNumeric(router.address()), intervalMillis));
+    for (ProcessPlan node : plan.getProcesses(Role.DATABASE)) {
+      text.append(
+          "  server %s %s port %s\n"
+              .formatted(
+                  node.name(),
+                  requireNumeric(node.address()),
+                  node.resolvePort(PatroniTool.API_PORT).port()));
+    }
+    return text.toString();
+  }
+
+  /** The plan arrives over the network, and must not add a line to the router's file. */
+  private static Endpoint requireNumeric(Endpoint address) throws IOException {
+    if (!address.host().matches("[0-9.]+")) {
+      throw new IOException("the address " + address + " is not an IPv4 address");
+    }
+    return address;
+  }
+}
