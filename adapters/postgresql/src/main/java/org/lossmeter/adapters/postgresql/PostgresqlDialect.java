@@ -8,6 +8,7 @@ import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.sql.SqlDialect;
 import org.lossmeter.adapters.sql.SqlRow;
 import org.lossmeter.adapters.sql.SqlSession;
+import org.lossmeter.common.Endpoint;
 import org.lossmeter.settings.ReplicationMode;
 import org.lossmeter.settings.TrialSettings;
 import org.postgresql.PGConnection;
@@ -38,6 +39,12 @@ final class PostgresqlDialect implements SqlDialect {
   @Override
   public boolean isPrimary(SqlSession session) throws SQLException {
     return session.queryText("SHOW transaction_read_only").equals("off");
+  }
+
+  @Override
+  public Endpoint queryServerAddress(SqlSession session) throws SQLException {
+    return Endpoint.parse(
+        session.queryText("SELECT host(inet_server_addr()) || ':' || inet_server_port()"));
   }
 
   /**

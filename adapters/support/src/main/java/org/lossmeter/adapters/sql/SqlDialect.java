@@ -2,7 +2,9 @@ package org.lossmeter.adapters.sql;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.SQLFeatureNotSupportedException;
 import org.lossmeter.adapter.PermanentSetupException;
+import org.lossmeter.common.Endpoint;
 import org.lossmeter.settings.TrialSettings;
 
 /** What differs between SQL databases on the write path. Implementations are thread-safe. */
@@ -29,6 +31,12 @@ public interface SqlDialect {
    */
   void prepareLoadSession(SqlSession session, TrialSettings settings)
       throws SQLException, PermanentSetupException;
+
+  /** Returns the address at which the server accepted the session. Called behind a router only. */
+  default Endpoint queryServerAddress(SqlSession session) throws SQLException {
+    throw new SQLFeatureNotSupportedException(
+        "the adapter cannot identify a server behind a router");
+  }
 
   /** Returns a canceller that can affect no other session, even after a server restart. */
   Canceller createCanceller(SqlSession session, ConnectionSource sameNode) throws SQLException;

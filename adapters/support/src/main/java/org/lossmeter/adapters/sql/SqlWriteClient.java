@@ -4,17 +4,23 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
+import java.util.stream.Collectors;
 import org.lossmeter.adapter.WriteClient;
 import org.lossmeter.adapter.WriteConnection;
 import org.lossmeter.adapter.WriteListener;
+import org.lossmeter.common.Endpoint;
 import org.lossmeter.network.Dialer;
 import org.lossmeter.network.EventLoops;
+import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.ProcessPlan;
+import org.lossmeter.settings.Role;
 
 /** Opens load connections through a blocking JDBC driver, with one thread per connection. */
 public final class SqlWriteClient implements WriteClient {
@@ -62,10 +68,19 @@ public final class SqlWriteClient implements WriteClient {
     openConnections.add(connection);
     startThread(
         () -> {
-          connection.runSession(node, dialer.getPlan().settings(), connected);
+          connection.runSession(
+              node, indexRoutedNodes(node), dialer.getPlan().settings(), connected);
           openConnections.remove(connection);
         });
     return connected;
+  }
+
+  private Map<Endpoint, String> indexRoutedNodes(String endpoint) {
+    AttemptPlan plan = dialer.getPlan();
+    return plan.getProcess(endpoint).role() == Role.DATABASE
+        ? Map.of()
+        : plan.getProcesses(Role.DATABASE).stream()
+            .collect(Collectors.toMap(ProcessPlan::address, ProcessPlan::name));
   }
 
   private void startThread(Runnable task) {

@@ -4,6 +4,8 @@ import io.netty.channel.EventLoop;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
@@ -12,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapter.WriteConnection;
 import org.lossmeter.adapter.WriteListener;
+import org.lossmeter.common.Endpoint;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.settings.TrialSettings;
 import org.slf4j.Logger;
@@ -43,6 +46,7 @@ final class SqlWriteConnection implements WriteConnection {
   private boolean ending;
 
   private volatile SqlDialect.@Nullable Canceller canceller;
+  private volatile @Nullable String answeringNode;
 
   SqlWriteConnection(
       SqlDialect dialect,
@@ -75,6 +79,11 @@ final class SqlWriteConnection implements WriteConnection {
   @Override
   public synchronized void flush() {
     notifyAll();
+  }
+
+  @Override
+  public Optional<String> findAnsweringNode() {
+    return Optional.ofNullable(answeringNode);
   }
 
   @Override
@@ -123,9 +132,15 @@ final class SqlWriteConnection implements WriteConnection {
   /**
    * Connects, completes {@code connected} on the event loop, and sends rows until closed. It needs
    * a thread of its own.
+   *
+   * @param routedNodes the servers behind {@code node} by their addresses; empty unless it is a
+   *     router
    */
   void runSession(
-      String node, TrialSettings settings, CompletableFuture<WriteConnection> connected) {
+      String node,
+      Map<Endpoint, String> routedNodes,
+      TrialSettings settings,
+      CompletableFuture<WriteConnection> connected) {
     ProvidedSocketFactory.setThreadProvider(loadConnection);
     try (Connection connection = connectionSource.openConnection();
         Statement statement = connection.createStatement()) {
@@ -137,6 +152,14 @@ final class SqlWriteConnection implements WriteConnection {
       SqlSession session = new SqlSession(connection);
       if (!dialect.isPrimary(session)) {
         throw new SQLException(node + " is not a primary");
+      }
+      if (!routedNodes.isEmpty()) {
+        Endpoint address = dialect.queryServerAddress(session);
+        answeringNode = routedNodes.get(address);
+        if (answeringNode == null) {
+          throw new PermanentSetupException(
+              node + " leads to " + address + "; expected one of " + routedNodes.keySet());
+        }
       }
       dialect.prepareLoadSession(session, settings);
       canceller = dialect.createCanceller(session, connectionSource);

@@ -152,7 +152,7 @@ class SqlWriteConnectionTest {
             group.next(),
             listener);
     CompletableFuture<WriteConnection> connected = new CompletableFuture<>();
-    new Thread(() -> connection.runSession(NODE, SETTINGS, connected)).start();
+    new Thread(() -> connection.runSession(NODE, Map.of(), SETTINGS, connected)).start();
     connected.get();
     server = serverSocket.accept();
     sendRow();
