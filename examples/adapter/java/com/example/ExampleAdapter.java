@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
 import org.lossmeter.adapter.AdapterContext;
+import org.lossmeter.adapter.Adapters;
 import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapter.DatabaseAdapter;
 import org.lossmeter.adapter.FailoverTool;
@@ -31,9 +32,7 @@ import org.lossmeter.settings.ReplicationSettings;
 import org.lossmeter.settings.Role;
 import org.lossmeter.settings.TrialSettings;
 
-/**
- * {@code database.type: example-redis}: a minimal adapter for Redis under {@link SentinelQuorum}.
- */
+/** {@code database.type: example-redis}: a minimal adapter for Redis under lossmeter's Sentinel. */
 public final class ExampleAdapter implements DatabaseAdapter {
   static final String LOAD_USER = "load";
   private static final String PROGRAM = "redis-server";
@@ -48,7 +47,9 @@ public final class ExampleAdapter implements DatabaseAdapter {
 
   @Override
   public List<FailoverTool> listFailoverTools() {
-    return List.of(new SentinelQuorum());
+    return Adapters.find("redis").listFailoverTools().stream()
+        .filter(tool -> tool.getType().name().equals("sentinel"))
+        .toList();
   }
 
   @Override
@@ -109,7 +110,7 @@ public final class ExampleAdapter implements DatabaseAdapter {
     return new ExampleCluster(context);
   }
 
-  static void refuseIf(boolean requested, String feature) {
+  private static void refuseIf(boolean requested, String feature) {
     if (requested) {
       throw new UsageException("database.type example-redis does not support " + feature);
     }
@@ -136,15 +137,17 @@ public final class ExampleAdapter implements DatabaseAdapter {
   private static String formatServerLines(AttemptPlan plan, ProcessPlan process) {
     // The route, unlike the address, obeys link faults.
     Endpoint upstream = plan.resolveRoute(process.name(), Role.DATABASE.formatName(1));
+    Endpoint announced = plan.resolveRoute(Role.FAILOVER_MANAGER.formatName(1), process.name());
     return """
         masterauth %1$s
         user %2$s on >%1$s ~* +@all
         replica-announce-ip %3$s
+        replica-announce-port %4$d
         appendonly yes
         appendfsync always
         repl-diskless-sync no
         """
-            .formatted(plan.token(), LOAD_USER, process.address().host())
+            .formatted(plan.token(), LOAD_USER, announced.host(), announced.port())
         + (process.number() == 1
             ? ""
             : "replicaof " + upstream.host() + " " + upstream.port() + "\n");

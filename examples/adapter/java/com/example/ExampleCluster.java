@@ -99,7 +99,7 @@ record ExampleCluster(AdapterContext context) implements ClusterObserver, RowRea
     // No connection outlives its call.
   }
 
-  <T> T runQuery(String process, Function<Jedis, T> query) throws IOException {
+  private <T> T runQuery(String process, Function<Jedis, T> query) throws IOException {
     Endpoint endpoint = context.resolveEndpoint(process);
     try (Jedis jedis =
         new Jedis(
