@@ -2,6 +2,6 @@
 - one_of:
     - {<<: *after-lag, steps: [*lag, {<<: [*on-ack, &fault {name: fault, action: switchover}]}]}
     - {<<: *after-outage, steps: [*outage, *fault]}
-    - {name: slow-election, weight: 2, steps: [*slow-election, *fault]}
+    - {name: slow-election, weight: 2, requires: builtin-manager, steps: [*slow-election, *fault]}
 - {action: heal, trigger: promotion}
 - *rejoin-fault

@@ -34,12 +34,25 @@ final class PacketFilter implements LinkControl {
       }
       """;
 
+  private static final String COUNT_RULE =
+      "add rule ip faults counts ip saddr %1$s ip daddr %2$s counter name %3$s\n";
+  private static final String DROP_RULE =
+      "add rule ip faults drops ip saddr %1$s ip daddr %2$s drop\n";
+
+  /** Each end of a connection gets a reset in reply to its next packet. */
+  private static final String RESET_RULES =
+      """
+      add rule ip faults drops ip saddr %1$s ip daddr %2$s reject with tcp reset
+      add rule ip faults drops ip saddr %2$s ip daddr %1$s reject with tcp reset
+      """;
+
   /** The local and the remote address in a line of ss(8), also if they are mapped to IPv6. */
   private static final Pattern CONNECTION =
       Pattern.compile("([\\d.]+)]?:(\\d+) +(?:\\[::ffff:)?([\\d.]+)]?:(\\d+)");
 
   /** One direction between two processes under one rule ID. */
-  private record Cut(String ruleId, String sender, String receiver, String counterName) {}
+  private record Cut(
+      String ruleId, String sender, String receiver, String counterName, boolean resets) {}
 
   private final RoutedNetwork network;
   private final Map<String, String> hostsByProcess;
@@ -84,11 +97,12 @@ final class PacketFilter implements LinkControl {
       for (String sender : rule.senders()) {
         for (String receiver : rule.receivers()) {
           if (hostsByProcess.containsKey(sender) && hostsByProcess.containsKey(receiver)) {
-            if (rule.kind() != LinkRule.Kind.STALL) {
+            boolean resets = rule.kind() == LinkRule.Kind.RESET;
+            if (rule.kind() != LinkRule.Kind.STALL && !resets) {
               throw new IllegalArgumentException(
                   "network namespaces cannot apply a rule of kind " + rule.kind());
             }
-            cuts.add(new Cut(rule.id(), sender, receiver, "cut" + counterCount++));
+            cuts.add(new Cut(rule.id(), sender, receiver, "cut" + counterCount++, resets));
           }
         }
       }
@@ -185,10 +199,7 @@ final class PacketFilter implements LinkControl {
     return cuts.stream()
         .map(
             cut ->
-                """
-            add rule ip faults counts ip saddr %1$s ip daddr %2$s counter name %3$s
-            add rule ip faults drops ip saddr %1$s ip daddr %2$s drop
-            """
+                (COUNT_RULE + (cut.resets ? RESET_RULES : DROP_RULE))
                     .formatted(
                         hostsByProcess.get(cut.sender),
                         hostsByProcess.get(cut.receiver),

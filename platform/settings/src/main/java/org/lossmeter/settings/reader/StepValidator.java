@@ -56,9 +56,9 @@ final class StepValidator {
       return;
     }
     if (settings.conditions().usesNamespaces()) {
-      if (action != Action.LINK_STALL) {
+      if (action != Action.LINK_STALL && action != Action.LINK_RESET) {
         throw sourced.createError(
-            "with conditions.network: namespace, the only link fault between servers is link-stall");
+            "with conditions.network: namespace, the only link faults between servers are link-stall and link-reset");
       }
     } else if (settings.describeTopology().discoversPeers()) {
       throw sourced.createError(
