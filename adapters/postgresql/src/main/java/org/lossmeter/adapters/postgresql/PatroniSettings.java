@@ -65,10 +65,21 @@ record PatroniSettings(Map<String, String> values) {
     return new PatroniSettings(values);
   }
 
+  /** Returns whether Patroni is configured to make exactly {@code count} standbys synchronous. */
+  boolean awaitsStandbys(int count) {
+    return isEnabled("synchronous_mode")
+        && Integer.toString(count).equals(values.get(PREFIX + "synchronous_node_count"));
+  }
+
+  private boolean isEnabled(String name) {
+    return Set.of("true", "on", "yes", "1", "quorum")
+        .contains(values.getOrDefault(PREFIX + name, "").toLowerCase(Locale.ROOT));
+  }
+
   /** Outside strict mode, Patroni lets a primary without standbys acknowledge alone. */
   @Nullable SettingConflict findConflict(ReplicationSettings settings) {
     String value = values.getOrDefault(PREFIX + STRICT_MODE, ClusterObserver.UNKNOWN_VALUE);
-    boolean strict = Set.of("true", "on", "yes", "1").contains(value.toLowerCase(Locale.ROOT));
+    boolean strict = isEnabled(STRICT_MODE);
     if (settings.mode() == ReplicationMode.ASYNC
         || value.equals(ClusterObserver.UNKNOWN_VALUE)
         || strict == (settings.fallbackTimeout() == null)) {

@@ -74,8 +74,13 @@ record ServerConfiguration(
   /** Applies to standbys too, because a promoted standby keeps its parameters. */
   @Nullable SettingConflict findConflict(TrialSettings settings, boolean primary) {
     int expectedCount = ServerParameters.countAwaitedStandbys(settings);
-    // Patroni sets synchronous_standby_names only when it promotes a standby.
-    if (awaitedCount != expectedCount && (primary || patroni == null)) {
+    // Patroni sets synchronous_standby_names only on a primary, and a loop after a standby has
+    // joined.
+    boolean pending =
+        patroni != null
+            && (!primary
+                || (awaitedCount < expectedCount && patroni.awaitsStandbys(expectedCount)));
+    if (awaitedCount != expectedCount && !pending) {
       return createConflict(
           ServerParameters.STANDBY_NAMES,
           "replication.mode cannot be %s, which waits for %s of the standbys"

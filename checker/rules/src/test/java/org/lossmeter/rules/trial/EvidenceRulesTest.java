@@ -152,6 +152,18 @@ class EvidenceRulesTest {
   }
 
   @Test
+  void routerReplacesOnlyItsOwnWorkerAsAPeerOfThePrimary() {
+    StepEffect held = new StepEffect(OLD, "router-1", 500);
+    steps.set(0, createStep("fault", "link-stall", 6_000, List.of("worker-1", "router-1"), held));
+    assertThat(findReasons()).isEmpty();
+
+    for (String missed : List.of("worker-2", "router-2")) {
+      steps.set(0, createStep("fault", "link-stall", 6_000, List.of("router-1", missed), held));
+      assertThat(findReasons().get(Reason.FAULT_MISSED)).contains("database-1 and " + missed);
+    }
+  }
+
+  @Test
   void hookNeedsAnObservedChangeThatNoLaterStepCaused() {
     steps.add(0, createStep("hook", "external", 5_990, List.of()));
     assertThat(findReasons()).containsOnlyKeys(Reason.FAULT_MISSED);

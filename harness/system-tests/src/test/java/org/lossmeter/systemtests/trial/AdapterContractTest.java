@@ -40,8 +40,11 @@ class AdapterContractTest {
   }
 
   static void assumeInstalled(String type) {
-    TrialSettings settings =
-        SettingsLoader.load(null, List.of("database.type=" + type, "fault.type=kill-9"), 2);
+    assumeRunnable(List.of("database.type=" + type, "fault.type=kill-9"));
+  }
+
+  static void assumeRunnable(List<String> overrides) {
+    TrialSettings settings = SettingsLoader.load(null, overrides, 2);
     assumeThatCode(() -> Adapters.checkMachine(settings, LocalConfiguration.load(null)))
         .doesNotThrowAnyException();
   }

@@ -1,0 +1,80 @@
+package org.lossmeter.systemtests.trial;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.adapter.Adapters;
+import org.lossmeter.common.UsageException;
+import org.lossmeter.settings.SettingsLoader;
+import org.lossmeter.settings.reader.FaultReader;
+
+/** Trials under the failover tools whose processes find their peers themselves. */
+class StackTest {
+  private static final String PATRONI = "database.type=postgresql failover.manager=patroni ";
+  private static final String SENTINELS = "database.type=redis failover.manager=sentinel-quorum ";
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        PATRONI
+            + "failover.detection_timeout=6s load.rate=200 fault.type=split-brain fault.duration=1s",
+        SENTINELS + "fault.type=switchover"
+      })
+  void lostWritesAreCreditedToTheFormerPrimary(String settings, @TempDir Path directory)
+      throws IOException {
+    String[] overrides = (settings + " replication.mode=async").split(" ");
+    AdapterContractTest.assumeRunnable(List.of(overrides));
+    try (RunningTrial trial = new RunningTrial(directory, overrides)) {
+      long lostCount = trial.awaitResult(3).at("/counts/lost").asLong();
+
+      assertThat(trial.process.readStdout())
+          .contains(
+              String.format(
+                  Locale.ROOT, "database-1 acknowledged %,d of the lost writes", lostCount))
+          .doesNotContain("fault_missed", "no_failover", "not_settled");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    PATRONI + "fault.count=1",
+    PATRONI + "fault.count=20",
+    SENTINELS + "fault.count=1",
+    SENTINELS + "fault.count=20"
+  })
+  void onlyPresetsThatDelayALinkOrWipeADiskMayBeRefused(String settings) {
+    assertThat(Stream.concat(FaultReader.PRESETS.stream(), FaultReader.EXTENDED_PRESETS.stream()))
+        .filteredOn(
+            preset ->
+                catchThrowable(() -> validateSettings(settings + " fault.type=" + preset)) != null)
+        .contains("replica-lag", "apply-lag")
+        .isSubsetOf("replica-lag", "apply-lag", "empty-disk-restart", "damaged-log-tail");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    PATRONI + "conditions.network=proxy, needs conditions.network: namespace",
+    SENTINELS + "conditions.network=proxy, needs conditions.network: namespace",
+    PATRONI + "failover.detection_timeout=20500ms, whole seconds",
+    PATRONI + "replication.fallback_timeout=10s, at least its ttl"
+  })
+  void refusesWhatTheToolCannotApply(String settings, String expectedMessage) {
+    assertThatThrownBy(() -> validateSettings(settings))
+        .isInstanceOf(UsageException.class)
+        .hasMessageContaining(expectedMessage);
+  }
+
+  private static void validateSettings(String settings) {
+    Adapters.validateSettings(SettingsLoader.load(null, List.of(settings.split(" ")), 2));
+  }
+}
