@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.network.LinkControl;
+import org.lossmeter.process.BlockingTasks;
 import org.lossmeter.process.RoleProcessHandle;
 import org.lossmeter.settings.Signal;
 import org.slf4j.LoggerFactory;
@@ -22,6 +23,7 @@ import org.slf4j.LoggerFactory;
 public final class Incarnation {
 
   private static final long EXIT_TIMEOUT_SECONDS = 30;
+  private static final Duration LATE_CHILD_DELAY = Duration.ofMillis(500);
 
   private final ProcessTree tree;
   private final Process process;
@@ -56,9 +58,25 @@ public final class Incarnation {
       case STOP -> targets.forEach(Incarnation::planStop);
       case CONT -> targets.forEach(target -> target.activeStopCount.set(0));
     }
-    OsProcesses.sendSignal(
-        signal, targets.stream().flatMap(target -> target.tree.listHandles().stream()).toList());
+    List<ProcessHandle> handles = listHandles(targets);
+    OsProcesses.sendSignal(signal, handles);
+    if (signal == Signal.TERM) {
+      // A server can replace a child that exits before it, and then wait for the new one forever.
+      BlockingTasks.scheduleTask(
+          "terminating late children",
+          LATE_CHILD_DELAY,
+          () ->
+              OsProcesses.sendSignal(
+                  signal,
+                  listHandles(targets).stream()
+                      .filter(handle -> !handles.contains(handle))
+                      .toList()));
+    }
     targets.forEach(target -> target.stopPlanned = target.activeStopCount.get() > 0);
+  }
+
+  private static List<ProcessHandle> listHandles(List<Incarnation> targets) {
+    return targets.stream().flatMap(target -> target.tree.listHandles().stream()).toList();
   }
 
   /** Ends one SIGSTOP of each target, and continues those that no overlapping step has stopped. */
