@@ -27,7 +27,7 @@
 @endif
 <section class="cards" id="answers">
 @for(ProfileView profile : page.listTestedProfiles())
-  @template.profileCard(profile, page.findWorstUrl(profile))
+  @template.profileCard(page, profile)
 @else
   <div class="card inconclusive"><h3>Not from this campaign: no profile is under test.</h3></div>
 @endfor
@@ -35,7 +35,8 @@
 <section id="comparison">
   <h2>Profiles compared</h2>
   @template.table(table = CampaignTables.tabulateProfiles(page.profiles()), stackable = true)
-  <p class="note">A round is one injection of a fault. ${ProfileTables.TIMING_NOTE} Profiles that ran different faults
+  <p class="note">A round is one injection of a fault and its failover or recovery; a trial is one run of one or more rounds.
+    ${ProfileTables.TIMING_NOTE} Profiles that ran different faults
     are comparable only <a href="#timings">by fault</a>.</p>
 </section>
 <nav>
@@ -69,7 +70,7 @@
   @template.list("Since the previous campaign", page.report().changes())
   <div class="cards">
   @for(ProfileView profile : page.listOtherProfiles())
-    @template.profileCard(profile, page.findWorstUrl(profile))
+    @template.profileCard(page, profile)
   @endfor
   </div>
 </section>
@@ -79,12 +80,12 @@
 </section>
 <section id="rows">
   <h2>Counts</h2>
+  <div class="note">@template.list("Columns", ProfileTables.COLUMN_NOTES)</div>
   @template.profileTables(page.profiles(), ProfileTables::tabulateCounts)
 </section>
 <section id="evidence">
   <h2>Strength of the evidence</h2>
   @template.profileTables(page.profiles(), ProfileTables::tabulateEvidence)
-  <div class="note">@template.list("Columns", ProfileTables.COLUMN_NOTES)</div>
 </section>
 <section id="unusable">
   <h2>Invalid and inconclusive attempts</h2>

@@ -2,8 +2,9 @@
 @import org.lossmeter.report.html.CampaignPage
 @import org.lossmeter.report.view.Phrases
 @import org.lossmeter.report.view.ProfileView
+@param CampaignPage page
 @param ProfileView profile
-@param String worstUrl
+!{String worstUrl = page.findWorstUrl(profile);}
 <div class="card ${CampaignPage.getStyle(profile)}">
   <h3>${profile.getName()}: <span class="answer">${profile.formatAnswer()}</span></h3>
   <p>${profile.explainAnswer()}</p>
@@ -15,6 +16,7 @@
   @if(profile.getProfile().totals().uncountedFaults() > 0)
     <p>${Numbers.formatCount(profile.getProfile().totals().uncountedFaults(), "injected fault")} went uncounted.</p>
   @endif
+  <p>${page.describeCaveat(profile)}</p>
   <p>${profile.computeTimings().describeTimings()}</p>
   <p class="note">Tested: ${profile.describeTested()}; build ${profile.getProfile().buildVersion()}.</p>
   @if(!profile.listServerSettings().isEmpty())

@@ -41,7 +41,7 @@ class CampaignPoolTest {
     assertThat(report.changes()).containsExactly("No change in build, settings or losses.");
     assertThat(ReportFormat.HTML.renderReport(report))
         .contains(
-            "57 more clean rounds, or 57 more nights",
+            "57 more clean failovers, or 57 more nights",
             "href=\"../night%202/trials/attempt-1/report.html\"")
         .doesNotContain("recording_damaged");
   }

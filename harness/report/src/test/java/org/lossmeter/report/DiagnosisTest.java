@@ -128,6 +128,19 @@ class DiagnosisTest {
   }
 
   @Test
+  void addsCancelRemedyToFixThatMakesCommitsWait() {
+    failOver(10_000, "first");
+    events.add(
+        LossCause.of(LossMechanism.CANCELLED_COMMIT, "", "", "", "load.on_timeout=close")
+            .toEvent(OLD));
+
+    assertThat(diagnoseTrial("replication.mode=async").explanations().get(0).causes())
+        .hasSize(1)
+        .flatExtracting(LossCause::overrides)
+        .contains("replication.mode=semi-sync", "load.on_timeout=close");
+  }
+
+  @Test
   void statesHowFarPromotedReplicaLaggedInItsOwnTerm() {
     failOver(10_000, "first");
     events.add(

@@ -137,7 +137,8 @@ class HtmlReportTest {
         .containsSubsequence(
             "async replication",
             "in 3 rounds",
-            "Profile safe has the fix, and lost 0 under kill-9. Median latency goes from 11",
+            "Profile safe has that setting, and lost 0 in 3 rounds of kill-9.",
+            "Median latency goes from 11",
             "to 19",
             "--set replication.mode=semi-sync",
             "--set fault.replay_round=");

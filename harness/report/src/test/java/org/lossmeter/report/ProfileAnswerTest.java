@@ -111,7 +111,7 @@ class ProfileAnswerTest {
     ProfileAnswer answer = campaign.build().profiles().get(0);
 
     assertThat(answer.nightsNeeded()).isEqualTo(149);
-    assertThat(answer.explanation()).contains("593 more clean rounds, or 149 more nights");
+    assertThat(answer.explanation()).contains("593 more clean failovers, or 149 more nights");
     assertThat(answer.serverVersions()).containsExactly("1.0");
   }
 

@@ -88,6 +88,12 @@ class RecordedTrialTest {
             .isZero();
       }
     }
+    assertThat(result.remove("diagnosis").findValuesAsText("mechanism"))
+        .containsExactly("async_replication");
+    // The wording of a cause depends on the build.
+    JsonNode archived = Json.getMapper().readTree(FIXTURE.resolve("result.json").toFile());
+    assertThat(result.replace("causes", archived.get("causes")).toString())
+        .contains("Replication is async");
     assertThat(FIXTURE.resolve("result.json")).hasBinaryContent(Json.toIndentedBytes(result));
   }
 

@@ -16,6 +16,16 @@ import org.lossmeter.report.view.Phrases;
  * had.
  */
 record UnreplicatedAcks(RoundFacts round, String node, RoleObservation successor) {
+  static final LossCause ASYNC =
+      LossCause.of(
+          LossMechanism.ASYNC_REPLICATION,
+          "Replication is async.",
+          "The primary acknowledged writes without waiting for a replica, and a stale replica was promoted.",
+          "Make each commit wait until a replica has synced it, with no fallback to async.",
+          "replication.mode=semi-sync",
+          "replication.fallback_timeout=never",
+          "replication.ack_point=fsync");
+
   /** Covers a step's injection, and replies that were already under way. */
   private static final long IN_FLIGHT_MILLIS = 300;
 
@@ -28,6 +38,7 @@ record UnreplicatedAcks(RoundFacts round, String node, RoleObservation successor
         .or(this::findForcedShutdown)
         .or(this::findNoReplicaWait)
         .or(this::findFallback)
+        .map(this::addCancelRemedy)
         .map(cause -> cause.addObservation(describeIsolation()));
   }
 
@@ -89,15 +100,7 @@ record UnreplicatedAcks(RoundFacts round, String node, RoleObservation successor
     if (specific.isPresent() || !round.readSetting("replication.mode").equals("async")) {
       return specific;
     }
-    return Optional.of(
-        LossCause.of(
-            LossMechanism.ASYNC_REPLICATION,
-            "Replication is async.",
-            "The primary acknowledged writes without waiting for a replica, and a stale replica was promoted.",
-            "Make each commit wait until a replica has synced it, with no fallback to async.",
-            "replication.mode=semi-sync",
-            "replication.fallback_timeout=never",
-            "replication.ack_point=fsync"));
+    return Optional.of(ASYNC);
   }
 
   private Optional<LossCause> findForcedShutdown() {
@@ -154,6 +157,28 @@ record UnreplicatedAcks(RoundFacts round, String node, RoleObservation successor
                         "Never let the wait for a replica time out. Writes then stop while no replica is reachable.",
                         "replication.fallback_timeout=never")
                     .addObservation(round.quoteLog(LossMechanism.FALLBACK, node)));
+  }
+
+  /**
+   * Once commits wait for a replica, clients time out and cancel them, which can lose writes too.
+   */
+  private LossCause addCancelRemedy(LossCause cause) {
+    return round
+        .findAdapterCause(LossMechanism.CANCELLED_COMMIT, node)
+        .filter(
+            cancel ->
+                !cause.overrides().isEmpty()
+                    && !round.readSetting("load.on_timeout").equals("close"))
+        .map(
+            cancel ->
+                new LossCause(
+                    cause.mechanism(),
+                    cause.observed(),
+                    cause.inferred(),
+                    cause.remedy() + " " + cancel.remedy(),
+                    Stream.concat(cause.overrides().stream(), cancel.overrides().stream())
+                        .toList()))
+        .orElse(cause);
   }
 
   private boolean isFollowedByAck(Event event) {

@@ -7,10 +7,13 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.report.CampaignInfo;
 import org.lossmeter.report.CampaignReport;
+import org.lossmeter.report.view.ControlProof;
 import org.lossmeter.report.view.Phrases;
 import org.lossmeter.report.view.ProfileView;
 import org.lossmeter.result.Answer;
+import org.lossmeter.result.CampaignRow;
 import org.lossmeter.result.CampaignTotals;
+import org.lossmeter.result.Diagnosis;
 import org.lossmeter.result.Expectation;
 import org.lossmeter.result.Verdict;
 import org.lossmeter.rules.campaign.AttemptRules;
@@ -118,5 +121,30 @@ public record CampaignPage(
 
   static String getLossStyle(Expectation expectation) {
     return expectation == Expectation.ZERO_LOSS ? Verdict.LOSS.getLabel() : "expected";
+  }
+
+  /** Names the causes of a profile's losses or, without any, its faults that no control proved. */
+  public String describeCaveat(ProfileView view) {
+    List<String> causes =
+        view.getProfile().listAttempts().stream()
+            .flatMap(attempt -> attempt.diagnosis().explanations().stream())
+            .sorted(Diagnosis.Explanation.LARGEST_FIRST)
+            .map(Diagnosis.Explanation::formatTitle)
+            .distinct()
+            .toList();
+    if (!causes.isEmpty()) {
+      return "Cause: " + String.join("; ", causes) + ".";
+    }
+    List<String> unproven =
+        view.getProfile().rows().stream()
+            .map(CampaignRow::fault)
+            .distinct()
+            .filter(fault -> report.result().controlProofs().get(fault) != ControlProof.PROVEN)
+            .toList();
+    return unproven.isEmpty()
+        ? ""
+        : "No control has shown that these faults can lose writes: "
+            + String.join(", ", unproven)
+            + ".";
   }
 }

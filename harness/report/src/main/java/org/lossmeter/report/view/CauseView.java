@@ -44,7 +44,7 @@ public record CauseView(
     paragraphs.putAll(listParagraphs(explanation));
     if (!overrides.isEmpty()) {
       paragraphs.merge(
-          "Fix", " In lossmeter: " + String.join(", ", overrides) + ".", String::concat);
+          "Fix", " In lossmeter, set " + String.join(", ", overrides) + ".", String::concat);
     }
     int round = explanation.rounds().get(0);
     return new CauseView(

@@ -63,31 +63,44 @@ record FixCost(ProfileView losing, List<String> overrides, List<String> faults) 
   private String compareProfiles(ProfileView fixed) {
     List<String> shared = listSharedFaults(fixed);
     List<AttemptSummary> attempts = listAttempts(fixed, shared);
-    Timings before = Timings.ofAttempts(listAttempts(losing, shared));
-    Timings after = Timings.ofAttempts(attempts);
     List<String> others = listOtherDifferences(fixed);
-    return "Profile %s has the fix, and lost %s under %s. Median latency goes from %s to %s, p99 latency from %s to %s, and median downtime from %s to %s, measured over %s with the fix.%s"
+    return "Profile %s has %s, and lost %s in %s of %s. Their median downtime goes from %s to %s, which includes any time that the fault itself blocks writes. %s%s"
         .formatted(
             fixed.getName(),
+            overrides.size() == 1 ? "that setting" : "those settings",
             Phrases.formatBounds(
                 attempts.stream()
                     .map(ProfileView::sumLossBounds)
                     .reduce(LossBounds.ZERO, LossBounds::add)),
-            String.join(", ", shared),
-            before.formatMedianLatency(Timings.Distribution::p50),
-            after.formatMedianLatency(Timings.Distribution::p50),
-            before.formatTailLatency(Timings.Distribution::p50),
-            after.formatTailLatency(Timings.Distribution::p50),
-            before.formatDowntime(Timings.Distribution::p50),
-            after.formatDowntime(Timings.Distribution::p50),
             Numbers.formatCount(
                 attempts.stream()
                     .mapToInt(attempt -> attempt.evidence().rounds().conclusive())
                     .sum(),
                 "round"),
+            String.join(", ", shared),
+            Timings.ofAttempts(listAttempts(losing, shared))
+                .formatDowntime(Timings.Distribution::p50),
+            Timings.ofAttempts(attempts).formatDowntime(Timings.Distribution::p50),
+            compareLatency(losing.computeTimings(), fixed.computeTimings()),
             others.isEmpty()
                 ? ""
                 : " That profile also differs in " + String.join(", ", others) + ".");
+  }
+
+  /** Latency is measured before the fault, so all of a profile's rounds are samples of it. */
+  private static String compareLatency(Timings before, Timings after) {
+    Timings.Distribution from = before.steadyLatencyP50Micros();
+    Timings.Distribution to = after.steadyLatencyP50Micros();
+    if (from == null || to == null) {
+      return "Latency was not measured.";
+    }
+    return "Median latency goes from %s to %s%s."
+        .formatted(
+            Numbers.formatMicros(from.p50()),
+            Numbers.formatMicros(to.p50()),
+            to.min() <= from.p90() && from.min() <= to.p90()
+                ? ", but the two profiles' rounds overlap, so that may be noise"
+                : "");
   }
 
   private static List<AttemptSummary> listAttempts(ProfileView view, List<String> selectedFaults) {

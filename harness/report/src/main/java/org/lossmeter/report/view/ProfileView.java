@@ -121,7 +121,7 @@ public final class ProfileView {
       case YES ->
           "No write was lost. With 95% confidence, each fault's chance of losing any is at most "
               + Phrases.formatPercent(findHighestBound(CampaignRow::lossProbabilityBound))
-              + " per round, and "
+              + " per failover, and "
               + Phrases.formatPercent(findHighestBound(CampaignRow::trialLossProbabilityBound))
               + " per trial.";
       case NOT_YET -> explainMissingEvidence();
@@ -238,10 +238,10 @@ public final class ProfileView {
               .mapToLong(row -> Objects.requireNonNull(countRoundsNeeded(row)))
               .sum();
       text.add(
-          "A %s bound for every fault needs %s, or %s of this size."
+          "To show with 95%% confidence that each fault loses writes in under %s of its failovers takes %s, or %s of this campaign."
               .formatted(
                   Phrases.formatPercent(getTargetBound()),
-                  Numbers.formatCount(roundCount, "more clean round"),
+                  Numbers.formatCount(roundCount, "more clean failover"),
                   Numbers.formatCount(nightCount, "more night")));
     }
     return text.toString();

@@ -156,7 +156,7 @@ final class SimulatedFleet implements AutoCloseable {
                               .thenApply(
                                   none ->
                                       Collections.nCopies(
-                                          (int) arguments[3], new Endpoint(HOST, 1)));
+                                          ((List<?>) arguments[3]).size(), new Endpoint(HOST, 1)));
                       case "startAttempt" ->
                           service
                               .startAttempt((long) arguments[0], (AttemptPlan) arguments[1])
