@@ -51,16 +51,6 @@ class NamespaceTrialTest {
   }
 
   @Test
-  void healDeliversNothingFromTheSocketsOfADeadPrimary() throws IOException {
-    String steps =
-        "fault.steps=[{action: link-stall, target: primary, peers: replicas}, {action: wait, duration: 1s}, {name: fault, action: power-cut, target: primary}, {action: heal}]";
-    try (RunningTrial trial =
-        new RunningTrial(directory, NETWORK, "replication.mode=async", steps)) {
-      assertThat(trial.awaitResult(3).at("/counts/lost").asLong()).isGreaterThan(800);
-    }
-  }
-
-  @Test
   void noProcessAndSoNoNamespaceOutlivesAKilledAgent() throws Exception {
     try (RunningTrial trial = new RunningTrial(directory, NETWORK)) {
       ProcessHandle node = trial.awaitLoad().get("database-1");

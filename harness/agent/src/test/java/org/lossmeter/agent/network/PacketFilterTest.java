@@ -1,0 +1,105 @@
+package org.lossmeter.agent.network;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Scanner;
+import java.util.Set;
+import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.adapter.LaunchCommand;
+import org.lossmeter.agent.process.JavaCommands;
+import org.lossmeter.agent.process.JitMode;
+import org.lossmeter.common.Endpoint;
+import org.lossmeter.common.UsageException;
+import org.lossmeter.network.LinkRule;
+import org.lossmeter.settings.SettingsLoader;
+
+class PacketFilterTest {
+  private static final Endpoint SENDER = new Endpoint(RoutedNetwork.HOST_PREFIX + 1, 5000);
+  private static final Endpoint RECEIVER = new Endpoint(RoutedNetwork.HOST_PREFIX + 2, 5000);
+
+  /** For a timeout on its input, prints whether one connection delivers a byte within it. */
+  static final class ReceiverMain {
+    private ReceiverMain() {}
+
+    public static void main(String[] arguments) throws IOException {
+      try (ServerSocket listener = new ServerSocket(Integer.parseInt(arguments[0]))) {
+        System.out.println(HelperProcess.READY_LINE);
+        Socket socket = listener.accept();
+        socket.setSoTimeout(new Scanner(System.in, StandardCharsets.UTF_8).nextInt());
+        System.out.println(socket.getInputStream().read() >= 0);
+      } catch (SocketTimeoutException e) {
+        System.out.println(false);
+      }
+      System.out.println("end");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void healDeliversTheBufferOfADeadSenderUnlessItIsDiscarded(boolean discarded) throws IOException {
+    try {
+      NamespaceBackend.checkMachine(
+          SettingsLoader.load(null, List.of("conditions.network=namespace"), 2));
+    } catch (UsageException e) {
+      Assumptions.abort(e.getMessage());
+    }
+    RoutedNetwork network = new RoutedNetwork(Path.of("/"));
+    try {
+      network.connectNodes(List.of(SENDER, RECEIVER));
+      PacketFilter filter =
+          PacketFilter.installFilter(
+              network, Map.of("sender", SENDER.host(), "receiver", RECEIVER.host()));
+      List<String> command =
+          new ArrayList<>(
+              JavaCommands.buildCommand(
+                  new LaunchCommand.JavaMain(ReceiverMain.class.getName(), 32, 8), JitMode.QUICK));
+      command.add(Integer.toString(RECEIVER.port()));
+      HelperProcess receiver = startProcess(network, RECEIVER, command);
+      HelperProcess sender =
+          startProcess(
+              network,
+              SENDER,
+              List.of(
+                  "bash",
+                  "-ec",
+                  "exec 3<>/dev/tcp/%s/%s; echo ready; read; echo >&3; echo end; read"
+                      .formatted(RECEIVER.host(), RECEIVER.port())));
+
+      filter
+          .addRule(
+              new LinkRule(
+                  "cut", Set.of("sender"), Set.of("receiver"), LinkRule.Kind.STALL, Duration.ZERO))
+          .join();
+      sender.exchangeLines("\n", "end");
+      sender.stopProcess();
+      if (discarded) {
+        filter.discardFrom("sender").join();
+      }
+      filter.removeRules("cut").join();
+
+      assertThat(filter.getAffectedCount("cut").join()).isPositive();
+      assertThat(receiver.exchangeLines(discarded ? "2000\n" : "60000\n", "end"))
+          .containsExactly(Boolean.toString(!discarded));
+    } finally {
+      network.releaseNamespaces();
+    }
+  }
+
+  private static HelperProcess startProcess(
+      RoutedNetwork network, Endpoint node, List<String> command) throws IOException {
+    return network.startHelper(
+        new ProcessBuilder(network.getNode(node.host()).wrapCommand(command)), node.host());
+  }
+}
