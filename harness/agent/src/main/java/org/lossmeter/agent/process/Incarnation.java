@@ -58,7 +58,7 @@ public final class Incarnation {
       case STOP -> targets.forEach(Incarnation::planStop);
       case CONT -> targets.forEach(target -> target.activeStopCount.set(0));
     }
-    List<ProcessHandle> handles = listHandles(targets);
+    List<ProcessHandle> handles = listRecipients(signal, targets);
     OsProcesses.sendSignal(signal, handles);
     if (signal == Signal.TERM) {
       // A server can replace a child that exits before it, and then wait for the new one forever.
@@ -68,15 +68,15 @@ public final class Incarnation {
           () ->
               OsProcesses.sendSignal(
                   signal,
-                  listHandles(targets).stream()
+                  listRecipients(signal, targets).stream()
                       .filter(handle -> !handles.contains(handle))
                       .toList()));
     }
     targets.forEach(target -> target.stopPlanned = target.activeStopCount.get() > 0);
   }
 
-  private static List<ProcessHandle> listHandles(List<Incarnation> targets) {
-    return targets.stream().flatMap(target -> target.tree.listHandles().stream()).toList();
+  private static List<ProcessHandle> listRecipients(Signal signal, List<Incarnation> targets) {
+    return targets.stream().flatMap(target -> target.tree.listRecipients(signal).stream()).toList();
   }
 
   /** Ends one SIGSTOP of each target, and continues those that no overlapping step has stopped. */

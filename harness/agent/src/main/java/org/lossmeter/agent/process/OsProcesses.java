@@ -97,6 +97,12 @@ public final class OsProcesses {
     return ProcessStat.readProcess(handle).filter(ProcessStat::isStopped).isPresent();
   }
 
+  /** Returns whether the process has PID 1 in its own PID namespace. */
+  static boolean isNamespaceInit(ProcessHandle handle) {
+    return readStatusLines(ProcessStat.getDirectory(handle)).stream()
+        .anyMatch(line -> line.matches("NSpid:.*\\s1"));
+  }
+
   /** Excludes the process's children. Returns 0 for a process that is gone. */
   public static long readCpuNanos(ProcessHandle handle) {
     return ProcessStat.readProcess(handle).map(ProcessStat::cpuNanos).orElse(0L);
@@ -110,13 +116,17 @@ public final class OsProcesses {
 
   /** Returns the first word of each field of proc_pid_status(5); empty if the task is gone. */
   private static Map<String, String> readStatus(Path directory) {
+    return readStatusLines(directory).stream()
+        .map(line -> line.split("\\s+", 3))
+        .filter(words -> words.length > 1)
+        .collect(Collectors.toMap(words -> words[0], words -> words[1], (first, last) -> last));
+  }
+
+  private static List<String> readStatusLines(Path directory) {
     try {
-      return Files.readAllLines(directory.resolve("status"), StandardCharsets.ISO_8859_1).stream()
-          .map(line -> line.split("\\s+", 3))
-          .filter(words -> words.length > 1)
-          .collect(Collectors.toMap(words -> words[0], words -> words[1], (first, last) -> last));
+      return Files.readAllLines(directory.resolve("status"), StandardCharsets.ISO_8859_1);
     } catch (IOException e) {
-      return Map.of();
+      return List.of();
     }
   }
 

@@ -12,6 +12,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import org.lossmeter.process.BlockingTasks;
+import org.lossmeter.settings.Signal;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -70,6 +71,19 @@ final class ProcessTree {
       root.descendants().forEach(this::addMember);
     }
     return members.stream().filter(ProcessHandle::isAlive).toList();
+  }
+
+  /**
+   * Returns the members that get {@code signal}. As in a container, the first process of a PID
+   * namespace alone gets SIGTERM, and shuts down the others.
+   */
+  List<ProcessHandle> listRecipients(Signal signal) {
+    List<ProcessHandle> handles = listHandles();
+    return handles.stream()
+        .filter(handle -> signal == Signal.TERM && OsProcesses.isNamespaceInit(handle))
+        .findFirst()
+        .map(List::of)
+        .orElse(handles);
   }
 
   void killTree() {
