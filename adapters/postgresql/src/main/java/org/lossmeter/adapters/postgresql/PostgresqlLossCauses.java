@@ -15,7 +15,9 @@ final class PostgresqlLossCauses {
   static final Map<String, LossMechanism> LOG_TEXTS =
       Map.of(
           "canceling wait for synchronous replication due to user request",
-          LossMechanism.CANCELLED_COMMIT);
+          LossMechanism.CANCELLED_COMMIT,
+          "Assigning synchronous standby status to []",
+          LossMechanism.FALLBACK);
 
   private static final String COMMIT_OVERRIDE = "database.settings.synchronous_commit=on";
 
@@ -26,6 +28,15 @@ final class PostgresqlLossCauses {
     causes.add(
         SqlLossCauses.describeCancelledCommit(
             "PostgreSQL ends a commit's wait for a standby at a cancel request, and reports success with only a warning."));
+    if (settings.replication().fallbackTimeout() != null) {
+      causes.add(
+          LossCause.of(
+              LossMechanism.NO_REPLICA_WAIT,
+              "Patroni ran without synchronous_mode_strict.",
+              "Patroni let the primary acknowledge writes alone once no standby was connected.",
+              "Set synchronous_mode_strict: true.",
+              "replication.fallback_timeout=never"));
+    }
     String level = server.settings().getOrDefault(ServerParameters.SYNCHRONOUS_COMMIT, "");
     String observed = "The servers reported synchronous_commit=" + level + ".";
     if (level.equals("local") || level.equals("off")) {

@@ -14,6 +14,7 @@ public enum LossMechanism {
   FALLBACK("fallback to async replication"),
   ASYNC_REPLICATION("async replication"),
   TWO_PRIMARIES("two writable primaries"),
+  RETURNED_PRIMARY("deposed primary took over again"),
   BACKLOG_DISCARDED("backlog discarded at promotion"),
   STALE_CANDIDATE("stale replica chosen over a newer one"),
   NO_QUORUM("promotion without a quorum"),

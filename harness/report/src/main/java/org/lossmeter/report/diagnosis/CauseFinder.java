@@ -61,10 +61,30 @@ final class CauseFinder {
       primary = promotion.node();
     }
     if (!replaced) {
+      findReturnedPrimary(node).ifPresent(found::add);
       restarts.findUnsyncedCommit(node).ifPresent(found::add);
       restarts.findResumedRole(node, round.faultMillis()).ifPresent(found::add);
     }
     return found;
+  }
+
+  /** Finds a first primary that outlasted its successor {@code node} without a new promotion. */
+  private Optional<LossCause> findReturnedPrimary(String node) {
+    return round
+        .history()
+        .findLastPrimary(round.faultMillis())
+        .filter(
+            first ->
+                !first.node().equals(node)
+                    && round.history().listPrimaries(round.endMillis()).equals(List.of(first)))
+        .map(
+            first ->
+                LossCause.of(
+                    LossMechanism.RETURNED_PRIMARY,
+                    "%s never gave up the primary's role, and its successor %s did."
+                        .formatted(first.node(), node),
+                    "The failover tool kept the old primary, which had none of its successor's writes.",
+                    "Fence an unresponsive primary, for example with a watchdog, and test a newer version of the failover tool."));
   }
 
   private List<LossCause> explainFailover(String node, RoleObservation successor, long lostCount) {
