@@ -1,11 +1,14 @@
 package org.lossmeter.adapter;
 
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.network.Dialer;
+import org.lossmeter.network.LinkTable;
 import org.lossmeter.process.EventLog;
 import org.lossmeter.process.ProcessContext;
 import org.lossmeter.settings.AttemptPlan;
@@ -50,6 +53,27 @@ public record AdapterContext(
                     Objects.requireNonNullElse(cluster.user(), defaultLogin.user()),
                     cluster.readPassword()))
         .orElse(defaultLogin);
+  }
+
+  /**
+   * Returns the context of the load, in which {@code database.endpoint} replaces each node's
+   * address.
+   */
+  public AdapterContext routeLoad() {
+    Optional<Endpoint> endpoint =
+        localConfiguration
+            .findCluster(plan.settings())
+            .flatMap(cluster -> cluster.findEndpoint(plan.settings().database()));
+    if (endpoint.isEmpty()) {
+      return this;
+    }
+    AttemptPlan routed =
+        plan.attachNodes(Collections.nCopies(plan.settings().database().nodes(), endpoint.get()));
+    return new AdapterContext(
+        routed,
+        new Dialer(routed, dialer.getSelfName(), new LinkTable()),
+        localConfiguration,
+        eventLog);
   }
 
   /** Records an event that may explain a loss. */

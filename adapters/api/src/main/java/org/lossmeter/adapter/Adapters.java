@@ -40,6 +40,15 @@ public final class Adapters {
     if (settings.database().calibrationLoss() > 0) {
       requireCapability(adapter, Capability.CALIBRATION, "database.calibration_loss");
     }
+    if (settings.database().endpoint() != null) {
+      requireCapability(adapter, Capability.ENDPOINT, "database.endpoint");
+    }
+    if (settings.database().tls()) {
+      requireCapability(adapter, Capability.TLS, "database.tls");
+    }
+    if (settings.load().waitForFsync()) {
+      requireCapability(adapter, Capability.FSYNC_WAIT, "load.wait_for_fsync");
+    }
     adapter.validate(settings);
     findFailoverTool(settings).validate(settings);
   }
@@ -48,6 +57,7 @@ public final class Adapters {
    * Throws a {@link UsageException} if this machine lacks a program, privilege or password file.
    */
   public static void checkMachine(TrialSettings settings, LocalConfiguration configuration) {
+    configuration.resolveSql(settings);
     configuration
         .findCluster(settings)
         .ifPresentOrElse(

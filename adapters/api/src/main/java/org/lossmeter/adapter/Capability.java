@@ -4,6 +4,12 @@ package org.lossmeter.adapter;
 public enum Capability {
   /** {@code database.cluster}: a trial on servers that lossmeter did not start. */
   ATTACHED_CLUSTER,
+  /** {@code database.endpoint}: the load goes through another address than the nodes' own. */
+  ENDPOINT,
+  /** {@code database.tls}: every connection verifies the server's certificate. */
+  TLS,
+  /** {@code load.wait_for_fsync}: the client asks the servers to confirm each write's fsync. */
+  FSYNC_WAIT,
 
   /**
    * {@code database.calibration_loss}: the servers drop that share of the acknowledged writes, and

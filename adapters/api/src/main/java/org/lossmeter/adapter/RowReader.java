@@ -2,7 +2,9 @@ package org.lossmeter.adapter;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Supplier;
+import org.lossmeter.recording.AccountBalance;
 import org.lossmeter.recording.RowSink;
 
 /**
@@ -49,6 +51,13 @@ public interface RowReader extends AutoCloseable {
       String node, String cursor, Supplier<RowSink> stateSinks, Supplier<RowSink> logSinks)
       throws IOException {
     return false;
+  }
+
+  /**
+   * Returns the accounts of {@code load.workload: transfer} from one snapshot, in a fixed order.
+   */
+  default List<AccountBalance> readBalances(String node) throws IOException {
+    throw new IOException("the adapter cannot read the accounts of " + node);
   }
 
   @Override

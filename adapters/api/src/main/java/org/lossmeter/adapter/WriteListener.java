@@ -10,6 +10,9 @@ public interface WriteListener {
    */
   void onReply(Outcome outcome);
 
+  /** Called before the acks of each commit, by a database with transactions. */
+  default void onCommit() {}
+
   /** Called once. No reply follows, so the remaining writes are unanswered. */
   void onClosed();
 }

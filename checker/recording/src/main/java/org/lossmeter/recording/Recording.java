@@ -16,6 +16,7 @@ import org.lossmeter.common.Event;
  * @param log {@link RowScan#empty()} unless {@link TrialRecord#logReadable()}
  * @param reads the rows of each read under load, by its name. {@code state} and {@code log} are
  *     those of the final read
+ * @param balances the accounts of the transfer workload in the final read
  */
 public record Recording(
     TrialRecord trial,
@@ -24,7 +25,8 @@ public record Recording(
     List<Marker> markers,
     RowScan state,
     RowScan log,
-    Map<String, ReadRows> reads) {
+    Map<String, ReadRows> reads,
+    List<AccountBalance> balances) {
   public Recording {
     reads = Collections.unmodifiableMap(new TreeMap<>(reads));
     events = List.copyOf(events);
@@ -45,7 +47,7 @@ public record Recording(
       List<Marker> markers,
       RowScan state,
       RowScan log) {
-    this(trial, events, outcomes, markers, state, log, Map.of());
+    this(trial, events, outcomes, markers, state, log, Map.of(), List.of());
   }
 
   /** Returns the rows of the reads under load and of the final read. */
@@ -58,7 +60,21 @@ public record Recording(
   }
 
   public Recording withReads(Map<String, ReadRows> newReads) {
-    return new Recording(trial, events, outcomes, markers, state, log, newReads);
+    return new Recording(trial, events, outcomes, markers, state, log, newReads, balances);
+  }
+
+  public Recording withBalances(List<AccountBalance> newBalances) {
+    return new Recording(trial, events, outcomes, markers, state, log, reads, newBalances);
+  }
+
+  /**
+   * Returns the number of accounts that contradict the probes of the final read, if there was one.
+   */
+  public long countTornAccounts() {
+    int accountCount = trial.settings().at("/load/accounts").asInt();
+    return accountCount < 2 || trial.invalidity() != null
+        ? 0
+        : AccountBalance.countMismatches(balances, state.valid(), accountCount);
   }
 
   /** Returns a recording without writes, for a {@code trial} that states its invalidity. */

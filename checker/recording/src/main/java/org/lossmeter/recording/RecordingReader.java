@@ -6,6 +6,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
@@ -81,7 +82,10 @@ public final class RecordingReader {
         decodeFile(Manifest.MARKERS, RecordingTables::decodeMarkers),
         scans.apply(AnomalyTable.STATE),
         scans.apply(AnomalyTable.LOG),
-        reads);
+        reads,
+        manifest.listFiles().contains(Manifest.BALANCES)
+            ? decodeFile(Manifest.BALANCES, RecordingTables::decodeBalances)
+            : List.of());
   }
 
   private static <T> T decodeJson(InputStream content, Class<T> type) {

@@ -30,6 +30,10 @@ public final class RecordingWriter {
     Files.createDirectories(directory);
     DurableFiles.syncParent(directory);
     return writeFile(directory, Manifest.ANOMALIES, AnomalyTable.encode(recording))
+        + (recording.balances().isEmpty()
+            ? ""
+            : writeFile(
+                directory, Manifest.BALANCES, RecordingTables.encodeBalances(recording.balances())))
         + writeFile(directory, Manifest.EVENTS, RecordingTables.encodeEvents(recording.events()))
         + writeFile(
             directory, Manifest.LOG, RecordingTables.encodeIdentities(recording.log().valid()))

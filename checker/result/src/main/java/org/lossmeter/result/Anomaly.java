@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.lossmeter.recording.IdentityRange;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.ReadRows;
+import org.lossmeter.recording.Recording;
 
 /**
  * Rows of one kind that a correct database would not have returned.
@@ -22,10 +23,12 @@ public record Anomaly(
     Kind kind, long count, List<IdentityRange> identities, @Nullable Long omittedRangeCount) {
   /** Returns one anomaly for each kind that occurs, in the order of {@link Kind}. */
   public static List<Anomaly> listAnomalies(
-      Map<Kind, IdentitySet> identities, List<ReadRows> reads) {
+      Map<Kind, IdentitySet> identities, Recording recording) {
     return Stream.concat(
             identities.entrySet().stream().map(entry -> of(entry.getKey(), entry.getValue())),
-            Stream.of(ofCorruptRows(reads)))
+            Stream.of(
+                ofCorruptRows(recording.listRows()),
+                new Anomaly(Kind.TORN_TRANSFER, recording.countTornAccounts(), List.of(), null)))
         .filter(anomaly -> anomaly.count() > 0)
         .sorted(Comparator.comparing(Anomaly::kind))
         .toList();
@@ -69,7 +72,11 @@ public record Anomaly(
     /** A lost write that a later read found. */
     REAPPEARED,
     /** A write that a round found on its settled primary, and a later read did not. */
-    DISAPPEARED;
+    DISAPPEARED,
+    /**
+     * Counts the accounts that differ from the sum of the stored transfers. It has no identities.
+     */
+    TORN_TRANSFER;
 
     /** Returns the lowercase name used in files and reports. */
     @JsonValue

@@ -10,14 +10,12 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
-import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.UsageException;
-import org.lossmeter.process.Commands;
+import org.lossmeter.process.Certificates;
 import org.lossmeter.rpc.Handshake;
 
 /**
@@ -29,9 +27,6 @@ public record Credentials(
   private static final String SCOPE = "agent";
   private static final String TOKEN_FILE = "agent.token";
   private static final String KEY_STORE_FILE = "credentials.p12";
-
-  /** The format requires a password. The directory's mode protects the key. */
-  private static final String KEY_STORE_PASSWORD = "lossmeter";
 
   /** Returns loopback credentials, whose token is created in {@code directory} on first use. */
   public static Credentials loadToken(Path directory) throws IOException {
@@ -55,10 +50,11 @@ public record Credentials(
           file + " is missing or unreadable. `lossmeter credentials` creates it.");
     }
     try {
-      KeyStore store = KeyStore.getInstance(file.toFile(), KEY_STORE_PASSWORD.toCharArray());
+      KeyStore store =
+          KeyStore.getInstance(file.toFile(), Certificates.KEY_STORE_PASSWORD.toCharArray());
       KeyManagerFactory keys =
           KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
-      keys.init(store, KEY_STORE_PASSWORD.toCharArray());
+      keys.init(store, Certificates.KEY_STORE_PASSWORD.toCharArray());
       TrustManagerFactory trust =
           TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
       trust.init(store);
@@ -90,25 +86,7 @@ public record Credentials(
       throw new UsageException(directory + " already exists. Credentials are never overwritten.");
     }
     createPrivateDirectory(directory);
-    Commands.runCommand(
-        List.of(
-            Path.of(System.getProperty("java.home"), "bin", "keytool").toString(),
-            "-genkeypair",
-            "-keyalg",
-            "EC",
-            "-groupname",
-            "secp256r1",
-            "-dname",
-            "CN=lossmeter",
-            "-startdate",
-            "-2d",
-            "-validity",
-            "3652",
-            "-storepass",
-            KEY_STORE_PASSWORD,
-            "-keystore",
-            directory.resolve(KEY_STORE_FILE).toString()),
-        Map.of());
+    Certificates.generateKeyStore(directory.resolve(KEY_STORE_FILE));
   }
 
   /** Creates {@code directory} if needed, and closes it to other users. */

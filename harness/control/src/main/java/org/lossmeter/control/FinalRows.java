@@ -6,8 +6,11 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.lossmeter.adapter.LogCoverage;
 import org.lossmeter.adapter.RowReader;
+import org.lossmeter.common.Json;
+import org.lossmeter.recording.AccountBalance;
 import org.lossmeter.recording.RowCollector;
 import org.lossmeter.recording.RowScan;
 
@@ -16,9 +19,17 @@ import org.lossmeter.recording.RowScan;
  *
  * @param logPurged whether {@code state} may hold rows that {@code log} lacks
  * @param complete false if rows from before a cursor were skipped
+ * @param balances the accounts at the time of {@code state}, if they were read
  */
 public record FinalRows(
-    RowScan state, RowScan log, boolean logReadable, boolean logPurged, boolean complete) {
+    RowScan state,
+    RowScan log,
+    boolean logReadable,
+    boolean logPurged,
+    boolean complete,
+    List<AccountBalance> balances) {
+  private static final int MAX_SCAN_COUNT = 3;
+
   /** Reads and checks every row of {@code node}. */
   public static FinalRows scanNode(RowReader reader, String attemptId, String node)
       throws IOException {
@@ -27,7 +38,26 @@ public record FinalRows(
     reader.readState(node, state::createSink);
     boolean logPurged =
         reader.isLogReadable() && reader.readLog(node, log::createSink) == LogCoverage.PURGED;
-    return new FinalRows(state.finish(), log.finish(), reader.isLogReadable(), logPurged, true);
+    return new FinalRows(
+        state.finish(), log.finish(), reader.isLogReadable(), logPurged, true, List.of());
+  }
+
+  /**
+   * Like {@link #scanNode}, with the accounts. Each transfer raises two counters, so equal accounts
+   * before and after the scan prove that it saw the same transactions.
+   */
+  public static FinalRows scanWithBalances(RowReader reader, String attemptId, String node)
+      throws IOException {
+    for (int scanCount = 0; scanCount < MAX_SCAN_COUNT; scanCount++) {
+      List<AccountBalance> balances = reader.readBalances(node);
+      FinalRows rows = scanNode(reader, attemptId, node);
+      if (balances.equals(reader.readBalances(node))) {
+        return new FinalRows(
+            rows.state, rows.log, rows.logReadable, rows.logPurged, true, balances);
+      }
+    }
+    throw new IOException(
+        "the accounts of " + node + " changed during each of " + MAX_SCAN_COUNT + " reads");
   }
 
   /**
@@ -40,7 +70,8 @@ public record FinalRows(
     RowCollector log = new RowCollector(attemptId);
     return !cursor.equals(RowReader.NO_CURSOR)
             && reader.readNewRows(node, cursor, state::createSink, log::createSink)
-        ? new FinalRows(state.finish(), log.finish(), reader.isLogReadable(), true, false)
+        ? new FinalRows(
+            state.finish(), log.finish(), reader.isLogReadable(), true, false, List.of())
         : scanNode(reader, attemptId, node);
   }
 
@@ -51,6 +82,7 @@ public record FinalRows(
       output.writeBoolean(logReadable);
       output.writeBoolean(logPurged);
       output.writeBoolean(complete);
+      output.write(Json.toBytes(balances));
     }
   }
 
@@ -62,7 +94,8 @@ public record FinalRows(
           RowScan.readFrom(input),
           input.readBoolean(),
           input.readBoolean(),
-          input.readBoolean());
+          input.readBoolean(),
+          List.of(Json.fromBytes(input.readAllBytes(), AccountBalance[].class)));
     }
   }
 }

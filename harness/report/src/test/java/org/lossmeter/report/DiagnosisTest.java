@@ -261,8 +261,7 @@ class DiagnosisTest {
                 outcomes,
                 List.of(),
                 RowScan.empty(),
-                RowScan.empty(),
-                Map.of()))
+                RowScan.empty()))
         .diagnosis();
   }
 }

@@ -86,7 +86,8 @@ final class SyntheticRounds {
         markers,
         RowScan.of(present),
         RowScan.of(present),
-        reads);
+        reads,
+        List.of());
   }
 
   private void addRound(int number) {

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.UsageException;
@@ -13,9 +15,28 @@ import org.lossmeter.common.UsageException;
  *
  * @param nodes the addresses of {@code database-1}, {@code database-2} and so on
  * @param passwordFile the absolute path of a file that holds the password of {@code user}
+ * @param endpoints by name, addresses that lead to the primary, such as a proxy's
+ * @param caFile the trusted certificates in PEM; null for those of the Java runtime
+ * @param clientCertificateFile the client's certificate and PKCS #8 key in PEM
  */
 public record AttachedCluster(
-    List<Endpoint> nodes, @Nullable String user, @Nullable String passwordFile) {
+    List<Endpoint> nodes,
+    @Nullable String user,
+    @Nullable String passwordFile,
+    Map<String, Endpoint> endpoints,
+    @Nullable String caFile,
+    @Nullable String clientCertificateFile) {
+  /** Returns the address that {@code database.endpoint} names, and throws if it is not defined. */
+  public Optional<Endpoint> findEndpoint(DatabaseSettings database) {
+    String name = database.endpoint();
+    if (name != null && !endpoints.containsKey(name)) {
+      throw new UsageException(
+          "database.endpoint is \"%s\", but the endpoints of database.cluster are %s"
+              .formatted(name, endpoints.keySet()));
+    }
+    return Optional.ofNullable(name).map(endpoints::get);
+  }
+
   /** Returns the first line of {@code passwordFile}, or the empty string without that file. */
   public String readPassword() {
     try {

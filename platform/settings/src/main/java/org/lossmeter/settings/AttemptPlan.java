@@ -16,7 +16,31 @@ public record AttemptPlan(
     TrialSettings settings,
     List<ProcessPlan> processes,
     List<ProxyPlan> proxies,
-    int controllerGeneration) {
+    int controllerGeneration,
+    @Nullable ServerCertificate certificate) {
+  /** Creates a plan without a certificate. */
+  public AttemptPlan(
+      String attemptId,
+      String token,
+      Map<String, String> labels,
+      TrialSettings settings,
+      List<ProcessPlan> processes,
+      List<ProxyPlan> proxies,
+      int controllerGeneration) {
+    this(attemptId, token, labels, settings, processes, proxies, controllerGeneration, null);
+  }
+
+  public AttemptPlan withCertificate(ServerCertificate newCertificate) {
+    return new AttemptPlan(
+        attemptId,
+        token,
+        labels,
+        settings,
+        processes,
+        proxies,
+        controllerGeneration,
+        newCertificate);
+  }
 
   /** Omits {@code token}, which must not reach a log. */
   @Override
@@ -64,7 +88,7 @@ public record AttemptPlan(
                     process.agent(),
                     nodes.get(process.number() - 1)));
     return new AttemptPlan(
-        attemptId, token, labels, settings, attached, List.of(), controllerGeneration);
+        attemptId, token, labels, settings, attached, List.of(), controllerGeneration, certificate);
   }
 
   /** Returns the process that {@code from} reaches at {@code address}, or null if there is none. */

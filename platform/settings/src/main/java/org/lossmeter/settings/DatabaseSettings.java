@@ -1,5 +1,6 @@
 package org.lossmeter.settings;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Duration;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +13,9 @@ public record DatabaseSettings(
     Map<String, String> settings,
     double calibrationLoss,
     Duration groupCommitInterval,
-    @Nullable String cluster) {
+    @Nullable String cluster,
+    @Nullable String endpoint,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean tls) {
   public static final int MIN_NODES = 2;
   public static final int MAX_NODES = 7;
   public static final String DEFAULT_TYPE = "builtin";

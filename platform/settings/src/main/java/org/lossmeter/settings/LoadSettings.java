@@ -13,6 +13,8 @@ import org.lossmeter.common.Endpoint;
  * @param autoRate whether the rate is still to be measured, with {@code rate} as its upper limit
  * @param onTimeout null for the database's default: both if it can cancel a statement, or else
  *     close
+ * @param writesPerCommit the largest batch; null, like {@code workload}, without transactions
+ * @param accounts 0 unless {@code workload} is transfer
  */
 public record LoadSettings(
     int clients,
@@ -29,7 +31,16 @@ public record LoadSettings(
     double clientSkew,
     List<PayloadSize> payloadBytes,
     int clientsPerConnection,
-    @Nullable Endpoint tap) {
+    @Nullable Endpoint tap,
+    @Nullable Integer writesPerCommit,
+    @Nullable WorkloadType workload,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int accounts,
+    @Nullable String sql,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int retries,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean waitForFsync) {
+  /** How long a cancelled write may take to return before its connection is closed. */
+  public static final Duration CANCEL_TIMEOUT = Duration.ofSeconds(2);
+
   /** Returns these settings with a fixed rate. */
   public LoadSettings withRate(long newRate) {
     return new LoadSettings(
@@ -47,7 +58,18 @@ public record LoadSettings(
         clientSkew,
         payloadBytes,
         clientsPerConnection,
-        tap);
+        tap,
+        writesPerCommit,
+        workload,
+        accounts,
+        sql,
+        retries,
+        waitForFsync);
+  }
+
+  /** Returns how long a write's attempts may wait for their connections and replies. */
+  public Duration computeOutcomeTimeout() {
+    return timeout.plus(timeout.multipliedBy(2).plus(CANCEL_TIMEOUT).multipliedBy(retries));
   }
 
   /** Returns the configured length of the load. */

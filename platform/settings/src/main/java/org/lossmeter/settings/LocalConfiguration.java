@@ -21,12 +21,14 @@ import org.lossmeter.settings.yaml.YamlFile;
  * @param hooks by name, a program and its arguments
  * @param clusters by name, the existing clusters that {@code database.cluster} can refer to
  * @param adapterJars the absolute paths of adapters' jars, or of directories of jars
+ * @param sql by name, the statements that {@code load.sql} can refer to
  */
 public record LocalConfiguration(
     Map<String, String> binaryDirectories,
     Map<String, List<String>> hooks,
     Map<String, AttachedCluster> clusters,
-    List<String> adapterJars) {
+    List<String> adapterJars,
+    Map<String, UserSql> sql) {
   private static final int MAX_LIST_SIZE = 1_000;
 
   /**
@@ -35,7 +37,7 @@ public record LocalConfiguration(
    */
   public static LocalConfiguration load(@Nullable Path file) {
     if (file == null) {
-      return new LocalConfiguration(Map.of(), Map.of(), Map.of(), List.of());
+      return new LocalConfiguration(Map.of(), Map.of(), Map.of(), List.of(), Map.of());
     }
     return YamlFile.readFile(file)
         .asRecord(
@@ -45,7 +47,8 @@ public record LocalConfiguration(
                         section, "binary_directories", directory -> resolvePath(file, directory)),
                     readMap(section, "hooks", LocalConfiguration::readHook),
                     readMap(section, "clusters", cluster -> readCluster(file, cluster)),
-                    section.getList("adapter_jars", MAX_LIST_SIZE, jar -> resolvePath(file, jar))));
+                    section.getList("adapter_jars", MAX_LIST_SIZE, jar -> resolvePath(file, jar)),
+                    readMap(section, "sql", UserSql::readSql)));
   }
 
   /**
@@ -70,7 +73,25 @@ public record LocalConfiguration(
           "database.nodes is %d; expected %d, the number of nodes of database.cluster \"%s\""
               .formatted(settings.database().nodes(), cluster.nodes().size(), name));
     }
+    if (!settings.database().tls()
+        && (cluster.caFile() != null || cluster.clientCertificateFile() != null)) {
+      throw new UsageException(
+          "database.cluster \"" + name + "\" has certificate files, which need database.tls: true");
+    }
+    cluster.findEndpoint(settings.database());
     return Optional.of(cluster);
+  }
+
+  /** Returns the statements that {@code load.sql} names, and throws if they are not defined. */
+  public UserSql resolveSql(TrialSettings settings) {
+    String name = settings.load().sql();
+    UserSql statements = name == null ? UserSql.NONE : sql.get(name);
+    if (statements == null) {
+      throw new UsageException(
+          "load.sql is \"%s\", but the sql entries in --local-config are %s"
+              .formatted(name, sql.keySet()));
+    }
+    return statements;
   }
 
   private static List<String> readHook(Value hook) {
@@ -92,10 +113,10 @@ public record LocalConfiguration(
                         .requireValue("nodes", value)
                         .asList(DatabaseSettings.MAX_NODES, Value::asEndpoint),
                     fields.findValue("user").map(Value::asText).orElse(null),
-                    fields
-                        .findValue("password_file")
-                        .map(path -> resolvePath(file, path))
-                        .orElse(null)));
+                    findPath(file, fields, "password_file"),
+                    readMap(fields, "endpoints", Value::asEndpoint),
+                    findPath(file, fields, "ca_file"),
+                    findPath(file, fields, "client_certificate_file")));
     if (Set.copyOf(cluster.nodes()).size()
         < Math.max(DatabaseSettings.MIN_NODES, cluster.nodes().size())) {
       throw value.createError(
@@ -103,6 +124,10 @@ public record LocalConfiguration(
               .formatted(DatabaseSettings.MIN_NODES, DatabaseSettings.MAX_NODES));
     }
     return cluster;
+  }
+
+  private static @Nullable String findPath(Path file, Section fields, String name) {
+    return fields.findValue(name).map(path -> resolvePath(file, path)).orElse(null);
   }
 
   private static String resolvePath(Path file, Value path) {

@@ -4,5 +4,14 @@ package org.lossmeter.settings;
 public enum ReplicationMode implements Labeled {
   ASYNC,
   SEMI_SYNC,
-  SYNC
+  SYNC;
+
+  /** Returns the number of replicas that must confirm a write while all nodes are up. */
+  public int countAwaitedReplicas(int nodeCount) {
+    return switch (this) {
+      case ASYNC -> 0;
+      case SEMI_SYNC -> 1;
+      case SYNC -> nodeCount - 1;
+    };
+  }
 }

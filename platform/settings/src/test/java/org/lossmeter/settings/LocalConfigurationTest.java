@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,7 +37,10 @@ class LocalConfigurationTest {
             new AttachedCluster(
                 List.of(new Endpoint("a", 1), new Endpoint("b", 1), new Endpoint("c", 1)),
                 "probe",
-                directory.resolve("password.txt").toString()));
+                directory.resolve("password.txt").toString(),
+                Map.of(),
+                null,
+                null));
   }
 
   @ParameterizedTest

@@ -33,9 +33,10 @@ class TopologyTest {
   @Test
   void attachedClusterMustHaveTheConfiguredSize() {
     AttachedCluster pair =
-        new AttachedCluster(List.of(new Endpoint("a", 1), new Endpoint("b", 1)), null, null);
+        new AttachedCluster(
+            List.of(new Endpoint("a", 1), new Endpoint("b", 1)), null, null, Map.of(), null, null);
     LocalConfiguration configuration =
-        new LocalConfiguration(Map.of(), Map.of(), Map.of("pair", pair), List.of());
+        new LocalConfiguration(Map.of(), Map.of(), Map.of("pair", pair), List.of(), Map.of());
     assertThat(
             configuration.findCluster(
                 loadOverrides("database.cluster=pair", "fault.type=none", "database.nodes=2")))

@@ -22,12 +22,14 @@ import org.lossmeter.settings.AttemptPlan;
 final class AttachedMysqlAdmin implements ClusterObserver {
   private static final Duration CREATE_TIMEOUT = Duration.ofSeconds(30);
 
+  private final AdapterContext context;
   private final AttemptPlan plan;
   private final Flavor flavor;
   private final SqlSessionPool pool;
   private final ClusterChecks checks;
 
   AttachedMysqlAdmin(AdapterContext context, Flavor flavor) {
+    this.context = context;
     this.flavor = flavor;
     plan = context.plan();
     SqlConnector connector =
@@ -59,10 +61,16 @@ final class AttachedMysqlAdmin implements ClusterObserver {
         primaries.get(0),
         CREATE_TIMEOUT,
         session -> {
-          session.executeStatement(NodeSchema.formatProbeTable(plan));
+          boolean keyRequired =
+              !session
+                  .queryRows(
+                      "SHOW VARIABLES WHERE variable_name IN ('sql_require_primary_key', 'innodb_force_primary_key', 'sql_generate_invisible_primary_key') AND value = 'ON'")
+                  .isEmpty();
+          session.executeStatement(NodeSchema.formatProbeTable(plan, keyRequired));
           session.executeStatement(
               "EXPLAIN " + ProbeTable.forAttempt(plan.attemptId()).formatPrivilegeCheck());
         });
+    NodeSchema.prepareWorkload(context, flavor, primaries.get(0));
   }
 
   @Override

@@ -7,6 +7,7 @@ import com.github.shyiko.mysql.binlog.event.EventHeaderV4;
 import com.github.shyiko.mysql.binlog.event.TableMapEventData;
 import com.github.shyiko.mysql.binlog.event.WriteRowsEventData;
 import com.github.shyiko.mysql.binlog.event.deserialization.EventDeserializer;
+import com.github.shyiko.mysql.binlog.network.SSLMode;
 import com.github.shyiko.mysql.binlog.network.ServerException;
 import java.io.IOException;
 import java.net.Socket;
@@ -16,7 +17,10 @@ import java.util.logging.Level;
 import java.util.logging.Logger;
 import java.util.regex.Pattern;
 import org.agrona.CloseHelper;
+import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.adapter.AdapterContext;
+import org.lossmeter.adapters.ClientTls;
 import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Polling;
@@ -44,6 +48,7 @@ final class BinlogFileReader extends BinaryLogClient.AbstractLifecycleListener {
   }
 
   private final AttemptPlan plan;
+  private final @Nullable ClientTls tls;
   private final String tableName;
   private final String fileName;
   private final long fileBytes;
@@ -51,8 +56,9 @@ final class BinlogFileReader extends BinaryLogClient.AbstractLifecycleListener {
   private long probeTableId = -1;
   private @Nullable Exception failure;
 
-  BinlogFileReader(AttemptPlan plan, String fileName, long fileBytes) {
-    this.plan = plan;
+  BinlogFileReader(AdapterContext context, String fileName, long fileBytes) {
+    this.plan = context.plan();
+    this.tls = ClientTls.of(context);
     this.fileName = fileName;
     this.fileBytes = fileBytes;
     tableName = ProbeTable.forAttempt(plan.attemptId()).name();
@@ -97,6 +103,11 @@ final class BinlogFileReader extends BinaryLogClient.AbstractLifecycleListener {
       socket.setSoTimeout(READ_TIMEOUT_MILLIS);
       BinaryLogClient client = createClient(plan.getProcess(node).address());
       client.setSocketFactory(() -> socket);
+      if (tls != null) {
+        ClientTls requiredTls = tls;
+        client.setSSLMode(SSLMode.REQUIRED);
+        client.setSslSocketFactory(plain -> Uncheck.get(() -> requiredTls.wrapSocket(node, plain)));
+      }
       client.registerLifecycleListener(this);
       client.registerEventListener(
           event -> {

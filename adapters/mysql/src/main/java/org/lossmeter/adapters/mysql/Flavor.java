@@ -6,6 +6,7 @@ import java.util.Map;
 import org.lossmeter.adapters.sql.SqlRow;
 import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.common.Endpoint;
+import org.lossmeter.settings.AttemptPlan;
 
 /** What differs between MySQL and MariaDB. Implementations are stateless. */
 interface Flavor {
@@ -56,7 +57,7 @@ interface Flavor {
 
   /** Points a stopped replica at a primary that has committed {@code primaryPosition}. */
   void changeSource(
-      SqlSession session, Endpoint source, String password, GtidPosition primaryPosition)
+      SqlSession session, Endpoint source, AttemptPlan plan, GtidPosition primaryPosition)
       throws SQLException;
 
   /** Returns false for a session that would log under an earlier term's GTID source. */

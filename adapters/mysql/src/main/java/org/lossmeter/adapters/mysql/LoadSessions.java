@@ -54,14 +54,14 @@ final class LoadSessions {
 
   /**
    * Waits for the end of the statements that the load account is running now. A statement's start
-   * holds a unique probe.
+   * holds a unique identity.
    */
   static void awaitRunningStatements(SqlSession session, Duration timeout) throws SQLException {
     String sql =
-        "SELECT id, LEFT(info, 200) FROM information_schema.processlist WHERE user = ? AND info LIKE 'INSERT%'";
+        "SELECT id, LEFT(info, 200) FROM information_schema.processlist WHERE user = ? AND (info LIKE 'INSERT%' OR info LIKE 'COMMIT%')";
     List<SqlRow> running = session.queryRows(sql, NodeSchema.LOAD_USER);
     Polling.awaitCondition(
-        "the running inserts",
+        "the running commits",
         timeout,
         SQLTimeoutException::new,
         () -> Collections.disjoint(running, session.queryRows(sql, NodeSchema.LOAD_USER)));

@@ -6,6 +6,7 @@ import java.util.Map;
 import org.lossmeter.adapters.sql.SqlRow;
 import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.common.Endpoint;
+import org.lossmeter.settings.AttemptPlan;
 
 /** MariaDB. A GTID's source is its replication domain, and each term has its own. */
 final class MariadbFlavor implements Flavor {
@@ -105,18 +106,19 @@ final class MariadbFlavor implements Flavor {
    */
   @Override
   public void changeSource(
-      SqlSession session, Endpoint source, String password, GtidPosition primaryPosition)
+      SqlSession session, Endpoint source, AttemptPlan plan, GtidPosition primaryPosition)
       throws SQLException {
     session.executeStatement(
         "SET GLOBAL gtid_slave_pos = ?",
         queryApplied(session).limitTo(primaryPosition).formatList());
     session.executeStatement(
         "CHANGE MASTER TO MASTER_HOST = ?, MASTER_PORT = ?, MASTER_USER = ?, MASTER_PASSWORD = ?,"
-            + " MASTER_CONNECT_RETRY = 1, MASTER_USE_GTID = slave_pos",
+            + " MASTER_CONNECT_RETRY = 1, MASTER_USE_GTID = slave_pos, MASTER_SSL = ?",
         source.host(),
         source.port(),
         NodeSchema.ADMIN_USER,
-        password);
+        NodeSchema.derivePassword(plan),
+        plan.settings().database().tls() ? 1 : 0);
   }
 
   @Override

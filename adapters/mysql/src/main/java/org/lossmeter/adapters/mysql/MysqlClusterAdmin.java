@@ -48,6 +48,7 @@ final class MysqlClusterAdmin implements ClusterAdmin {
   @Override
   public void initializeCluster() throws IOException {
     ClusterBootstrap.startFirstTerm(this, checks.listNodes());
+    NodeSchema.prepareWorkload(context, flavor, checks.listNodes().get(0));
   }
 
   @Override
@@ -146,10 +147,7 @@ final class MysqlClusterAdmin implements ClusterAdmin {
               ServerVariables.REPLICA_ENABLED,
               mode != ReplicationMode.ASYNC && source.role().replicaSet().contains(node));
           flavor.changeSource(
-              session,
-              context.plan().resolveRoute(node, primary),
-              NodeSchema.derivePassword(context.plan()),
-              sourcePosition);
+              session, context.plan().resolveRoute(node, primary), context.plan(), sourcePosition);
           session.executeStatement("START REPLICA IO_THREAD");
           server.startApplierUnlessStalled();
         });

@@ -6,9 +6,12 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Properties;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.DatabaseLogin;
+import org.lossmeter.adapters.ClientTls;
 import org.lossmeter.adapters.sql.ProvidedSocketFactory;
+import org.lossmeter.adapters.sql.ProvidedTlsFactory;
 import org.lossmeter.adapters.sql.SqlConnector;
 import org.lossmeter.common.Endpoint;
 
@@ -18,10 +21,12 @@ import org.lossmeter.common.Endpoint;
 final class MysqlConnector implements SqlConnector {
   private final Function<String, Endpoint> endpoints;
   private final DatabaseLogin login;
+  private final @Nullable ClientTls tls;
 
   /** {@code defaultUser} applies unless an attached cluster names its own user. */
   MysqlConnector(AdapterContext context, Function<String, Endpoint> endpoints, String defaultUser) {
     this.endpoints = endpoints;
+    tls = ClientTls.of(context);
     login =
         context.resolveLogin(
             new DatabaseLogin(defaultUser, NodeSchema.derivePassword(context.plan())));
@@ -41,6 +46,12 @@ final class MysqlConnector implements SqlConnector {
     options.setProperty("socketFactory", ProvidedSocketFactory.class.getName());
     options.setProperty("connectTimeout", Long.toString(timeout.toMillis()));
     options.setProperty("socketTimeout", Long.toString(timeout.toMillis()));
+    if (tls != null) {
+      // The plug-in's sockets verify the certificate and the host name, so the driver need not.
+      ProvidedTlsFactory.setThreadTarget(tls, node);
+      options.setProperty("tlsSocketType", ProvidedTlsPlugin.TYPE);
+      options.setProperty("sslMode", "trust");
+    }
     return DriverManager.getConnection(
         "jdbc:mariadb://" + endpoints.apply(node) + "/" + NodeSchema.DATABASE, options);
   }

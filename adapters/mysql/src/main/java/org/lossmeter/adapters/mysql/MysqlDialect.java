@@ -19,6 +19,8 @@ record MysqlDialect(Flavor flavor, AttemptPlan plan) implements SqlDialect {
   /** Raised by {@code read_only}, at the latest before the commit is logged. */
   private static final int ER_OPTION_PREVENTS_STATEMENT = 1290;
 
+  private static final int ER_DUP_ENTRY = 1062;
+
   @Override
   public String getBinaryLiteralPrefix() {
     return "x'";
@@ -101,5 +103,15 @@ record MysqlDialect(Flavor flavor, AttemptPlan plan) implements SqlDialect {
   @Override
   public boolean isRejection(SQLException error) {
     return error.getErrorCode() == ER_OPTION_PREVENTS_STATEMENT;
+  }
+
+  @Override
+  public boolean isDuplicateKey(SQLException error) {
+    return error.getErrorCode() == ER_DUP_ENTRY;
+  }
+
+  @Override
+  public String queryServerIdentity(SqlSession session) throws SQLException {
+    return session.queryText("SELECT CONCAT_WS(' ', @@server_id, @@hostname, @@port)");
   }
 }

@@ -16,7 +16,6 @@ import org.lossmeter.adapter.WriteClient;
 import org.lossmeter.adapters.server.ServerFaults;
 import org.lossmeter.adapters.server.ServerLauncher;
 import org.lossmeter.adapters.server.ServerPrograms;
-import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.sql.SqlWriteClient;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.recording.cause.LossCause;
@@ -51,7 +50,12 @@ abstract class MysqlFamilyAdapter implements DatabaseAdapter {
 
   @Override
   public Set<Capability> getCapabilities() {
-    return Set.of(Capability.ATTACHED_CLUSTER);
+    return Set.of(Capability.ATTACHED_CLUSTER, Capability.ENDPOINT, Capability.TLS);
+  }
+
+  @Override
+  public boolean hasTransactions() {
+    return true;
   }
 
   @Override
@@ -60,6 +64,12 @@ abstract class MysqlFamilyAdapter implements DatabaseAdapter {
     ServerOptions.deriveOptions(settings, flavor);
     if (settings.failover().restartAsPrimary()) {
       throw createRefusal("failover.restart_as_primary", "every node restarts read-only");
+    }
+    if (settings.load().sql() != null
+        && settings.fault().count() > 1
+        && settings.database().cluster() == null) {
+      throw createRefusal(
+          "load.sql with fault.count above 1", "a restore repairs only lossmeter's own tables");
     }
     if (settings.failover().hasExternalManager() && settings.database().cluster() == null) {
       throw createRefusal(
@@ -111,10 +121,9 @@ abstract class MysqlFamilyAdapter implements DatabaseAdapter {
             ? NodeSchema.LOAD_USER
             : NodeSchema.ADMIN_USER;
     return new SqlWriteClient(
-        context.dialer(),
-        new MysqlConnector(context, context::resolveEndpoint, user),
-        new MysqlDialect(flavor, context.plan()),
-        ProbeTable.forAttempt(context.plan().attemptId()));
+        context,
+        route -> new MysqlConnector(route, route::resolveEndpoint, user),
+        new MysqlDialect(flavor, context.plan()));
   }
 
   @Override

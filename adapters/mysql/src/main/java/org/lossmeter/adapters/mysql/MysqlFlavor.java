@@ -6,6 +6,7 @@ import java.util.Map;
 import org.lossmeter.adapters.sql.SqlRow;
 import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.common.Endpoint;
+import org.lossmeter.settings.AttemptPlan;
 
 /** MySQL. A GTID's source is the UUID of the server that logged it. */
 final class MysqlFlavor implements Flavor {
@@ -98,16 +99,17 @@ final class MysqlFlavor implements Flavor {
 
   @Override
   public void changeSource(
-      SqlSession session, Endpoint source, String password, GtidPosition primaryPosition)
+      SqlSession session, Endpoint source, AttemptPlan plan, GtidPosition primaryPosition)
       throws SQLException {
     session.executeStatement(
         "CHANGE REPLICATION SOURCE TO SOURCE_HOST = ?, SOURCE_PORT = ?, SOURCE_USER = ?,"
             + " SOURCE_PASSWORD = ?, SOURCE_CONNECT_RETRY = 1, SOURCE_AUTO_POSITION = 1,"
-            + " GET_SOURCE_PUBLIC_KEY = 1",
+            + " GET_SOURCE_PUBLIC_KEY = 1, SOURCE_SSL = ?",
         source.host(),
         source.port(),
         NodeSchema.ADMIN_USER,
-        password);
+        NodeSchema.derivePassword(plan),
+        plan.settings().database().tls() ? 1 : 0);
   }
 
   @Override

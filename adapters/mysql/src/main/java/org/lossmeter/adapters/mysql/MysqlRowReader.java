@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.LogCoverage;
 import org.lossmeter.adapter.RowReader;
+import org.lossmeter.adapters.sql.AccountTable;
 import org.lossmeter.adapters.sql.IdentityIndex;
 import org.lossmeter.adapters.sql.ParallelReads;
 import org.lossmeter.adapters.sql.ProbeTable;
@@ -19,6 +20,7 @@ import org.lossmeter.adapters.sql.SqlConnector;
 import org.lossmeter.adapters.sql.SqlRow;
 import org.lossmeter.adapters.sql.SqlSessionPool;
 import org.lossmeter.adapters.sql.SqlStateReader;
+import org.lossmeter.recording.AccountBalance;
 import org.lossmeter.recording.RowSink;
 import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.Role;
@@ -47,6 +49,12 @@ record MysqlRowReader(AdapterContext context, Flavor flavor) implements RowReade
         ProbeTable.forAttempt(context.plan().attemptId()),
         partitions,
         sinks);
+  }
+
+  @Override
+  public List<AccountBalance> readBalances(String node) throws IOException {
+    return AccountTable.forAttempt(context.plan().attemptId())
+        .readBalances(createConnector(), node);
   }
 
   @Override
@@ -118,8 +126,7 @@ record MysqlRowReader(AdapterContext context, Flavor flavor) implements RowReade
     LogListing listing = listLogFiles(node, LIST_TIMEOUT);
     List<BinlogFileReader> readers = new ArrayList<>();
     for (BinlogCursor.LogEnd file : listing.files()) {
-      BinlogFileReader reader =
-          new BinlogFileReader(context.plan(), file.fileName(), file.offset());
+      BinlogFileReader reader = new BinlogFileReader(context, file.fileName(), file.offset());
       if (start != null
           && start.logIdentity().equals(file.logIdentity())
           && start.fileName().equals(file.fileName())) {

@@ -62,7 +62,9 @@ record MysqlServerSetup(Flavor flavor) implements ServerSetup {
         directory.syncImage();
       }
       new ReplicaRewind(admin, pool, flavor, index, request.node().name(), request.primary())
-          .rewindReplica(BinlogCursor.parseText(request.cursor()).rows());
+          .rewindReplica(
+              BinlogCursor.parseText(request.cursor()).rows(),
+              request.node().plan().settings().load().accounts() > 0);
     }
   }
 
@@ -77,6 +79,11 @@ record MysqlServerSetup(Flavor flavor) implements ServerSetup {
     options.put("init_file", directory.resolveServerPath(INIT_SCRIPT));
     // Relative to the data directory, because a socket's path is limited to 107 bytes.
     options.put("socket", "server.sock");
+    if (node.plan().settings().database().tls()) {
+      options.put("require_secure_transport", "ON");
+      options.put("ssl_cert", directory.resolveServerPath(ServerDirectory.CERTIFICATE_FILE));
+      options.put("ssl_key", directory.resolveServerPath(ServerDirectory.KEY_FILE));
+    }
     StringBuilder text = new StringBuilder("[mysqld]\n");
     options.forEach(
         (name, value) -> text.append(name).append(" = ").append(quoteValue(value)).append('\n'));

@@ -1,6 +1,10 @@
 package org.lossmeter.adapters.mysql;
 
+import java.io.IOException;
+import org.lossmeter.adapter.AdapterContext;
+import org.lossmeter.adapters.sql.AccountTable;
 import org.lossmeter.adapters.sql.ProbeTable;
+import org.lossmeter.adapters.sql.SqlWorkload;
 import org.lossmeter.settings.AttemptPlan;
 
 /** The accounts and tables of a node. Each node creates its own, outside the binary log. */
@@ -29,7 +33,20 @@ final class NodeSchema {
     return token.substring(0, Math.min(token.length(), MAX_PASSWORD_LENGTH));
   }
 
-  static String formatProbeTable(AttemptPlan plan) {
+  /** Creates what the workload needs on {@code primary}, in the binary log. */
+  static void prepareWorkload(AdapterContext context, Flavor flavor, String primary)
+      throws IOException {
+    SqlWorkload.of(context, new MysqlDialect(flavor, context.plan()))
+        .prepareDatabase(
+            new MysqlConnector(context, context::resolveEndpoint, ADMIN_USER), primary);
+  }
+
+  /**
+   * A write's identity is the primary key if the server requires one, or with {@code load.retries}.
+   */
+  static String formatProbeTable(AttemptPlan plan, boolean keyRequired) {
+    String index =
+        plan.settings().fault().count() > 1 ? ", KEY (" + ProbeTable.VALUE_COLUMN + "(12))" : "";
     return """
         CREATE TABLE IF NOT EXISTS %1$s (
           %2$s BLOB NOT NULL,
@@ -42,9 +59,9 @@ final class NodeSchema {
             ProbeTable.KEY_COLUMN,
             ProbeTable.VALUE_COLUMN,
             PARTITION_COUNT,
-            plan.settings().fault().count() > 1
-                ? ", KEY (" + ProbeTable.VALUE_COLUMN + "(12))"
-                : "");
+            keyRequired || plan.settings().load().retries() > 0
+                ? ", PRIMARY KEY (" + ProbeTable.VALUE_COLUMN + "(12), shard)"
+                : index);
   }
 
   /**
@@ -56,13 +73,17 @@ final class NodeSchema {
         CREATE DATABASE %1$s;
         USE %1$s;
         %2$s;
+        %3$s;
         CREATE TABLE node_control (
           id INT PRIMARY KEY, process_identity TEXT, term_record TEXT, term_history MEDIUMTEXT,
           apply_stalled INT NOT NULL DEFAULT 0, draining INT NOT NULL DEFAULT 0,
           restoring INT NOT NULL DEFAULT 0, log_identity TEXT, log_reset INT NOT NULL DEFAULT 0
         ) ENGINE = InnoDB;
         """
-        .formatted(DATABASE, formatProbeTable(plan));
+        .formatted(
+            DATABASE,
+            formatProbeTable(plan, false),
+            AccountTable.forAttempt(plan.attemptId()).formatCreateTable());
   }
 
   /** Returns the script that the server runs at every start, before it serves connections. */
@@ -73,7 +94,7 @@ final class NodeSchema {
         CREATE USER IF NOT EXISTS %2$s IDENTIFIED BY '%4$s';
         CREATE USER IF NOT EXISTS %3$s IDENTIFIED BY '%4$s';
         GRANT ALL ON *.* TO %2$s;
-        GRANT SELECT, INSERT ON %1$s.* TO %3$s;
+        GRANT SELECT, INSERT, UPDATE, DELETE, EXECUTE ON %1$s.* TO %3$s;
         INSERT INTO %1$s.node_control (id, process_identity, log_identity) VALUES (1, UUID(), UUID())
           ON DUPLICATE KEY UPDATE process_identity = UUID(), apply_stalled = 0;
         """

@@ -2,12 +2,15 @@ package org.lossmeter.adapters.mysql;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapter.RowReader;
+import org.lossmeter.adapters.sql.AccountTable;
 import org.lossmeter.adapters.sql.IdentityIndex;
 import org.lossmeter.adapters.sql.SqlSessionPool;
 import org.lossmeter.common.Polling;
+import org.lossmeter.recording.AccountBalance;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.RowScan;
 
@@ -29,21 +32,48 @@ record ReplicaRewind(
    * {@code cursor} is an {@link IdentityIndex} cursor, before which the tables are known to be
    * equal if it is valid on both.
    */
-  void rewindReplica(String cursor) throws IOException {
+  void rewindReplica(String cursor, boolean hasAccounts) throws IOException {
     NodeStatus source = admin.getStatus(primary);
     boolean skipping = !canContinue(source.term());
     if (skipping) {
       skipToPrimary();
+    }
+    if (hasAccounts) {
+      admin.setApplyStalled(node, true);
+    }
+    if (skipping) {
       admin.repoint(node, source.term(), primary);
+    }
+    if (hasAccounts) {
+      copyAccounts();
+      admin.setApplyStalled(node, false);
     }
     Optional<IdentitySet> differences = findDifferences(cursor);
     new RowCopier(pool, index, primary, node)
         .replaceRows(
             (differences.isPresent() ? differences : findDifferences(RowReader.NO_CURSOR))
                 .orElseThrow());
+
     if (skipping) {
       pool.runUpdate(node, TIMEOUT, NodeControl::storeRestoreEnd);
     }
+  }
+
+  /**
+   * A row event overwrites its whole row. So a copy that is no older than the node's stopped
+   * applier converges to the primary's table as the applier catches up.
+   */
+  private void copyAccounts() throws IOException {
+    awaitCommits();
+    AccountTable accounts = AccountTable.forAttempt(index.attemptId());
+    List<AccountBalance> balances = accounts.readBalances(index.connector(), primary);
+    pool.runUpdate(
+        node,
+        TIMEOUT,
+        session -> {
+          session.executeStatement("SET SESSION sql_log_bin = 0");
+          accounts.replaceBalances(session, balances);
+        });
   }
 
   private boolean canContinue(long term) throws IOException {

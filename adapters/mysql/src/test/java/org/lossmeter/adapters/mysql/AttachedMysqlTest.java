@@ -111,16 +111,27 @@ class AttachedMysqlTest {
     assertVariableRefused(NODE_3, "sync_relay_log", 0, "database-3 has sync_relay_log=0");
     assertVariableRefused(NODE_3, "read_only", 0, "database-3 is a replica with read_only=OFF");
     if (flavor instanceof MariadbFlavor) {
-      executeStatements(NODE_1, "DROP TABLE lossmeter_0123456789abcdef");
-      assertVariableRefused(NODE_1, "innodb_force_primary_key", 1, "requires a primary key");
+      checkRequiredPrimaryKey("innodb_force_primary_key");
     } else {
       checkMysqlVariants();
     }
   }
 
+  private void checkRequiredPrimaryKey(String variable) throws IOException {
+    executeStatements(
+        NODE_1, "DROP TABLE lossmeter_0123456789abcdef", "SET GLOBAL " + variable + " = ON");
+    await()
+        .atMost(TIMEOUT)
+        .ignoreException(IOException.class)
+        .untilAsserted(() -> cluster.attachCluster(getLogin()));
+    executeStatements(
+        NODE_1,
+        "SELECT 1 FROM lossmeter_0123456789abcdef FORCE INDEX (PRIMARY)",
+        "SET GLOBAL " + variable + " = OFF");
+  }
+
   private void checkMysqlVariants() throws IOException {
-    executeStatements(NODE_1, "DROP TABLE lossmeter_0123456789abcdef");
-    assertVariableRefused(NODE_1, "sql_require_primary_key", 1, "without a primary key");
+    checkRequiredPrimaryKey("sql_require_primary_key");
     String version = cluster.getAdmin().describeServer(NODE_1).version();
     if (!version.startsWith("8.0.")) {
       executeStatements(

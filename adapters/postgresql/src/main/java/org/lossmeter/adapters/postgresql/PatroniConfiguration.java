@@ -29,10 +29,7 @@ final class PatroniConfiguration {
           ServerParameters.TERM_RECORD);
 
   /** In a node's network namespace, only the node's own processes can connect from 127.0.0.1. */
-  private static final List<String> ACCESS_RULES =
-      List.of(
-          "host all postgres 127.0.0.1/32 trust",
-          "host all,replication lossmeter all scram-sha-256");
+  private static final String SUPERUSER_RULE = "host all postgres 127.0.0.1/32 trust";
 
   private PatroniConfiguration() {}
 
@@ -103,7 +100,7 @@ final class PatroniConfiguration {
         .put("listen", "127.0.0.1," + node.address())
         .put("connect_address", node.address().toString())
         .put("database", PostgresqlConnector.USER)
-        .putPOJO("pg_hba", ACCESS_RULES)
+        .putPOJO("pg_hba", List.of(SUPERUSER_RULE, PostgresqlSetup.formatAccessRule(plan)))
         .putPOJO(
             "authentication",
             Map.of(

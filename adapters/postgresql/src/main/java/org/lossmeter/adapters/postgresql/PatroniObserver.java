@@ -33,6 +33,7 @@ final class PatroniObserver extends PostgresqlClusterAdmin {
       throw new PermanentSetupException(
           "this version of Patroni ignores database.settings " + droppedNames);
     }
+    workload.prepareDatabase(connector, nodes.get(0));
   }
 
   @Override

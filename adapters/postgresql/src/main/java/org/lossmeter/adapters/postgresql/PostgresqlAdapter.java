@@ -15,7 +15,6 @@ import org.lossmeter.adapter.WriteClient;
 import org.lossmeter.adapters.server.ServerFaults;
 import org.lossmeter.adapters.server.ServerLauncher;
 import org.lossmeter.adapters.server.ServerPrograms;
-import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.sql.SqlWriteClient;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.recording.ProbeCodec;
@@ -51,12 +50,17 @@ public final class PostgresqlAdapter implements DatabaseAdapter {
 
   @Override
   public Set<Capability> getCapabilities() {
-    return Set.of(Capability.ATTACHED_CLUSTER);
+    return Set.of(Capability.ATTACHED_CLUSTER, Capability.ENDPOINT, Capability.TLS);
   }
 
   @Override
   public List<FailoverTool> listFailoverTools() {
     return List.of(FailoverTool.createBuiltin(), new PatroniTool(), FailoverTool.createExternal());
+  }
+
+  @Override
+  public boolean hasTransactions() {
+    return true;
   }
 
   @Override
@@ -113,11 +117,7 @@ public final class PostgresqlAdapter implements DatabaseAdapter {
 
   @Override
   public WriteClient createWriteClient(AdapterContext context) {
-    return new SqlWriteClient(
-        context.dialer(),
-        PostgresqlConnector.forLoad(context),
-        new PostgresqlDialect(),
-        ProbeTable.forAttempt(context.plan().attemptId()));
+    return new SqlWriteClient(context, PostgresqlConnector::forLoad, new PostgresqlDialect());
   }
 
   @Override

@@ -33,6 +33,7 @@ class PostgresqlClusterAdmin extends PostgresqlObserver implements ClusterAdmin 
   @Override
   public void initializeCluster() throws IOException {
     ClusterBootstrap.startFirstTerm(this, nodes);
+    workload.prepareDatabase(connector, nodes.get(0));
   }
 
   @Override

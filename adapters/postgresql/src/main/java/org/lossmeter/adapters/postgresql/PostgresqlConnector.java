@@ -3,9 +3,12 @@ package org.lossmeter.adapters.postgresql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.DatabaseLogin;
+import org.lossmeter.adapters.ClientTls;
 import org.lossmeter.adapters.sql.ProvidedSocketFactory;
+import org.lossmeter.adapters.sql.ProvidedTlsFactory;
 import org.lossmeter.adapters.sql.SqlConnector;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.settings.AttemptPlan;
@@ -18,18 +21,23 @@ import org.postgresql.jdbc.PreferQueryMode;
  * the name of the user.
  */
 record PostgresqlConnector(
-    AdapterContext context, String applicationName, PreferQueryMode queryMode)
+    AdapterContext context,
+    String applicationName,
+    PreferQueryMode queryMode,
+    @Nullable ClientTls tls)
     implements SqlConnector {
   static final String USER = "lossmeter";
 
   /** In the simple protocol, one message carries a whole INSERT. */
   static PostgresqlConnector forLoad(AdapterContext context) {
-    return new PostgresqlConnector(context, formatLoadName(context.plan()), PreferQueryMode.SIMPLE);
+    return new PostgresqlConnector(
+        context, formatLoadName(context.plan()), PreferQueryMode.SIMPLE, ClientTls.of(context));
   }
 
   /** Only the extended protocol can fetch a result in parts. */
   static PostgresqlConnector forAdministration(AdapterContext context) {
-    return new PostgresqlConnector(context, "lossmeter", PreferQueryMode.EXTENDED);
+    return new PostgresqlConnector(
+        context, "lossmeter", PreferQueryMode.EXTENDED, ClientTls.of(context));
   }
 
   /** Returns the {@code application_name} of the attempt's load connections. */
@@ -64,7 +72,14 @@ record PostgresqlConnector(
     // Sends the application name in the startup message instead of a later statement.
     source.setAssumeMinServerVersion("15");
     source.setPreferQueryMode(queryMode);
-    source.setSslMode(attached && settings.load().tap() == null ? "prefer" : "disable");
+    if (tls == null) {
+      source.setSslMode(attached && settings.load().tap() == null ? "prefer" : "disable");
+    } else {
+      // The factory's sockets verify the certificate and the host name.
+      ProvidedTlsFactory.setThreadTarget(tls, node);
+      source.setSslfactory(ProvidedTlsFactory.class.getName());
+      source.setSslMode("require");
+    }
     source.setGssEncMode("disable");
     source.setSocketFactory(ProvidedSocketFactory.class.getName());
     source.setConnectTimeout(timeoutSeconds);

@@ -9,6 +9,7 @@ import org.lossmeter.adapters.sql.SqlDialect;
 import org.lossmeter.adapters.sql.SqlRow;
 import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.common.Endpoint;
+import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ReplicationMode;
 import org.lossmeter.settings.TrialSettings;
 import org.postgresql.PGConnection;
@@ -22,13 +23,22 @@ import org.postgresql.util.PSQLException;
  */
 final class PostgresqlDialect implements SqlDialect {
   private static final String READ_ONLY_SQL_STATE = "25006";
+  private static final String UNIQUE_VIOLATION_SQL_STATE = "23505";
 
   /** The values of {@code pg_settings.source} for a default that only the load's role has. */
   private static final Set<String> ROLE_SOURCES = Set.of("user", "database user");
 
-  static String formatCreateTable(ProbeTable table) {
-    return "CREATE TABLE IF NOT EXISTS %s (%s bytea NOT NULL, %s bytea NOT NULL)"
-        .formatted(table.name(), ProbeTable.KEY_COLUMN, ProbeTable.VALUE_COLUMN);
+  /** With {@code load.retries}, a write's identity is its idempotency key. */
+  static String formatCreateTable(AttemptPlan plan) {
+    String key =
+        ", probe_identity bytea GENERATED ALWAYS AS (%s) STORED PRIMARY KEY"
+            .formatted(PostgresqlRowReader.IDENTITY_EXPRESSION);
+    return "CREATE TABLE IF NOT EXISTS %s (%s bytea NOT NULL, %s bytea NOT NULL%s)"
+        .formatted(
+            ProbeTable.forAttempt(plan.attemptId()).name(),
+            ProbeTable.KEY_COLUMN,
+            ProbeTable.VALUE_COLUMN,
+            plan.settings().load().retries() > 0 ? key : "");
   }
 
   @Override
@@ -49,7 +59,8 @@ final class PostgresqlDialect implements SqlDialect {
 
   /**
    * Overrides a default of the load's own role. A level that the server or the database sets
-   * applies to the applications too, so overriding it would test a safer deployment than theirs.
+   * applies to the applications too, so overriding it would test a safer deployment than theirs. A
+   * pooler at {@code database.endpoint} might not keep an override.
    */
   @Override
   public void prepareLoadSession(SqlSession session, TrialSettings settings)
@@ -60,6 +71,7 @@ final class PostgresqlDialect implements SqlDialect {
             "SELECT setting, source FROM pg_settings WHERE name = 'synchronous_commit'");
     String level = row.getText("setting");
     if (!isEquivalent(level, expectedLevel, settings)
+        && settings.database().endpoint() == null
         && ROLE_SOURCES.contains(row.getText("source"))) {
       level = session.queryText("SELECT set_config('synchronous_commit', ?, false)", expectedLevel);
     }
@@ -98,5 +110,15 @@ final class PostgresqlDialect implements SqlDialect {
   @Override
   public boolean isRejection(SQLException error) {
     return READ_ONLY_SQL_STATE.equals(error.getSQLState());
+  }
+
+  @Override
+  public boolean isDuplicateKey(SQLException error) {
+    return UNIQUE_VIOLATION_SQL_STATE.equals(error.getSQLState());
+  }
+
+  @Override
+  public String queryServerIdentity(SqlSession session) throws SQLException {
+    return session.queryText("SELECT extract(epoch FROM pg_postmaster_start_time())::text");
   }
 }

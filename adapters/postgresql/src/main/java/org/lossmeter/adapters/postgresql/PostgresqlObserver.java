@@ -8,10 +8,10 @@ import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapters.SettingConflict;
-import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.sql.SqlConnector;
 import org.lossmeter.adapters.sql.SqlRow;
 import org.lossmeter.adapters.sql.SqlSessionPool;
+import org.lossmeter.adapters.sql.SqlWorkload;
 import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessPlan;
@@ -36,6 +36,7 @@ class PostgresqlObserver implements ClusterObserver {
   final List<String> nodes;
   final SqlConnector connector;
   final SqlSessionPool pool;
+  final SqlWorkload workload;
 
   private record StandbyCounts(long streaming, long synchronous) {}
 
@@ -43,6 +44,7 @@ class PostgresqlObserver implements ClusterObserver {
     plan = context.plan();
     nodes = plan.getProcesses(Role.DATABASE).stream().map(ProcessPlan::name).toList();
     connector = PostgresqlConnector.forAdministration(context);
+    workload = SqlWorkload.of(context, new PostgresqlDialect());
     // The driver reports an authentication method that it cannot satisfy as a rejection.
     pool =
         new SqlSessionPool(
@@ -54,8 +56,9 @@ class PostgresqlObserver implements ClusterObserver {
   public void initializeCluster() throws IOException {
     for (String node : nodes) {
       if (getStatus(node).primary()) {
-        String sql = PostgresqlDialect.formatCreateTable(ProbeTable.forAttempt(plan.attemptId()));
+        String sql = PostgresqlDialect.formatCreateTable(plan);
         pool.runUpdate(node, STATUS_TIMEOUT, session -> session.executeStatement(sql));
+        workload.prepareDatabase(connector, node);
         return;
       }
     }
@@ -71,7 +74,7 @@ class PostgresqlObserver implements ClusterObserver {
         session ->
             NodeStatus.ofRole(
                 node,
-                session.queryText("SELECT extract(epoch FROM pg_postmaster_start_time())::text"),
+                new PostgresqlDialect().queryServerIdentity(session),
                 new PostgresqlDialect().isPrimary(session)));
   }
 

@@ -7,11 +7,13 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.lossmeter.adapter.LogCoverage;
 import org.lossmeter.adapter.RowReader;
+import org.lossmeter.adapters.sql.AccountTable;
 import org.lossmeter.adapters.sql.IdentityIndex;
 import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.sql.SqlConnector;
 import org.lossmeter.adapters.sql.SqlSessionPool;
 import org.lossmeter.adapters.sql.SqlStateReader;
+import org.lossmeter.recording.AccountBalance;
 import org.lossmeter.recording.RowSink;
 
 /** Reads the probe table in ranges of heap blocks. The physical WAL is not decoded. */
@@ -49,6 +51,11 @@ record PostgresqlRowReader(SqlConnector connector, String attemptId) implements 
       partitions.add(index == PARTITION_COUNT - 1 ? lowerBound : lowerBound + upperBound);
     }
     SqlStateReader.readTable(connector, node, table, partitions, sinks);
+  }
+
+  @Override
+  public List<AccountBalance> readBalances(String node) throws IOException {
+    return AccountTable.forAttempt(attemptId).readBalances(connector, node);
   }
 
   @Override

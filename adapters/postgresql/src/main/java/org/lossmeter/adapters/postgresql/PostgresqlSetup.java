@@ -72,7 +72,7 @@ final class PostgresqlSetup implements ServerSetup {
     Path serverProgram =
         ServerPrograms.findProgram(node, PostgresqlAdapter.SERVER_PROGRAM).toRealPath();
     directory.writeFile("postgresql.conf", ServerParameters.formatConfiguration(node));
-    directory.writeFile("pg_hba.conf", "host all,replication lossmeter all scram-sha-256\n");
+    directory.writeFile("pg_hba.conf", formatAccessRule(node.plan()) + "\n");
     directory.writeFile("pg_ident.conf", "");
     directory.writeFile("passwords", "*:*:*:*:" + node.plan().token() + "\n");
     boolean restarted = Files.exists(directory.resolveLocalPath(DATA_DIRECTORY));
@@ -123,6 +123,12 @@ final class PostgresqlSetup implements ServerSetup {
     }
   }
 
+  /** Returns the line of pg_hba.conf that admits the attempt's role. */
+  static String formatAccessRule(AttemptPlan plan) {
+    return (plan.settings().database().tls() ? "hostssl" : "host")
+        + " all,replication lossmeter all scram-sha-256";
+  }
+
   /** The PID in a stale lock file may belong to another node by now. */
   static void removeLockFile(ServerDirectory directory) throws IOException {
     SharedMemory.removeSegment(directory.resolveLocalPath(LOCK_FILE));
@@ -150,7 +156,7 @@ final class PostgresqlSetup implements ServerSetup {
         directory,
         serverProgram,
         "postgres",
-        SETUP_SCRIPT.formatted(plan.token(), PostgresqlDialect.formatCreateTable(table))
+        SETUP_SCRIPT.formatted(plan.token(), PostgresqlDialect.formatCreateTable(plan))
             + (hasRounds || PatroniTool.isSelected(plan.settings()) ? FILE_ACCESS_SCRIPT : "")
             + (hasRounds
                 ? "CREATE INDEX ON %s (%s)\n"

@@ -9,6 +9,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.lossmeter.adapters.SettingConflict;
+import org.lossmeter.adapters.server.ServerDirectory;
 import org.lossmeter.adapters.server.ServerPrograms;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.settings.AckPoint;
@@ -156,11 +157,7 @@ final class ServerParameters {
 
   /** Returns the number of standbys for which {@code replication.mode} waits. */
   static int countAwaitedStandbys(TrialSettings settings) {
-    return switch (settings.replication().mode()) {
-      case ASYNC -> 0;
-      case SEMI_SYNC -> 1;
-      case SYNC -> settings.countProcesses(Role.DATABASE) - 1;
-    };
+    return settings.replication().mode().countAwaitedReplicas(settings.database().nodes());
   }
 
   static String formatStandbyNames(ReplicationMode mode, List<String> replicas) {
@@ -221,6 +218,11 @@ final class ServerParameters {
     // Other tools expect a promoted standby to be writable.
     parameters.put(READ_ONLY, settings.failover().hasBuiltinManager() ? "on" : "off");
     parameters.put(TERM_RECORD, "");
+    if (settings.database().tls()) {
+      parameters.put("ssl", "on");
+      parameters.put("ssl_cert_file", "../" + ServerDirectory.CERTIFICATE_FILE);
+      parameters.put("ssl_key_file", "../" + ServerDirectory.KEY_FILE);
+    }
     parameters.putAll(settings.database().settings());
     return parameters;
   }

@@ -95,7 +95,11 @@ class PostgresqlSettingsTest {
   void namesTheMissingProgram(@TempDir Path emptyDirectory) {
     LocalConfiguration configuration =
         new LocalConfiguration(
-            Map.of("postgresql", emptyDirectory.toString()), Map.of(), Map.of(), List.of());
+            Map.of("postgresql", emptyDirectory.toString()),
+            Map.of(),
+            Map.of(),
+            List.of(),
+            Map.of());
 
     assertThatThrownBy(() -> adapter.checkMachine(loadSettings("seed=1"), configuration))
         .isInstanceOf(UsageException.class)

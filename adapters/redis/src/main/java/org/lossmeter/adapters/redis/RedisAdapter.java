@@ -11,7 +11,6 @@ import org.lossmeter.adapter.NodeLauncher;
 import org.lossmeter.adapter.ResourceEstimate;
 import org.lossmeter.adapter.RowReader;
 import org.lossmeter.adapter.WriteClient;
-import org.lossmeter.adapters.resp.RespWriteClient;
 import org.lossmeter.adapters.server.ServerFaults;
 import org.lossmeter.adapters.server.ServerLauncher;
 import org.lossmeter.adapters.server.ServerPrograms;
@@ -19,10 +18,10 @@ import org.lossmeter.common.UsageException;
 import org.lossmeter.recording.ProbeCodec;
 import org.lossmeter.recording.cause.LossCause;
 import org.lossmeter.recording.observation.ServerObservation;
+import org.lossmeter.settings.AckPoint;
 import org.lossmeter.settings.Action;
 import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.LocalConfiguration;
-import org.lossmeter.settings.ReplicationMode;
 import org.lossmeter.settings.TimeoutAction;
 import org.lossmeter.settings.TrialSettings;
 
@@ -42,7 +41,8 @@ public class RedisAdapter implements DatabaseAdapter {
 
   @Override
   public Set<Capability> getCapabilities() {
-    return Set.of(Capability.ATTACHED_CLUSTER);
+    return Set.of(
+        Capability.ATTACHED_CLUSTER, Capability.ENDPOINT, Capability.TLS, Capability.FSYNC_WAIT);
   }
 
   @Override
@@ -65,10 +65,11 @@ public class RedisAdapter implements DatabaseAdapter {
         "the action apply-stall",
         noBacklog);
     refuseIf(!settings.failover().applyBacklog(), "failover.apply_backlog: false", noBacklog);
+
     refuseIf(
-        settings.replication().mode() == ReplicationMode.SYNC,
-        "replication.mode: sync",
-        "WAIT 2 cannot succeed once a node has failed");
+        settings.load().waitForFsync() && settings.replication().ackPoint() != AckPoint.FSYNC,
+        "load.wait_for_fsync with replication.ack_point: receive",
+        "WAITAOF waits for the fsync of each awaited replica");
     refuseIf(
         settings.replication().fallbackTimeout() != null,
         "replication.fallback_timeout",
@@ -105,7 +106,7 @@ public class RedisAdapter implements DatabaseAdapter {
 
   @Override
   public WriteClient createWriteClient(AdapterContext context) {
-    return new RespWriteClient(context.dialer(), new RedisConnector(context).createLoadDialect());
+    return new RedisWriteClient(context);
   }
 
   @Override

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapters.SettingConflict;
 import org.lossmeter.settings.AckPoint;
+import org.lossmeter.settings.TrialSettings;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.exceptions.JedisDataException;
 
@@ -59,7 +60,13 @@ record RedisConfiguration(SortedMap<String, String> parameters) {
     return new RedisConfiguration(parameters);
   }
 
-  @Nullable SettingConflict findConflict(AckPoint ackPoint) {
+  @Nullable SettingConflict findConflict(TrialSettings settings) {
+    AckPoint ackPoint = settings.replication().ackPoint();
+    if (settings.load().waitForFsync()) {
+      return "yes".equalsIgnoreCase(parameters.get(APPEND_ONLY))
+          ? null
+          : new SettingConflict(APPEND_ONLY, "no", "load.wait_for_fsync must be false");
+    }
     for (Map.Entry<String, String> required : FSYNC_VALUES) {
       String value = parameters.getOrDefault(required.getKey(), required.getValue());
       if (!value.equalsIgnoreCase(required.getValue())) {

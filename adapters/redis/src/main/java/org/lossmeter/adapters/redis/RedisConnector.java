@@ -3,24 +3,28 @@ package org.lossmeter.adapters.redis;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.DatabaseLogin;
 import org.lossmeter.adapter.PermanentSetupException;
+import org.lossmeter.adapters.ClientTls;
 import org.lossmeter.adapters.resp.RespDialect;
 import org.lossmeter.common.Endpoint;
-import org.lossmeter.settings.ReplicationMode;
+import org.lossmeter.settings.TrialSettings;
 import redis.clients.jedis.ClientSetInfoConfig;
 import redis.clients.jedis.DefaultJedisClientConfig;
-import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.Pipeline;
 import redis.clients.jedis.Response;
+import redis.clients.jedis.exceptions.JedisConnectionException;
 import redis.clients.jedis.exceptions.JedisException;
 import redis.clients.jedis.params.ScanParams;
 import redis.clients.jedis.resps.ScanResult;
@@ -39,6 +43,7 @@ final class RedisConnector {
 
   private final AdapterContext context;
   private final DatabaseLogin login;
+  private final @Nullable ClientTls tls;
 
   interface Query<T> {
     T runQuery(Jedis jedis) throws IOException;
@@ -46,6 +51,7 @@ final class RedisConnector {
 
   RedisConnector(AdapterContext context) {
     this.context = context;
+    tls = ClientTls.of(context);
     login = context.resolveLogin(new DatabaseLogin(DEFAULT_USER, context.plan().token()));
   }
 
@@ -58,15 +64,23 @@ final class RedisConnector {
     return "lossmeter-" + context.plan().attemptId();
   }
 
-  /** Under semi-sync, a write is acknowledged by the {@code WAIT} that follows it. */
+  /** A write that a {@code WAIT} or {@code WAITAOF} follows is acknowledged by that command. */
   RespDialect createLoadDialect() {
-    boolean async = context.plan().settings().replication().mode() == ReplicationMode.ASYNC;
+    TrialSettings settings = context.plan().settings();
+    int replicaCount =
+        settings.replication().mode().countAwaitedReplicas(settings.database().nodes());
+    List<String> confirmation = List.of();
+    if (settings.load().waitForFsync()) {
+      confirmation = List.of("WAITAOF", "1", Integer.toString(replicaCount), "0");
+    } else if (replicaCount > 0) {
+      confirmation = List.of("WAIT", Integer.toString(replicaCount), "0");
+    }
     return new RespDialect(
         List.of(
             List.of("AUTH", login.user(), login.password()),
             List.of("CLIENT", "SETNAME", getLoadClientName())),
-        async ? List.of() : List.of("WAIT", "1", "0"),
-        1,
+        confirmation,
+        replicaCount,
         getKeyPrefix());
   }
 
@@ -90,16 +104,18 @@ final class RedisConnector {
   /** {@code timeout} limits the connect and each reply. */
   <T> T runQuery(String process, Duration timeout, Query<T> query) throws IOException {
     Endpoint endpoint = context.resolveEndpoint(process);
-    try (Jedis jedis =
-        new Jedis(
-            new HostAndPort(endpoint.host(), endpoint.port()),
-            DefaultJedisClientConfig.builder()
-                .serverDefaultProtocol()
-                .clientSetInfoConfig(ClientSetInfoConfig.DISABLED)
-                .user(login.user())
-                .password(login.password())
-                .timeoutMillis(Math.toIntExact(timeout.toMillis()))
-                .build())) {
+    int timeoutMillis = Math.toIntExact(timeout.toMillis());
+    try (Socket socket = new Socket();
+        Jedis jedis =
+            new Jedis(
+                () -> connectSocket(socket, process, endpoint, timeoutMillis),
+                DefaultJedisClientConfig.builder()
+                    .serverDefaultProtocol()
+                    .clientSetInfoConfig(ClientSetInfoConfig.DISABLED)
+                    .user(login.user())
+                    .password(login.password())
+                    .timeoutMillis(timeoutMillis)
+                    .build())) {
       return query.runQuery(jedis);
     } catch (JedisException e) {
       String message = process + ": " + e.getMessage();
@@ -107,9 +123,25 @@ final class RedisConnector {
     }
   }
 
+  private Socket connectSocket(
+      Socket socket, String process, Endpoint endpoint, int timeoutMillis) {
+    try {
+      socket.setTcpNoDelay(true);
+      // A reset leaves no socket in TIME_WAIT.
+      socket.setSoLinger(true, 0);
+      socket.setSoTimeout(timeoutMillis);
+      socket.connect(new InetSocketAddress(endpoint.host(), endpoint.port()), timeoutMillis);
+      return tls == null ? socket : tls.wrapSocket(process, socket);
+    } catch (IOException e) {
+      throw new JedisConnectionException(
+          "cannot connect to " + endpoint + ": " + e.getMessage(), e);
+    }
+  }
+
   /** Returns whether the server refused the login or a command, or is part of a Redis Cluster. */
   static boolean isPermanent(JedisException error) {
-    return PERMANENT_ERROR.matcher(String.valueOf(error.getMessage())).lookingAt();
+    return ClientTls.isUntrusted(error)
+        || PERMANENT_ERROR.matcher(String.valueOf(error.getMessage())).lookingAt();
   }
 
   /** Sends {@code commands} in one write, returns their replies and throws at the first error. */

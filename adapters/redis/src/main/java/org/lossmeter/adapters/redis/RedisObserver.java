@@ -123,8 +123,7 @@ class RedisObserver implements ClusterObserver {
       if (!(e instanceof PermanentSetupException)
           && TlsDetection.isTlsPort(
               plan.getProcess(node).address(), RedisConnector.STATUS_TIMEOUT)) {
-        throw new PermanentSetupException(
-            node + " requires TLS, which this adapter does not support", e);
+        throw new PermanentSetupException(node + " requires TLS; set database.tls: true", e);
       }
       throw e;
     }
@@ -136,8 +135,7 @@ class RedisObserver implements ClusterObserver {
   }
 
   private void confirmSettings(String node) throws IOException {
-    SettingConflict conflict =
-        queryConfiguration(node).findConflict(plan.settings().replication().ackPoint());
+    SettingConflict conflict = queryConfiguration(node).findConflict(plan.settings());
     ServerInfo info = connector.queryInfo(node);
     String evictionPolicy = info.getText("maxmemory_policy");
     if (evictionPolicy.startsWith("allkeys") && !info.getText("maxmemory").equals("0")) {
@@ -191,6 +189,10 @@ class RedisObserver implements ClusterObserver {
               jedis.rpush(
                   connector.getKeyPrefix() + ProbeCodec.RESERVED_KEY_PREFIX + "replication",
                   "check");
+              if (plan.settings().load().waitForFsync()) {
+                // Fails permanently if the server or the account lacks the command.
+                jedis.waitAOF(0, 0, 1);
+              }
               return jedis.waitReplicas(
                   nodes.size() - 1, RedisConnector.STATUS_TIMEOUT.toMillis() / 2);
             });

@@ -56,7 +56,7 @@ final class RedisSetup implements ServerSetup {
     parameters.put("repl-diskless-sync-delay", "0");
     parameters.put("repl-backlog-size", "64mb");
     parameters.putAll(settings.database().settings());
-    SettingConflict conflict = new RedisConfiguration(parameters).findConflict(ackPoint);
+    SettingConflict conflict = new RedisConfiguration(parameters).findConflict(settings);
     if (conflict != null) {
       throw conflict.toUsageException();
     }
@@ -94,7 +94,7 @@ final class RedisSetup implements ServerSetup {
     if (!Files.exists(directory.resolveLocalPath(FILE_NAME))) {
       List<String> lines = new ArrayList<>();
       lines.add("bind " + quoteValue(node.bindHost()));
-      lines.add("port " + node.plan().getProcess(node.name()).address().port());
+      lines.addAll(listPortLines(node, directory));
       lines.add("requirepass " + quoteValue(node.plan().token()));
       lines.add("set-proc-title no");
       lines.addAll(
@@ -146,6 +146,22 @@ final class RedisSetup implements ServerSetup {
       directory.deleteRecursively("dump.rdb");
       ServerRecovery.startServer(request.process(), loaded);
     }
+  }
+
+  private static List<String> listPortLines(ProcessConfiguration node, ServerDirectory directory) {
+    int port = node.plan().getProcess(node.name()).address().port();
+    if (!node.plan().settings().database().tls()) {
+      return List.of("port " + port);
+    }
+    String certificate = quoteValue(directory.resolveServerPath(ServerDirectory.CERTIFICATE_FILE));
+    return List.of(
+        "port 0",
+        "tls-port " + port,
+        "tls-cert-file " + certificate,
+        "tls-ca-cert-file " + certificate,
+        "tls-key-file " + quoteValue(directory.resolveServerPath(ServerDirectory.KEY_FILE)),
+        "tls-auth-clients no",
+        "tls-replication yes");
   }
 
   private static String formatUpstream(Endpoint upstream) {

@@ -9,7 +9,9 @@ import java.util.List;
  *     +OK}
  * @param confirmationCommand sent after each flush of writes, such as {@code WAIT 1 0}; empty for
  *     none
- * @param minConfirmationCount the least integer reply to it that acknowledges those writes
+ * @param minConfirmationCount the least integer reply to it that acknowledges those writes. In a
+ *     reply of two integers, this applies to the second, and the first, which counts the primary,
+ *     must be 1
  * @param keyPrefix ASCII text that is stored in front of every key
  */
 public record RespDialect(

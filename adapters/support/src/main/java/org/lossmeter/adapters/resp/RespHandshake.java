@@ -13,6 +13,7 @@ final class RespHandshake {
   private long missingInfoBytes = -1;
 
   private boolean primary;
+  private String replicationId = "";
 
   RespHandshake(RespDialect dialect) {
     missingStatusCount = dialect.setupCommands().size();
@@ -31,6 +32,9 @@ final class RespHandshake {
   boolean acceptLine(String line) throws IOException {
     if (missingInfoBytes >= 0) {
       primary |= line.equals("role:master");
+      if (line.startsWith("master_replid:")) {
+        replicationId = line.substring(line.indexOf(':') + 1);
+      }
       missingInfoBytes -= line.length() + 2;
       if (missingInfoBytes <= 0 && !primary) {
         throw new IOException("the node is not primary");
@@ -45,5 +49,10 @@ final class RespHandshake {
       throw new IOException("unexpected handshake reply " + line);
     }
     return false;
+  }
+
+  /** Returns the primary's replication ID, which no other primary has. */
+  String getReplicationId() {
+    return replicationId;
   }
 }

@@ -26,6 +26,7 @@ public record RespWriteClient(Dialer dialer, RespDialect dialect, Duration group
     return RespWriteConnection.connect(
         (handler, delivery) -> dialer.connectClient(node, loop, handler, delivery),
         dialect,
+        null,
         listener);
   }
 

@@ -10,16 +10,22 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.handler.codec.DecoderException;
 import io.netty.util.ReferenceCountUtil;
 import java.io.EOFException;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapter.WriteConnection;
 import org.lossmeter.adapter.WriteListener;
+import org.lossmeter.adapters.ClientTls;
+import org.lossmeter.adapters.NodeResolver;
 import org.lossmeter.network.ReplyDelivery;
 import org.lossmeter.network.Resp;
 import org.lossmeter.recording.Outcome;
@@ -51,6 +57,7 @@ public final class RespWriteConnection extends ChannelInboundHandlerAdapter
 
   private final RespDialect dialect;
   private final WriteListener listener;
+  private final @Nullable NodeResolver resolver;
   private final byte[] confirmationRequest;
   private final byte[] keyPrefix;
   private final CompletableFuture<WriteConnection> ready = new CompletableFuture<>();
@@ -66,13 +73,18 @@ public final class RespWriteConnection extends ChannelInboundHandlerAdapter
   private @Nullable RespHandshake handshake;
   private @Nullable ChannelHandlerContext context;
   private @Nullable ByteBuf output;
+  private @Nullable String answeringNode;
   private int unflushedWriteCount;
   private long pendingWriteCount;
+  private boolean expectsPrimaryCount;
+  private boolean primaryConfirmed = true;
   private boolean demoted;
   private boolean desynchronized;
   private boolean closed;
 
-  private RespWriteConnection(RespDialect dialect, WriteListener listener) {
+  private RespWriteConnection(
+      RespDialect dialect, @Nullable NodeResolver resolver, WriteListener listener) {
+    this.resolver = resolver;
     this.dialect = dialect;
     this.listener = listener;
     this.keyPrefix = dialect.keyPrefix().getBytes(US_ASCII);
@@ -83,12 +95,17 @@ public final class RespWriteConnection extends ChannelInboundHandlerAdapter
     this.handshake = new RespHandshake(dialect);
   }
 
-  /** Connects through {@code connector}, which must put the given handler last in the pipeline. */
+  /**
+   * Connects through {@code connector}, which must put the given handler last in the pipeline.
+   *
+   * @param resolver null if the dialed node is the one that answers
+   */
   public static CompletableFuture<WriteConnection> connect(
       BiFunction<ChannelHandler, ReplyDelivery, ChannelFuture> connector,
       RespDialect dialect,
+      @Nullable NodeResolver resolver,
       WriteListener listener) {
-    RespWriteConnection connection = new RespWriteConnection(dialect, listener);
+    RespWriteConnection connection = new RespWriteConnection(dialect, resolver, listener);
     ChannelFuture connected = connector.apply(connection, connection.delivery);
     connected.addListener(
         result -> {
@@ -154,6 +171,11 @@ public final class RespWriteConnection extends ChannelInboundHandlerAdapter
   }
 
   @Override
+  public Optional<String> findAnsweringNode() {
+    return Optional.ofNullable(answeringNode);
+  }
+
+  @Override
   public boolean isStalled() {
     return delivery.isStalled();
   }
@@ -204,7 +226,12 @@ public final class RespWriteConnection extends ChannelInboundHandlerAdapter
     if (!(cause instanceof IOException)) {
       LOGGER.warn("Closing a write connection", cause);
     }
-    ready.completeExceptionally(cause);
+    // The TLS layer discards its remaining input.
+    desynchronized |= cause instanceof DecoderException || cause instanceof SSLException;
+    ready.completeExceptionally(
+        ClientTls.isUntrusted(cause)
+            ? new PermanentSetupException(cause.toString(), cause)
+            : cause);
     close();
   }
 
@@ -231,9 +258,17 @@ public final class RespWriteConnection extends ChannelInboundHandlerAdapter
   private void acceptLine() throws IOException {
     if (handshake != null) {
       if (handshake.acceptLine(line.toString()) && !ready.isDone()) {
-        handshake = null;
-        ready.complete(this);
+        if (resolver == null) {
+          finishHandshake(null, null);
+        } else {
+          resolver
+              .resolveNode(handshake.getReplicationId())
+              .whenCompleteAsync(this::finishHandshake, requireNonNull(context).executor());
+        }
       }
+      return;
+    }
+    if (groupSize > 0 && unconfirmedOutcomes.size() == groupSize && acceptPrimaryCount()) {
       return;
     }
     boolean integer = line.length() > 1 && line.charAt(0) == ':';
@@ -248,12 +283,37 @@ public final class RespWriteConnection extends ChannelInboundHandlerAdapter
     } else {
       groupSize = 0;
       boolean confirmed =
-          integer && Long.parseLong(line, 1, line.length(), 10) >= dialect.minConfirmationCount();
+          integer
+              && primaryConfirmed
+              && Long.parseLong(line, 1, line.length(), 10) >= dialect.minConfirmationCount();
       while (!unconfirmedOutcomes.isEmpty()) {
         Outcome outcome = unconfirmedOutcomes.remove();
         reportOutcome(outcome == Outcome.ACKNOWLEDGED && !confirmed ? Outcome.UNANSWERED : outcome);
       }
       flush();
+    }
+  }
+
+  /**
+   * Returns whether the line is the header or the first element of a confirmation of two integers.
+   */
+  private boolean acceptPrimaryCount() {
+    if (expectsPrimaryCount) {
+      expectsPrimaryCount = false;
+      primaryConfirmed = ":1".contentEquals(line);
+      return true;
+    }
+    expectsPrimaryCount = "*2".contentEquals(line);
+    return expectsPrimaryCount;
+  }
+
+  private void finishHandshake(@Nullable String node, @Nullable Throwable failure) {
+    if (failure != null) {
+      ready.completeExceptionally(failure);
+    } else if (!ready.isDone()) {
+      answeringNode = node;
+      handshake = null;
+      ready.complete(this);
     }
   }
 

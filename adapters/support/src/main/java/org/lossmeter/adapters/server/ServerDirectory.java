@@ -18,6 +18,9 @@ import org.lossmeter.common.DurableFiles;
  * server's own namespace. Thread-safe.
  */
 public final class ServerDirectory {
+  public static final String CERTIFICATE_FILE = "server.crt";
+  public static final String KEY_FILE = "server.key";
+
   private final Path hostPath;
   private final Path serverPath;
   private final @Nullable DiskImage image;

@@ -11,6 +11,7 @@ import org.lossmeter.adapter.LaunchCommand;
 import org.lossmeter.adapter.NodeLauncher;
 import org.lossmeter.adapter.RestoreRequest;
 import org.lossmeter.settings.ProcessConfiguration;
+import org.lossmeter.settings.ServerCertificate;
 import org.lossmeter.settings.TrialSettings;
 
 /**
@@ -34,6 +35,11 @@ public final class ServerLauncher implements NodeLauncher {
   @Override
   public LaunchCommand prepareLaunch(ProcessConfiguration node) throws IOException {
     ServerDirectory directory = attachDirectory(node);
+    ServerCertificate certificate = node.plan().certificate();
+    if (certificate != null) {
+      directory.writeFile(ServerDirectory.CERTIFICATE_FILE, certificate.certificate());
+      directory.writeFile(ServerDirectory.KEY_FILE, certificate.privateKey());
+    }
     List<String> command = setup.prepareServer(node, directory);
     if (node.incarnation() == 1) {
       // A power cut must not take the installation with it.

@@ -1,8 +1,9 @@
 package org.lossmeter.adapters.sql;
 
 /**
- * The append-only table of one attempt. It has no unique key, so a write that was stored twice is
- * read twice. Each adapter creates it with its own binary column type.
+ * The append-only table of one attempt. Unless retries or the server need one, it has no unique
+ * key, so a write that was stored twice is read twice. Each adapter creates it with its own binary
+ * column type.
  */
 public record ProbeTable(String name) {
   public static final String KEY_COLUMN = "probe_key";

@@ -38,6 +38,12 @@ public interface SqlDialect {
         "the adapter cannot identify a server behind a router");
   }
 
+  /** Returns a text that no other server returns, however the session reached this one. */
+  String queryServerIdentity(SqlSession session) throws SQLException;
+
+  /** Returns whether {@code error} says that a row with the same unique key is committed. */
+  boolean isDuplicateKey(SQLException error);
+
   /** Returns a canceller that can affect no other session, even after a server restart. */
   Canceller createCanceller(SqlSession session, ConnectionSource sameNode) throws SQLException;
 

@@ -10,6 +10,7 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.agrona.CloseHelper;
 import org.lossmeter.adapter.PermanentSetupException;
+import org.lossmeter.adapters.ClientTls;
 
 /** Runs administrative work on nodes, keeping one idle connection per node. Thread-safe. */
 public final class SqlSessionPool implements AutoCloseable {
@@ -89,6 +90,7 @@ public final class SqlSessionPool implements AutoCloseable {
   private boolean isPermanent(SQLException error) {
     return PERMANENT_STATE.matcher(String.valueOf(error.getSQLState())).matches()
         || permanentVendorError.test(error)
+        || ClientTls.isUntrusted(error)
         || (error.getCause() instanceof SQLException cause && isPermanent(cause));
   }
 }

@@ -15,6 +15,10 @@ public final class SqlStateReader {
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(60);
   private static final int FETCH_ROW_COUNT = 1_000;
 
+  interface RowConsumer {
+    void acceptRow(ResultSet row) throws SQLException;
+  }
+
   private SqlStateReader() {}
 
   /**
@@ -36,11 +40,23 @@ public final class SqlStateReader {
 
     ParallelReads.readInGroups(
         partitions.stream().map(partition -> select + partition).toList(),
-        queries -> runQueries(connector, node, queries, sinks.get()));
+        queries -> {
+          RowSink sink = sinks.get();
+          runQueries(
+              connector,
+              node,
+              queries,
+              row -> {
+                byte[] key = row.getBytes(1);
+                byte[] value = row.getBytes(2);
+                sink.acceptRow(key, 0, key.length, value, 0, value.length);
+              });
+        });
   }
 
-  private static void runQueries(
-      SqlConnector connector, String node, List<String> queries, RowSink sink) throws IOException {
+  static void runQueries(
+      SqlConnector connector, String node, List<String> queries, RowConsumer consumer)
+      throws IOException {
     try (Connection connection = connector.openConnection(node, READ_TIMEOUT);
         Statement statement = connection.createStatement()) {
       // An attached server may default to a level that returns uncommitted rows.
@@ -51,13 +67,11 @@ public final class SqlStateReader {
       for (String sql : queries) {
         ResultSet rows = statement.executeQuery(sql);
         while (rows.next()) {
-          byte[] key = rows.getBytes(1);
-          byte[] value = rows.getBytes(2);
-          sink.acceptRow(key, 0, key.length, value, 0, value.length);
+          consumer.acceptRow(rows);
         }
       }
     } catch (SQLException e) {
-      throw new IOException("reading the probe table failed on " + node + ": " + e.getMessage(), e);
+      throw new IOException("reading a table failed on " + node + ": " + e.getMessage(), e);
     }
   }
 }

@@ -3,18 +3,23 @@ package org.lossmeter.adapters.sql;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.sql.SQLException;
 import java.time.Duration;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
-import java.util.stream.Collectors;
+import java.util.function.Function;
+import org.lossmeter.adapter.AdapterContext;
+import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapter.WriteClient;
 import org.lossmeter.adapter.WriteConnection;
 import org.lossmeter.adapter.WriteListener;
+import org.lossmeter.adapters.NodeResolver;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.network.Dialer;
 import org.lossmeter.network.EventLoops;
@@ -36,14 +41,25 @@ public final class SqlWriteClient implements WriteClient {
   private final Dialer dialer;
   private final SqlConnector connector;
   private final SqlDialect dialect;
-  private final ProbeTable table;
+  private final SqlWorkload workload;
+  private final SqlSessionPool nodeSessions;
+  private final NodeResolver resolver;
 
+  /** {@code connectors} creates a connector that logs in as the load's user. */
   public SqlWriteClient(
-      Dialer dialer, SqlConnector connector, SqlDialect dialect, ProbeTable table) {
-    this.dialer = dialer;
-    this.connector = connector;
+      AdapterContext context,
+      Function<AdapterContext, SqlConnector> connectors,
+      SqlDialect dialect) {
+    AdapterContext routed = context.routeLoad();
+    this.dialer = routed.dialer();
+    this.connector = connectors.apply(routed);
     this.dialect = dialect;
-    this.table = table;
+    this.workload = SqlWorkload.of(context, dialect);
+    this.nodeSessions = new SqlSessionPool(connectors.apply(context));
+    this.resolver =
+        new NodeResolver(
+            context.plan(),
+            node -> nodeSessions.runQuery(node, CONNECT_TIMEOUT, dialect::queryServerIdentity));
   }
 
   @Override
@@ -52,7 +68,7 @@ public final class SqlWriteClient implements WriteClient {
     SqlWriteConnection connection =
         new SqlWriteConnection(
             dialect,
-            table,
+            workload,
             () -> connector.openConnection(node, CONNECT_TIMEOUT),
             () -> createSocket(node),
             this::startThread,
@@ -69,18 +85,33 @@ public final class SqlWriteClient implements WriteClient {
     startThread(
         () -> {
           connection.runSession(
-              node, indexRoutedNodes(node), dialer.getPlan().settings(), connected);
+              node, session -> locateNode(node, session), dialer.getPlan().settings(), connected);
           openConnections.remove(connection);
         });
     return connected;
   }
 
-  private Map<Endpoint, String> indexRoutedNodes(String endpoint) {
+  private String locateNode(String peer, SqlSession session) throws SQLException, IOException {
     AttemptPlan plan = dialer.getPlan();
-    return plan.getProcess(endpoint).role() == Role.DATABASE
-        ? Map.of()
-        : plan.getProcesses(Role.DATABASE).stream()
-            .collect(Collectors.toMap(ProcessPlan::address, ProcessPlan::name));
+    if (plan.settings().database().endpoint() != null) {
+      try {
+        return resolver.resolveNode(dialect.queryServerIdentity(session)).join();
+      } catch (CompletionException e) {
+        throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
+      }
+    }
+    if (plan.getProcess(peer).role() == Role.DATABASE) {
+      return peer;
+    }
+    Endpoint address = dialect.queryServerAddress(session);
+    return plan.getProcesses(Role.DATABASE).stream()
+        .filter(node -> node.address().equals(address))
+        .map(ProcessPlan::name)
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new PermanentSetupException(
+                    peer + " leads to " + address + ", which is no database node"));
   }
 
   private void startThread(Runnable task) {
@@ -96,6 +127,7 @@ public final class SqlWriteClient implements WriteClient {
   public void close() {
     openConnections.forEach(SqlWriteConnection::close);
     threadStarter.shutdown();
+    nodeSessions.close();
     EventLoops.shutDownGroup(socketLoops);
   }
 }

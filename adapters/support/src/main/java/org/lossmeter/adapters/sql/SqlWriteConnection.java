@@ -1,37 +1,46 @@
 package org.lossmeter.adapters.sql;
 
 import io.netty.channel.EventLoop;
+import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.Map;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLException;
+import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapter.WriteConnection;
 import org.lossmeter.adapter.WriteListener;
-import org.lossmeter.common.Endpoint;
+import org.lossmeter.adapters.ClientTls;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.settings.TrialSettings;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One load connection. The event loop queues rows, and the connection's thread sends everything
- * that is queued as one auto-commit INSERT, whose outcome applies to each of its rows. Any error
- * ends the connection, so no statement is sent twice.
+ * One load connection. The event loop queues writes, and the connection's thread commits them in
+ * order, up to {@code load.writes_per_commit} at a time. Any outcome but an ack ends the
+ * connection, so it sends no statement twice.
  */
 final class SqlWriteConnection implements WriteConnection {
   private static final Logger LOGGER = LoggerFactory.getLogger(SqlWriteConnection.class);
-  private static final int MAX_QUEUED_CHARACTERS = 128 << 10;
 
-  private record Insert(String sql, int rowCount) {}
+  /** A pooler can move a client's connection to another server without closing it. */
+  private static final long NODE_CHECK_INTERVAL_NANOS = 250_000_000;
+
+  /** Returns the name of the node that serves a session. */
+  interface NodeLocator {
+    String locateNode(SqlSession session) throws SQLException, IOException;
+  }
 
   private final SqlDialect dialect;
+  private final SqlWorkload workload;
   private final SqlDialect.ConnectionSource connectionSource;
   private final DriverConnection loadConnection;
   private final DriverConnection cancelConnection;
@@ -40,7 +49,7 @@ final class SqlWriteConnection implements WriteConnection {
   private final WriteListener listener;
 
   /** Guarded by {@code this}. */
-  private final InsertBatch queuedRows;
+  private final WriteQueue queue = new WriteQueue();
 
   /** Whether no further statement may start. Guarded by {@code this}. */
   private boolean ending;
@@ -50,7 +59,7 @@ final class SqlWriteConnection implements WriteConnection {
 
   SqlWriteConnection(
       SqlDialect dialect,
-      ProbeTable table,
+      SqlWorkload workload,
       SqlDialect.ConnectionSource connectionSource,
       Supplier<DriverSocket> socketFactory,
       Executor cancelExecutor,
@@ -63,17 +72,17 @@ final class SqlWriteConnection implements WriteConnection {
     this.cancelExecutor = cancelExecutor;
     this.loop = loop;
     this.listener = listener;
-    this.queuedRows = new InsertBatch(table, dialect);
+    this.workload = workload;
   }
 
   @Override
   public synchronized boolean isWritable() {
-    return !ending && queuedRows.getTextLength() < MAX_QUEUED_CHARACTERS;
+    return !ending && !queue.isFull();
   }
 
   @Override
   public synchronized void send(byte[] key, int keyLength, byte[] value, int valueLength) {
-    queuedRows.addRow(key, keyLength, value, valueLength);
+    queue.addWrite(key, keyLength, value, valueLength);
   }
 
   @Override
@@ -132,13 +141,10 @@ final class SqlWriteConnection implements WriteConnection {
   /**
    * Connects, completes {@code connected} on the event loop, and sends rows until closed. It needs
    * a thread of its own.
-   *
-   * @param routedNodes the servers behind {@code node} by their addresses; empty unless it is a
-   *     router
    */
   void runSession(
       String node,
-      Map<Endpoint, String> routedNodes,
+      NodeLocator locator,
       TrialSettings settings,
       CompletableFuture<WriteConnection> connected) {
     ProvidedSocketFactory.setThreadProvider(loadConnection);
@@ -153,26 +159,31 @@ final class SqlWriteConnection implements WriteConnection {
       if (!dialect.isPrimary(session)) {
         throw new SQLException(node + " is not a primary");
       }
-      if (!routedNodes.isEmpty()) {
-        Endpoint address = dialect.queryServerAddress(session);
-        answeringNode = routedNodes.get(address);
-        if (answeringNode == null) {
-          throw new PermanentSetupException(
-              node + " leads to " + address + "; expected one of " + routedNodes.keySet());
-        }
-      }
+      answeringNode = locator.locateNode(session);
       dialect.prepareLoadSession(session, settings);
       canceller = dialect.createCanceller(session, connectionSource);
       // The worker enforces load.timeout.
       connection.setNetworkTimeout(Runnable::run, 0);
       statement.setEscapeProcessing(false);
       loop.execute(() -> connected.complete(this));
-      for (Insert insert = awaitInsert(); insert != null; insert = awaitInsert()) {
-        executeInsert(statement, insert, socket);
+      long checkedNanos = System.nanoTime();
+      for (List<WriteQueue.Write> writes = awaitWrites();
+          !writes.isEmpty();
+          writes = awaitWrites()) {
+        if (settings.database().endpoint() != null
+            && System.nanoTime() - checkedNanos > NODE_CHECK_INTERVAL_NANOS) {
+          checkedNanos = System.nanoTime();
+          if (!locator.locateNode(session).equals(answeringNode)) {
+            throw new SQLException("database.endpoint no longer leads to " + answeringNode);
+          }
+        }
+        commitWrites(statement, writes, socket);
       }
-    } catch (SQLException | PermanentSetupException | InterruptedException | RuntimeException e) {
+    } catch (SQLException | IOException | InterruptedException | RuntimeException e) {
       LOGGER.debug("The load connection to {} ended", node, e);
-      executeUnlessShutDown(() -> connected.completeExceptionally(e));
+      Exception failure =
+          ClientTls.isUntrusted(e) ? new PermanentSetupException(e.toString(), e) : e;
+      executeUnlessShutDown(() -> connected.completeExceptionally(failure));
     } finally {
       close();
       executeUnlessShutDown(
@@ -184,47 +195,88 @@ final class SqlWriteConnection implements WriteConnection {
     }
   }
 
-  /** Returns null once sending has stopped. */
-  private synchronized @Nullable Insert awaitInsert() throws InterruptedException {
-    while (!ending && queuedRows.getRowCount() == 0) {
+  /** Returns no write once sending has stopped. */
+  private synchronized List<WriteQueue.Write> awaitWrites() throws InterruptedException {
+    while (!ending && queue.isEmpty()) {
       wait();
     }
-    int rowCount = queuedRows.getRowCount();
-    return ending ? null : new Insert(queuedRows.takeStatement(), rowCount);
+    return ending ? List.of() : queue.takeWrites(workload.getWritesPerCommit());
   }
 
-  private void executeInsert(Statement statement, Insert insert, DriverSocket socket) {
-    // Stays if the reply may have been a success that the driver or this class could not confirm.
+  private synchronized boolean isEnding() {
+    return ending;
+  }
+
+  private void commitWrites(Statement statement, List<WriteQueue.Write> writes, DriverSocket socket)
+      throws SQLException {
+    // Stays if the driver throws an unchecked exception, which may hide a success.
     Outcome outcome = Outcome.UNCOVERED;
-    boolean succeeded = false;
     try {
-      int insertedRowCount = statement.executeUpdate(insert.sql());
-      succeeded = true;
-      if (insertedRowCount == insert.rowCount()
-          && !dialect.isInTransaction(statement.getConnection())) {
-        outcome = Outcome.ACKNOWLEDGED;
-      }
-    } catch (SQLException e) {
-      LOGGER.debug("An insert failed", e);
-      if (dialect.isRejection(e)) {
-        outcome = Outcome.REJECTED;
-      } else if (!succeeded && (dialect.isServerError(e) || socket.closeAndCheckInput())) {
-        outcome = Outcome.UNANSWERED;
-      }
+      outcome = executeSteps(statement, workload.listSteps(writes), socket);
     } finally {
       if (outcome != Outcome.ACKNOWLEDGED) {
         close();
       }
       // The close reports the remaining writes as unanswered.
       if (outcome != Outcome.UNANSWERED) {
-        reportOutcome(outcome, insert.rowCount());
+        reportOutcome(outcome, writes.size());
       }
     }
+    // A duplicate key leaves its transaction open.
+    if (!isEnding() && dialect.isInTransaction(statement.getConnection())) {
+      statement.execute("ROLLBACK AND NO CHAIN");
+    }
+  }
+
+  private Outcome executeSteps(
+      Statement statement, List<SqlWorkload.Step> steps, DriverSocket socket) throws SQLException {
+    for (int index = 0; ; index++) {
+      SqlWorkload.Step step = steps.get(index);
+      boolean rowCountMatches = true;
+      try {
+        if (step.expectedRowCount() == SqlWorkload.ANY_ROW_COUNT) {
+          statement.execute(step.sql());
+        } else {
+          rowCountMatches = statement.executeUpdate(step.sql()) == step.expectedRowCount();
+        }
+      } catch (SQLException e) {
+        return classifyError(e, step, socket);
+      }
+      boolean inTransaction = dialect.isInTransaction(statement.getConnection());
+      if (index == steps.size() - 1) {
+        return rowCountMatches && !inTransaction ? Outcome.ACKNOWLEDGED : Outcome.UNCOVERED;
+      }
+      if (!inTransaction) {
+        // A procedure has ended the transaction, possibly with a commit.
+        return Outcome.UNCOVERED;
+      }
+      if (!rowCountMatches || isEnding()) {
+        return Outcome.UNANSWERED;
+      }
+    }
+  }
+
+  private Outcome classifyError(SQLException error, SqlWorkload.Step step, DriverSocket socket) {
+    LOGGER.debug("A statement failed with SQLSTATE {}", error.getSQLState());
+    if (step.insertsProbes() && workload.hasIdempotencyKey() && dialect.isDuplicateKey(error)) {
+      return Outcome.ACKNOWLEDGED;
+    }
+    if (dialect.isRejection(error)) {
+      return Outcome.REJECTED;
+    }
+    // After a TLS error, the TLS layer discards its remaining input.
+    boolean tlsFailed = ExceptionUtils.indexOfType(error, SSLException.class) >= 0;
+    return dialect.isServerError(error) || (!tlsFailed && socket.closeAndCheckInput())
+        ? Outcome.UNANSWERED
+        : Outcome.UNCOVERED;
   }
 
   private void reportOutcome(Outcome outcome, int rowCount) {
     loop.execute(
         () -> {
+          if (outcome == Outcome.ACKNOWLEDGED) {
+            listener.onCommit();
+          }
           for (int index = 0; index < rowCount; index++) {
             listener.onReply(outcome);
           }

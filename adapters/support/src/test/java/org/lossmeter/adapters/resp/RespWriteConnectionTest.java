@@ -58,6 +58,17 @@ class RespWriteConnectionTest {
   }
 
   @Test
+  void shouldRequireBothCountsOfAnFsyncConfirmation() {
+    WriteConnection connection =
+        openConnection(new RespDialect(SETUP, List.of("WAITAOF", "1", "2", "0"), 2, ""));
+    for (String counts : List.of(":0\r\n:2\r\n", ":1\r\n:1\r\n", ":1\r\n:2\r\n")) {
+      sendWrites(connection, 1);
+      receiveText(":7\r\n*2\r\n" + counts);
+    }
+    assertThat(listener.getCalls()).containsExactly("UNANSWERED", "UNANSWERED", "ACKNOWLEDGED");
+  }
+
+  @Test
   void shouldCountOnlyTheWritesThatHaveNotReachedTheSocketAsQueued() {
     WriteConnection connection = openConnection(RespDialect.withoutConfirmation(SETUP));
     sendWrites(connection, 3);
@@ -110,6 +121,7 @@ class RespWriteConnectionTest {
           return channel.newSucceededFuture();
         },
         dialect,
+        null,
         listener);
   }
 

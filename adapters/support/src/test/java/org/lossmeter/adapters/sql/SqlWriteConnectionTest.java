@@ -33,6 +33,7 @@ import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.Role;
 import org.lossmeter.settings.SettingsLoader;
 import org.lossmeter.settings.TrialSettings;
+import org.lossmeter.settings.UserSql;
 
 /** Uses a driver whose requests are one byte, and whose reply is the row count as one byte. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -145,14 +146,14 @@ class SqlWriteConnectionTest {
     connection =
         new SqlWriteConnection(
             createDialect(),
-            ProbeTable.forAttempt(ATTEMPT_ID),
+            new SqlWorkload(ATTEMPT_ID, SETTINGS.load(), UserSql.NONE, createDialect()),
             this::connectDriver,
             socketFactory,
             task -> new Thread(task).start(),
             group.next(),
             listener);
     CompletableFuture<WriteConnection> connected = new CompletableFuture<>();
-    new Thread(() -> connection.runSession(NODE, Map.of(), SETTINGS, connected)).start();
+    new Thread(() -> connection.runSession(NODE, session -> NODE, SETTINGS, connected)).start();
     connected.get();
     server = serverSocket.accept();
     sendRow();

@@ -13,6 +13,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.awaitility.core.ThrowingRunnable;
+import org.lossmeter.adapter.Adapters;
+import org.lossmeter.adapter.Capability;
 import org.lossmeter.adapter.ClusterAdmin;
 import org.lossmeter.adapter.RowReader;
 import org.lossmeter.recording.IdentityRange;
@@ -42,13 +44,16 @@ public final class RoundsCheck {
   }
 
   /**
-   * Starts {@code cluster} with servers of {@code type} and runs the check.
+   * Starts {@code cluster} with servers of {@code type} and runs the check, with TLS if the adapter
+   * supports it.
    *
    * @param essentialFile a file in a server's directory whose corruption prevents its start
    */
   public static void checkRounds(
       ServerCluster cluster, Path directory, String type, String essentialFile) throws IOException {
-    cluster.startCluster(directory, type, "replication.mode=async", "fault.count=2");
+    boolean tls = Adapters.find(type).getCapabilities().contains(Capability.TLS);
+    cluster.startCluster(
+        directory, type, "replication.mode=async", "fault.count=2", "database.tls=" + tls);
     try (RowReader reader = cluster.createRowReader()) {
       RoundsCheck check = new RoundsCheck(cluster, reader);
       String cursor = check.checkFailover();

@@ -45,6 +45,7 @@ import org.lossmeter.network.Dialer;
 import org.lossmeter.network.EventLoops;
 import org.lossmeter.network.LinkTable;
 import org.lossmeter.network.LoopbackPlans;
+import org.lossmeter.process.Certificates;
 import org.lossmeter.recording.ProbeCodec;
 import org.lossmeter.settings.AttachedCluster;
 import org.lossmeter.settings.AttemptPlan;
@@ -52,6 +53,7 @@ import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.ProcessConfiguration;
 import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.Role;
+import org.lossmeter.settings.ServerCertificate;
 import org.lossmeter.settings.SettingsLoader;
 import org.lossmeter.settings.TrialSettings;
 
@@ -93,7 +95,7 @@ public final class ServerCluster implements AfterEachCallback {
     adapter.validate(settings);
     assumeThatCode(() -> adapter.checkMachine(settings, localConfiguration))
         .doesNotThrowAnyException();
-    AttemptPlan plan = LoopbackPlans.createPlan(settings);
+    AttemptPlan plan = Certificates.addCertificate(LoopbackPlans.createPlan(settings));
     context =
         new AdapterContext(
             plan, new Dialer(plan, "controller", new LinkTable()), localConfiguration);
@@ -135,7 +137,10 @@ public final class ServerCluster implements AfterEachCallback {
     return context;
   }
 
-  /** Returns the context of a second attempt that attaches to these servers with {@code login}. */
+  /**
+   * Returns the context of a second attempt that attaches to these servers with {@code login}. Its
+   * one endpoint has the name and address of {@link #NODE_1}.
+   */
   public AdapterContext createAttachedContext(DatabaseLogin login, String... overrides)
       throws IOException {
     Path passwordFile =
@@ -154,6 +159,9 @@ public final class ServerCluster implements AfterEachCallback {
                     Stream.of(overrides))
                 .toList(),
             2);
+    Path caFile = Files.createTempFile(directory, "ca", ".pem");
+    ServerCertificate certificate = started.certificate();
+    Files.writeString(caFile, certificate == null ? "" : certificate.certificate());
     return new AdapterContext(
         new AttemptPlan(
             "0123456789abcdef", "unused", Map.of(), settings, started.processes(), List.of(), 0),
@@ -161,8 +169,17 @@ public final class ServerCluster implements AfterEachCallback {
         new LocalConfiguration(
             Map.of(),
             Map.of(),
-            Map.of("test", new AttachedCluster(nodes, login.user(), passwordFile.toString())),
-            List.of()));
+            Map.of(
+                "test",
+                new AttachedCluster(
+                    nodes,
+                    login.user(),
+                    passwordFile.toString(),
+                    Map.of(NODE_1, nodes.get(0)),
+                    settings.database().tls() ? caFile.toString() : null,
+                    null)),
+            List.of(),
+            Map.of()));
   }
 
   /** Runs the set-up of an attached trial once, with {@link #NODE_1} as the primary. */

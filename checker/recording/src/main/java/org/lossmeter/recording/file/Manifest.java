@@ -37,6 +37,9 @@ public final class Manifest {
   /** Listed only by a recording with reads under load. */
   public static final String READS = "reads.csv";
 
+  /** Listed only by a recording of the transfer workload. */
+  public static final String BALANCES = "balances.csv";
+
   /** The files that every manifest lists, sorted by name. */
   public static final List<String> LISTED_FILES =
       List.of(ANOMALIES, EVENTS, LOG, MARKERS, OUTCOMES, STATE, TRIAL);
@@ -56,7 +59,7 @@ public final class Manifest {
 
   /**
    * Parses {@code text}, which must list each of {@link #LISTED_FILES} once, and besides them at
-   * most {@link #READS}.
+   * most {@link #READS} and {@link #BALANCES}.
    */
   public static Manifest parse(String text) throws DamagedRecordingException {
     Map<String, String> digestsByFile = new TreeMap<>();
@@ -70,7 +73,7 @@ public final class Manifest {
       }
     }
     Set<String> requiredFiles = new HashSet<>(digestsByFile.keySet());
-    requiredFiles.remove(READS);
+    requiredFiles.removeAll(Set.of(READS, BALANCES));
     if (!requiredFiles.equals(Set.copyOf(LISTED_FILES))) {
       throw new DamagedRecordingException(
           FILE_NAME + " lists " + digestsByFile.keySet() + ", expected " + LISTED_FILES);

@@ -12,6 +12,7 @@ import java.util.Map;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.Json;
 import org.lossmeter.common.StreamedContent;
+import org.lossmeter.recording.AccountBalance;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.Outcome;
@@ -27,6 +28,8 @@ public final class RecordingTables {
   private static final CsvTable MARKERS = new CsvTable("client_id", "step", "before", "after");
   private static final CsvTable IDENTITIES =
       new CsvTable("client_id", "first_sequence", "last_sequence");
+
+  private static final CsvTable BALANCES = new CsvTable("account", "balance", "transfer_count");
 
   private RecordingTables() {}
 
@@ -132,5 +135,26 @@ public final class RecordingTables {
                 Long.parseLong(row.get(1)),
                 Long.parseLong(row.get(2))));
     return identities;
+  }
+
+  public static StreamedContent encodeBalances(List<AccountBalance> balances) {
+    return output ->
+        BALANCES.encode(
+            balances.stream()
+                .map(row -> List.of(row.account(), row.balance(), row.transferCount())),
+            output);
+  }
+
+  public static List<AccountBalance> decodeBalances(InputStream content) {
+    List<AccountBalance> balances = new ArrayList<>();
+    BALANCES.decode(
+        content,
+        row ->
+            balances.add(
+                new AccountBalance(
+                    Integer.parseInt(row.get(0)),
+                    Long.parseLong(row.get(1)),
+                    Long.parseLong(row.get(2)))));
+    return balances;
   }
 }

@@ -61,7 +61,7 @@ public final class AnomalyFinder {
     identities.put(Kind.REAPPEARED, returned.union(state).intersect(lost));
     identities.put(Kind.DISAPPEARED, disappeared.union(found.subtract(state)));
     identities.forEach((kind, set) -> countsByRound.put(kind, rounds.countByRound(set).toArray()));
-    anomalies = Anomaly.listAnomalies(identities, recording.listRows());
+    anomalies = Anomaly.listAnomalies(identities, recording);
   }
 
   /** Returns a new map of the identities of each kind but {@link Kind#CORRUPT}. */
@@ -69,7 +69,7 @@ public final class AnomalyFinder {
     return new EnumMap<>(identities);
   }
 
-  /** A corrupt row may be of any round, and a write may have disappeared in any later round. */
+  /** A corrupt row or torn transfer may be of any round; a write may disappear in a later one. */
   void checkRound(int number, Reasons reasons) {
     for (Anomaly anomaly : anomalies) {
       long[] counts = countsByRound.get(anomaly.kind());

@@ -190,8 +190,8 @@ public final class RoundsBuilder {
             true,
             null,
             observed);
-    return new Recording(
-        trial, List.of(), outcomes, markers, finalRows.state(), finalRows.log(), reads);
+    return new Recording(trial, List.of(), outcomes, markers, finalRows.state(), finalRows.log())
+        .withReads(reads);
   }
 
   public TrialResult reconcile(IdentitySet... finallyAbsent) {

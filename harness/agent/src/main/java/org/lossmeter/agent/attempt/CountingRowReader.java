@@ -1,10 +1,12 @@
 package org.lossmeter.agent.attempt;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.lossmeter.adapter.LogCoverage;
 import org.lossmeter.adapter.RowReader;
+import org.lossmeter.recording.AccountBalance;
 import org.lossmeter.recording.RowBatch;
 import org.lossmeter.recording.RowSink;
 
@@ -30,6 +32,11 @@ record CountingRowReader(RowReader reader, LongAdder deliveryCount) implements R
       String node, String cursor, Supplier<RowSink> stateSinks, Supplier<RowSink> logSinks)
       throws IOException {
     return reader.readNewRows(node, cursor, wrapSinks(stateSinks), wrapSinks(logSinks));
+  }
+
+  @Override
+  public List<AccountBalance> readBalances(String node) throws IOException {
+    return reader.readBalances(node);
   }
 
   @Override

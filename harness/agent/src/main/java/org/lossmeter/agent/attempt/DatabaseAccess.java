@@ -27,8 +27,10 @@ public record DatabaseAccess(
 
   public FinalRows scanNode(String node) throws IOException {
     try (RowReader reader = adapter.createRowReader(context)) {
-      return FinalRows.scanNode(
-          new CountingRowReader(reader, deliveryCount), context.plan().attemptId(), node);
+      RowReader counting = new CountingRowReader(reader, deliveryCount);
+      return context.plan().settings().load().accounts() > 0
+          ? FinalRows.scanWithBalances(counting, context.plan().attemptId(), node)
+          : FinalRows.scanNode(counting, context.plan().attemptId(), node);
     }
   }
 

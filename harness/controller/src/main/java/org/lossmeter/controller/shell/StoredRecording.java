@@ -169,12 +169,13 @@ final class StoredRecording implements RecordingPort {
   private static Recording assembleRecording(
       TrialRecord trial, List<Event> events, StreamReplay sealed, FinalRows rows) {
     return new Recording(
-        rows.logPurged() ? trial.markLogPurged() : trial,
-        events,
-        sealed.buildOutcomes(),
-        sealed.buildMarkers(),
-        rows.state(),
-        rows.log());
+            rows.logPurged() ? trial.markLogPurged() : trial,
+            events,
+            sealed.buildOutcomes(),
+            sealed.buildMarkers(),
+            rows.state(),
+            rows.log())
+        .withBalances(rows.balances());
   }
 
   /**

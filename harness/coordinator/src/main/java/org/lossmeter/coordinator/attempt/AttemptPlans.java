@@ -119,7 +119,8 @@ public final class AttemptPlans {
         plan.settings(),
         processes,
         plan.proxies(),
-        plan.controllerGeneration() + 1);
+        plan.controllerGeneration() + 1,
+        plan.certificate());
   }
 
   private static List<ProcessSpec> listSpecs(TrialSettings settings, List<ProcessDemand> demands) {

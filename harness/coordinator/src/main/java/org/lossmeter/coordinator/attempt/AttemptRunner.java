@@ -22,6 +22,7 @@ import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.control.Phase;
 import org.lossmeter.coordinator.fleet.Replies;
 import org.lossmeter.coordinator.placement.Placement;
+import org.lossmeter.process.Certificates;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.report.DataFiles;
@@ -32,6 +33,7 @@ import org.lossmeter.result.TrialResult;
 import org.lossmeter.settings.AttachedCluster;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.Role;
+import org.lossmeter.settings.ServerCertificate;
 import org.lossmeter.settings.TrialSettings;
 
 /**
@@ -41,6 +43,7 @@ import org.lossmeter.settings.TrialSettings;
  */
 public final class AttemptRunner {
   private static final String TOKEN_FILE_NAME = "database.token";
+  private static final String CERTIFICATE_FILE_NAME = "database.pem";
   private static final long LEASE_RENEWAL_SECONDS = 10;
 
   /** Bounds the heap and the transfer threads when hundreds of attempts end together. */
@@ -181,7 +184,7 @@ public final class AttemptRunner {
             info, placement, agents.prepareAttempt(settings, placement).requireAll("set-up"));
     String clusterName = settings.database().cluster();
     if (clusterName == null) {
-      return plan;
+      return Certificates.addCertificate(plan);
     }
     // Each agent refuses a plan whose nodes differ from its own configuration.
     AttachedCluster cluster = context.localConfiguration().clusters().get(clusterName);
@@ -200,15 +203,22 @@ public final class AttemptRunner {
         .allMatch(status -> status != null && !status.active() && !status.faultBegan());
   }
 
+  private void writeSecret(String fileName, String content) throws IOException {
+    Path file = directory.resolve(fileName);
+    Files.deleteIfExists(file);
+    Files.createFile(
+        file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    Files.writeString(file, content);
+  }
+
   private TrialResult followAttempt(
       AttemptPlan plan, Invalidity stopped, Consumer<AttemptProgress> listener)
       throws IOException, InterruptedException {
-    Path tokenFile = directory.resolve(TOKEN_FILE_NAME);
-    Files.deleteIfExists(tokenFile);
-    Files.createFile(
-        tokenFile,
-        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-    Files.writeString(tokenFile, plan.token());
+    writeSecret(TOKEN_FILE_NAME, plan.token());
+    ServerCertificate certificate = plan.certificate();
+    if (certificate != null) {
+      writeSecret(CERTIFICATE_FILE_NAME, certificate.certificate() + certificate.privateKey());
+    }
     monitor = new AttemptMonitor(context, agents, state, directory, plan);
     return collectResult(monitor.awaitEnd(stopped, listener));
   }

@@ -43,6 +43,8 @@ final class AckObserver {
   private long gapMicros = MIN_GAP_MICROS;
   private int shortGapCount;
   private @Nullable Histogram windowMicros;
+  private long windowStartMicros;
+  private long windowCommitCount;
 
   AckObserver(Listener listener) {
     this.listener = listener;
@@ -56,6 +58,10 @@ final class AckObserver {
     if (windowMicros != null) {
       windowMicros.recordValue(Math.max(0, nowMicros - sentMicros));
     }
+  }
+
+  void recordCommit() {
+    windowCommitCount++;
   }
 
   void stopIdleRuns(long nowMicros) {
@@ -77,14 +83,19 @@ final class AckObserver {
     Histogram finished = windowMicros;
     windowMicros = step.endsWith(Marker.WINDOW_STEP) ? new Histogram(SIGNIFICANT_DIGITS) : null;
     if (windowMicros == null && finished != null && finished.getTotalCount() > 0) {
-      listener.recordEvent(
-          EventKinds.STEADY_LATENCY,
-          "",
-          Map.of(
-              "p50_micros", Long.toString(finished.getValueAtPercentile(50)),
-              "p99_micros", Long.toString(finished.getValueAtPercentile(99))),
-          nowMicros);
+      Map<String, String> details = new HashMap<>();
+      details.put("p50_micros", Long.toString(finished.getValueAtPercentile(50)));
+      details.put("p99_micros", Long.toString(finished.getValueAtPercentile(99)));
+      if (windowCommitCount > 0) {
+        details.put(
+            "commits_per_second",
+            Long.toString(
+                Math.round(windowCommitCount * 1e6 / Math.max(1, nowMicros - windowStartMicros))));
+      }
+      listener.recordEvent(EventKinds.STEADY_LATENCY, "", details, nowMicros);
     }
+    windowStartMicros = nowMicros;
+    windowCommitCount = 0;
   }
 
   private Run findOrStartRun(String node, long nowMicros) {

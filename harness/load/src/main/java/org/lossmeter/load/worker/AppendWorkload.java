@@ -7,7 +7,6 @@ import org.apache.commons.rng.UniformRandomProvider;
 import org.apache.commons.rng.sampling.distribution.AliasMethodDiscreteSampler;
 import org.apache.commons.rng.sampling.distribution.DiscreteSampler;
 import org.apache.commons.rng.sampling.distribution.RejectionInversionZipfSampler;
-import org.lossmeter.adapter.WriteConnection;
 import org.lossmeter.recording.ProbeCodec;
 import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.PayloadSize;
@@ -39,7 +38,7 @@ final class AppendWorkload implements Workload {
   }
 
   @Override
-  public int sendOperation(WriteConnection connection, int clientId, long sequence) {
+  public void sendOperation(Sink sink, int clientId, long sequence) {
     int keyLength = encodeKey(keySampler.sample());
     int payloadSize = payloadSizes[sizeSampler.sample()];
     if (payloadSize > 0) {
@@ -47,8 +46,7 @@ final class AppendWorkload implements Workload {
     }
     int valueLength = ProbeCodec.HEADER_BYTES + payloadSize;
     codec.encodeHeader(clientId, sequence, key, 0, keyLength, value, 0, valueLength);
-    connection.send(key, keyLength, value, valueLength);
-    return keyLength + valueLength;
+    sink.sendWrite(key, keyLength, value, valueLength);
   }
 
   /** Writes the digits of {@code keyNumber} after the prefix, and returns the key's length. */

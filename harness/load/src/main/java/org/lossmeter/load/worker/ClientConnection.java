@@ -1,25 +1,28 @@
 package org.lossmeter.load.worker;
 
+import java.util.Arrays;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.agrona.collections.LongArrayQueue;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.WriteConnection;
 import org.lossmeter.adapter.WriteListener;
 import org.lossmeter.recording.Outcome;
+import org.lossmeter.settings.LoadSettings;
 
 /**
  * One connection to a primary and the writes in flight on it. Each write gets exactly one outcome:
  * its reply or, only after the close, unanswered. Confined to the worker's event loop.
  */
-final class ClientConnection implements WriteListener {
+final class ClientConnection implements WriteListener, Workload.Sink {
   private static final int CLIENT_INDEX_BITS = 20;
 
   /** Writability reflects only flushed bytes, so a burst of large writes is flushed early. */
   private static final int MAX_UNFLUSHED_BYTES = 64 * 1024;
 
-  /** How long a cancelled write may take to return before its connection is closed. */
-  private static final long CANCEL_TIMEOUT_MICROS = 2_000_000;
+  private static final long CANCEL_TIMEOUT_MICROS =
+      TimeUnit.MICROSECONDS.convert(LoadSettings.CANCEL_TIMEOUT);
 
   private final OutcomeRecorder recorder;
   private final AckObserver acks;
@@ -29,6 +32,8 @@ final class ClientConnection implements WriteListener {
   private final LongArrayQueue inFlight = new LongArrayQueue();
 
   private @Nullable WriteConnection connection;
+  private @Nullable RetryQueue retries;
+  private int newestClientIndex;
   private String node;
   private boolean cancelling;
   private long cancelDeadlineMicros;
@@ -45,13 +50,24 @@ final class ClientConnection implements WriteListener {
     this.clockMicros = clockMicros;
   }
 
-  /** Takes the result of connecting: null if that failed. */
-  void handleConnect(@Nullable WriteConnection newConnection) {
+  /**
+   * Takes the result of connecting: null if that failed. The writes in {@code retryQueue} go first.
+   */
+  void handleConnect(@Nullable WriteConnection newConnection, @Nullable RetryQueue retryQueue) {
     connection = newConnection;
     if (newConnection == null) {
       closed = true;
     } else {
       node = newConnection.findAnsweringNode().orElse(node);
+      retries = retryQueue;
+      if (retryQueue != null) {
+        retryQueue.resendWrites(
+            (clientIndex, key, value) -> {
+              addWrite(clientIndex, clockMicros.getAsLong());
+              newConnection.send(key, key.length, value, value.length);
+            });
+        flushWrites();
+      }
     }
   }
 
@@ -60,9 +76,9 @@ final class ClientConnection implements WriteListener {
     return connection != null && !draining && !closed;
   }
 
-  /** Returns the connection if it can take a write now. */
-  @Nullable WriteConnection findWritable() {
-    return connection != null && isOpen() && connection.isWritable() ? connection : null;
+  /** Returns whether the connection can take a write now. */
+  boolean isWritable() {
+    return connection != null && isOpen() && connection.isWritable();
   }
 
   boolean isStalled() {
@@ -78,13 +94,23 @@ final class ClientConnection implements WriteListener {
    */
   boolean addWrite(int clientIndex, long nowMicros) {
     inFlight.addLong((nowMicros << CLIENT_INDEX_BITS) | clientIndex);
+    newestClientIndex = clientIndex;
     boolean first = !unflushed;
     unflushed = true;
     return first;
   }
 
-  void addUnflushedBytes(int byteCount) {
-    unflushedBytes += byteCount;
+  @Override
+  public void sendWrite(byte[] key, int keyLength, byte[] value, int valueLength) {
+    if (retries != null) {
+      retries.addWrite(
+          newestClientIndex,
+          Arrays.copyOf(key, keyLength),
+          Arrays.copyOf(value, valueLength),
+          clockMicros.getAsLong());
+    }
+    Objects.requireNonNull(connection).send(key, keyLength, value, valueLength);
+    unflushedBytes += keyLength + valueLength;
     if (unflushedBytes >= MAX_UNFLUSHED_BYTES) {
       flushWrites();
     }
@@ -153,6 +179,11 @@ final class ClientConnection implements WriteListener {
   }
 
   @Override
+  public void onCommit() {
+    acks.recordCommit();
+  }
+
+  @Override
   public void onClosed() {
     closed = true;
     long nowMicros = clockMicros.getAsLong();
@@ -167,10 +198,15 @@ final class ClientConnection implements WriteListener {
 
   private void resolveOldestWrite(Outcome outcome, long nowMicros) {
     long write = inFlight.removeLong();
+    if (outcome == Outcome.ACKNOWLEDGED) {
+      acks.recordAck(node, write >> CLIENT_INDEX_BITS, nowMicros, cancelling);
+    }
+    if (retries != null) {
+      retries.finishAttempt(outcome, node, isStalled(), nowMicros);
+      return;
+    }
     if (outcome == Outcome.UNANSWERED && isStalled()) {
       recorder.countStalledWrite();
-    } else if (outcome == Outcome.ACKNOWLEDGED) {
-      acks.recordAck(node, write >> CLIENT_INDEX_BITS, nowMicros, cancelling);
     }
     recorder.recordOutcome(
         extractClientIndex(write), outcome, node, write >> CLIENT_INDEX_BITS, nowMicros);

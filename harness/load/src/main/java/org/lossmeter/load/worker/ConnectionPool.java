@@ -38,6 +38,9 @@ final class ConnectionPool {
   private final IntPredicate cancelsOnTimeout;
   private final @Nullable ClientConnection[] connections;
 
+  /** By connection index; empty without {@code load.retries}. */
+  private final List<RetryQueue> retryQueues;
+
   /** By connection index, when a deliberate stall stops being the cause of a missing connection. */
   private final long[] stallEndMicros;
 
@@ -51,11 +54,13 @@ final class ConnectionPool {
       EventLoop loop,
       List<String> nodes,
       int connectionCount,
+      List<RetryQueue> retryQueues,
       IntPredicate cancelsOnTimeout,
       Function<String, ClientConnection> connectionFactory) {
     this.writeClient = writeClient;
     this.loop = loop;
     this.nodes = nodes;
+    this.retryQueues = retryQueues;
     this.cancelsOnTimeout = cancelsOnTimeout;
     this.connectionFactory = connectionFactory;
     this.connections = new ClientConnection[connectionCount];
@@ -88,6 +93,7 @@ final class ConnectionPool {
    * Closes the connections that timed out or drained, and looks for a primary if any is missing.
    */
   void maintainConnections(long nowMicros, TimeoutClock timeoutClock) {
+    retryQueues.forEach(queue -> queue.expireRetries(nowMicros));
     boolean missing = false;
     for (int index = 0; index < connections.length; index++) {
       ClientConnection connection = connections[index];
@@ -106,7 +112,8 @@ final class ConnectionPool {
     }
   }
 
-  void startDraining() {
+  void startDraining(long nowMicros) {
+    retryQueues.forEach(queue -> queue.stopRetrying(nowMicros));
     draining = true;
     Arrays.stream(connections).filter(Objects::nonNull).forEach(ClientConnection::startDraining);
   }
@@ -117,12 +124,16 @@ final class ConnectionPool {
 
   boolean isConnected() {
     return Arrays.stream(connections)
-        .allMatch(connection -> connection != null && connection.findWritable() != null);
+        .allMatch(connection -> connection != null && connection.isWritable());
   }
 
   /** Returns, by client index, how many of the newest writes may not have reached the socket. */
   int[] countQueuedWrites(int clientCount) {
     int[] counts = new int[clientCount];
+    if (!retryQueues.isEmpty()) {
+      retryQueues.forEach(queue -> queue.countWrites(counts));
+      return counts;
+    }
     Arrays.stream(connections)
         .filter(Objects::nonNull)
         .forEach(connection -> connection.countQueuedWrites(counts));
@@ -150,7 +161,9 @@ final class ConnectionPool {
       if (connections[index] == null) {
         ClientConnection connection = connectionFactory.apply(node);
         connections[index] = connection;
-        openConnection(node, connection, CONNECT_TIMEOUT, connection::handleConnect);
+        RetryQueue retries = retryQueues.isEmpty() ? null : retryQueues.get(index);
+        openConnection(
+            node, connection, CONNECT_TIMEOUT, opened -> connection.handleConnect(opened, retries));
       }
     }
   }

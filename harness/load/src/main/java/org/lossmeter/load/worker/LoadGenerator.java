@@ -10,7 +10,6 @@ import org.apache.commons.rng.UniformRandomProvider;
 import org.apache.commons.rng.sampling.distribution.AliasMethodDiscreteSampler;
 import org.apache.commons.rng.sampling.distribution.DiscreteSampler;
 import org.apache.commons.rng.simple.RandomSource;
-import org.lossmeter.adapter.WriteConnection;
 import org.lossmeter.load.RateSchedule;
 import org.lossmeter.load.SlotCounters;
 import org.lossmeter.load.stream.ClientJournal;
@@ -159,8 +158,7 @@ final class LoadGenerator {
 
   private void offerSlot(int clientIndex, long nowMicros) {
     ClientConnection connection = pool.findConnection(clientIndex);
-    WriteConnection writable = connection == null ? null : connection.findWritable();
-    if (connection == null || writable == null) {
+    if (connection == null || !connection.isWritable()) {
       if (connection != null && connection.isOpen()) {
         backpressureCount++;
       } else {
@@ -180,8 +178,7 @@ final class LoadGenerator {
     if (connection.addWrite(clientIndex, nowMicros)) {
       unflushed.add(connection);
     }
-    connection.addUnflushedBytes(
-        workload.sendOperation(writable, clientIds[clientIndex], sequence));
+    workload.sendOperation(connection, clientIds[clientIndex], sequence);
     sentCount++;
   }
 

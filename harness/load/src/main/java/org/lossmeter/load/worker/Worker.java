@@ -10,6 +10,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.WriteClient;
 import org.lossmeter.ledger.LedgerWriter;
@@ -95,12 +96,17 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
         new AckObserver(
             (kind, node, details, micros) ->
                 events.recordEvent(kind, node, details, originMicros + micros));
+    int connectionCount =
+        (clientIds.length + load.clientsPerConnection() - 1) / load.clientsPerConnection();
     this.pool =
         new ConnectionPool(
             writeClient,
             loop,
             plan.settings().describeTopology().listEndpoints(configuration.name()),
-            (clientIds.length + load.clientsPerConnection() - 1) / load.clientsPerConnection(),
+            connectionCount,
+            Stream.generate(() -> new RetryQueue(load.retries(), load.timeout(), recorder))
+                .limit(load.retries() > 0 ? connectionCount : 0)
+                .toList(),
             connectionIndex -> cancelsOnTimeout(load, workerNumber, connectionIndex),
             node -> new ClientConnection(node, recorder, acks, this::readClockMicros));
     this.generator =
@@ -230,7 +236,7 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
   public CompletableFuture<WorkerStatus> stopLoad() {
     sendDueWrites(readClockMicros());
     state = WorkerStatus.State.STOPPED;
-    pool.startDraining();
+    pool.startDraining(readClockMicros());
     return stopped;
   }
 

@@ -66,6 +66,7 @@ final class RerunCommand {
     StringJoiner command = new StringJoiner(" ").add("./lossmeter trial");
     valuesByKey.forEach((key, value) -> command.add("--set").add(quoteArgument(key + "=" + value)));
     if (settings.database().cluster() != null
+        || settings.load().sql() != null
         || settings.fault().steps().stream().anyMatch(step -> step.hook() != null)) {
       // A recording holds no local path, so the user substitutes the file's name.
       command.add("--local-config FILE");

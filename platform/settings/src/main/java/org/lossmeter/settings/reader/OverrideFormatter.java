@@ -40,6 +40,9 @@ public final class OverrideFormatter {
         .anyMatch(name -> !Objects.equals(values.get(name), defaults.get(name)))) {
       defaults.keySet().removeAll(DEPENDENT_TIMEOUTS);
     }
+    if (settings.load().writesPerCommit() != null) {
+      defaults.remove("load.client_skew");
+    }
     defaults.put(
         "fault.requires_failover",
         BooleanNode.valueOf(FaultReader.requiresFailover(settings.fault().type())));

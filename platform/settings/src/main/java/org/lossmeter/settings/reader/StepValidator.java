@@ -88,6 +88,12 @@ final class StepValidator {
         action.isLinkFault()
             ? !(containsRole(targets, Role.DATABASE) && containsRole(peers, Role.DATABASE))
             : Set.of(Action.EXTERNAL, Action.WAIT, Action.HEAL, Action.LOAD_BURST).contains(action);
+    if (settings.database().endpoint() != null
+        && action.isLinkFault()
+        && (containsRole(targets, Role.DATABASE) || containsRole(peers, Role.DATABASE))) {
+      throw sourced.createError(
+          "with database.endpoint, the clients have no link to a database node");
+    }
     if (settings.database().cluster() != null && !applicable) {
       throw sourced.createError(
           "with database.cluster, only external, wait and heal steps, load bursts and faults of the clients' links are supported");

@@ -22,6 +22,7 @@ import org.lossmeter.settings.ReplicationMode;
 import org.lossmeter.settings.ReplicationSettings;
 import org.lossmeter.settings.TimeoutAction;
 import org.lossmeter.settings.TrialSettings;
+import org.lossmeter.settings.WorkloadType;
 import org.lossmeter.settings.topology.ManagerType;
 import org.lossmeter.settings.yaml.Section;
 import org.lossmeter.settings.yaml.Value;
@@ -113,7 +114,9 @@ public final class TrialReader {
         section.getTexts("database.settings"),
         section.getDecimal("database.calibration_loss", 0, 0.1),
         section.getDuration("database.group_commit_interval", "20ms", "0s", "1s"),
-        section.findValue("database.cluster").map(Value::asText).orElse(null));
+        section.findValue("database.cluster").map(Value::asText).orElse(null),
+        section.findValue("database.endpoint").map(Value::asText).orElse(null),
+        section.getBoolean("database.tls", false));
   }
 
   private static ReplicationSettings readReplication(Section section) {
@@ -130,6 +133,7 @@ public final class TrialReader {
 
   private static void checkAttachment(Section section, TrialSettings settings) {
     if (settings.database().cluster() == null) {
+      refuseValues(section, "needs database.cluster", "database.endpoint");
       return;
     }
     Value cluster = section.findValue("database.cluster").orElseThrow();
@@ -144,6 +148,15 @@ public final class TrialReader {
     if (!settings.database().settings().isEmpty()) {
       throw cluster.createError(
           "excludes database.settings, because lossmeter does not configure an attached cluster");
+    }
+  }
+
+  private static void refuseValues(Section section, String problem, String... names) {
+    for (String name : names) {
+      Optional<Value> value = section.findValue(name);
+      if (value.isPresent()) {
+        throw value.get().createError(problem);
+      }
     }
   }
 
@@ -248,6 +261,25 @@ public final class TrialReader {
     // One worker thread sustains well over 30,000 writes/s.
     long peakRate = stages.stream().mapToLong(LoadStage::rate).max().orElse(rate);
     int defaultWorkers = (int) Math.min(clients, Math.max(2, Math.min(8, peakRate / 30_000)));
+    boolean transactional = database.resolveType().hasTransactions();
+    if (!transactional) {
+      refuseValues(
+          section,
+          "needs a database.type with SQL transactions",
+          "load.writes_per_commit",
+          "load.workload",
+          "load.sql",
+          "load.retries");
+    }
+    WorkloadType workload = section.getChoice("load.workload", WorkloadType.APPEND);
+    if (workload != WorkloadType.TRANSFER) {
+      refuseValues(section, "needs load.workload: transfer", "load.accounts");
+    }
+    int writesPerCommit = section.getInt("load.writes_per_commit", 1, 1, 10_000);
+    int retries = section.getInt("load.retries", 0, 0, 100);
+    if (writesPerCommit > 1 && retries > 0) {
+      refuseValues(section, "needs load.writes_per_commit: 1", "load.retries");
+    }
     return new LoadSettings(
         clients,
         section.getInt("load.workers", defaultWorkers, 1, Math.min(clients, 1_000)),
@@ -268,10 +300,19 @@ public final class TrialReader {
             .orElse(null),
         section.getInt("load.keys", 100_000, 1, 100_000_000),
         section.getDecimal("load.key_skew", 0.99, 10),
-        section.getDecimal("load.client_skew", 0.8, 10),
+        // One commit at a time limits the busiest client, and with it the whole load.
+        section.getDecimal("load.client_skew", transactional && writesPerCommit == 1 ? 0 : 0.8, 10),
         readPayloadSizes(section),
         section.getInt("load.clients_per_connection", 1, 1, 100_000),
-        section.findValue("load.tap").map(Value::asEndpoint).orElse(null));
+        section.findValue("load.tap").map(Value::asEndpoint).orElse(null),
+        transactional ? writesPerCommit : null,
+        transactional ? workload : null,
+        workload == WorkloadType.TRANSFER
+            ? section.getInt("load.accounts", 10_000, 2, 1_000_000)
+            : 0,
+        section.findValue("load.sql").map(Value::asText).orElse(null),
+        retries,
+        section.getBoolean("load.wait_for_fsync", false));
   }
 
   private static LoadStage readStage(Value stage, int defaultRate) {

@@ -37,4 +37,9 @@ public interface DatabaseType {
   default boolean withholdsVoteAfterRestart() {
     return false;
   }
+
+  /** Returns true if writes are transactions, of which a connection runs one at a time. */
+  default boolean hasTransactions() {
+    return false;
+  }
 }

@@ -1,0 +1,58 @@
+package org.lossmeter.adapters.redis;
+
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.adapter.AdapterContext;
+import org.lossmeter.adapter.WriteClient;
+import org.lossmeter.adapter.WriteConnection;
+import org.lossmeter.adapter.WriteListener;
+import org.lossmeter.adapters.ClientTls;
+import org.lossmeter.adapters.NodeResolver;
+import org.lossmeter.adapters.resp.RespDialect;
+import org.lossmeter.adapters.resp.RespWriteConnection;
+import org.lossmeter.network.Dialer;
+
+/** Opens load connections, with TLS and through {@code database.endpoint} if those are set. */
+final class RedisWriteClient implements WriteClient {
+  private final Dialer dialer;
+  private final RespDialect dialect;
+  private final @Nullable ClientTls tls;
+  private final @Nullable NodeResolver resolver;
+
+  RedisWriteClient(AdapterContext context) {
+    AdapterContext routed = context.routeLoad();
+    RedisConnector connector = new RedisConnector(context);
+    dialer = routed.dialer();
+    dialect = connector.createLoadDialect();
+    tls = ClientTls.of(routed);
+    resolver =
+        context.plan().settings().database().endpoint() == null
+            ? null
+            : new NodeResolver(context.plan(), node -> queryIdentity(connector, node));
+  }
+
+  /** A replica reports its primary's replication ID, which must not identify it. */
+  private static String queryIdentity(RedisConnector connector, String node) throws IOException {
+    ServerInfo info = connector.queryInfo(node);
+    return info.isPrimary() ? info.getText("master_replid") : node;
+  }
+
+  @Override
+  public CompletableFuture<WriteConnection> connect(
+      String node, EventLoop loop, WriteListener listener) {
+    return RespWriteConnection.connect(
+        (handler, delivery) ->
+            dialer.connectClient(
+                node, loop, tls == null ? handler : tls.wrapHandler(node, handler), delivery),
+        dialect,
+        resolver,
+        listener);
+  }
+
+  @Override
+  public void close() {
+    // The caller owns the connections.
+  }
+}

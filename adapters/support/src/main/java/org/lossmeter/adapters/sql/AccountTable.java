@@ -1,0 +1,67 @@
+package org.lossmeter.adapters.sql;
+
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.lossmeter.recording.AccountBalance;
+
+/** The accounts of one attempt's transfer workload. */
+public record AccountTable(String name) {
+  private static final int ROWS_PER_INSERT = 5_000;
+
+  public static AccountTable forAttempt(String attemptId) {
+    return new AccountTable(ProbeTable.forAttempt(attemptId).name() + "_accounts");
+  }
+
+  public String formatCreateTable() {
+    return "CREATE TABLE IF NOT EXISTS %s (account INT PRIMARY KEY, balance BIGINT NOT NULL, transfer_count BIGINT NOT NULL)"
+        .formatted(name);
+  }
+
+  /** Returns the committed rows of {@code node}, by account. */
+  public List<AccountBalance> readBalances(SqlConnector connector, String node) throws IOException {
+    List<AccountBalance> balances = new ArrayList<>();
+    SqlStateReader.runQueries(
+        connector,
+        node,
+        List.of("SELECT account, balance, transfer_count FROM " + name + " ORDER BY account"),
+        row -> balances.add(new AccountBalance(row.getInt(1), row.getLong(2), row.getLong(3))));
+    return balances;
+  }
+
+  /** Replaces all rows in one transaction. */
+  public void replaceBalances(SqlSession session, List<AccountBalance> balances)
+      throws SQLException {
+    session.executeStatement("START TRANSACTION");
+    session.executeStatement("DELETE FROM " + name);
+    for (int start = 0; start < balances.size(); start += ROWS_PER_INSERT) {
+      session.executeStatement(
+          balances.subList(start, Math.min(balances.size(), start + ROWS_PER_INSERT)).stream()
+              .map(
+                  row ->
+                      "(" + row.account() + "," + row.balance() + "," + row.transferCount() + ")")
+              .collect(Collectors.joining(",", "INSERT INTO " + name + " VALUES ", "")));
+    }
+    session.executeStatement("COMMIT AND NO CHAIN");
+  }
+
+  /** Creates the table and its accounts, unless they exist. */
+  void createAccounts(SqlSession session, int accountCount) throws SQLException {
+    session.executeStatement(formatCreateTable());
+    if (session.queryRows("SELECT 1 FROM " + name + " LIMIT 1").isEmpty()) {
+      replaceBalances(
+          session,
+          IntStream.range(0, accountCount)
+              .mapToObj(account -> new AccountBalance(account, 0, 0))
+              .toList());
+    }
+  }
+
+  String formatUpdate(AccountBalance change) {
+    return "UPDATE %s SET balance = balance + %s, transfer_count = transfer_count + %s WHERE account = %s"
+        .formatted(name, change.balance(), change.transferCount(), change.account());
+  }
+}

@@ -1,0 +1,178 @@
+package org.lossmeter.adapters.sql;
+
+import java.io.IOException;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.StringJoiner;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import org.lossmeter.adapter.AdapterContext;
+import org.lossmeter.adapter.PermanentSetupException;
+import org.lossmeter.recording.AccountBalance;
+import org.lossmeter.recording.Transfer;
+import org.lossmeter.settings.LoadSettings;
+import org.lossmeter.settings.TrialSettings;
+import org.lossmeter.settings.UserSql;
+
+/** Creates what the {@code load.*} settings need in the database, and each commit's statements. */
+public final class SqlWorkload {
+  static final int ANY_ROW_COUNT = -1;
+
+  private static final Duration SETUP_TIMEOUT = Duration.ofSeconds(60);
+
+  /** The SQLSTATE classes of a wrong statement, as opposed to an unavailable server. */
+  private static final Pattern STATEMENT_ERROR =
+      Pattern.compile("(0A|2[0-3]|2D|2F|3F|42|45|P0)...");
+
+  /** A statement, and the number of rows that it must change. */
+  record Step(String sql, int expectedRowCount, boolean insertsProbes) {}
+
+  private final LoadSettings load;
+  private final UserSql userSql;
+  private final AccountTable accounts;
+  private final String insertPrefix;
+  private final String literalPrefix;
+
+  SqlWorkload(String attemptId, LoadSettings load, UserSql userSql, SqlDialect dialect) {
+    this.load = load;
+    this.userSql = userSql;
+    accounts = AccountTable.forAttempt(attemptId);
+    insertPrefix =
+        "INSERT INTO %s (%s,%s) VALUES "
+            .formatted(
+                ProbeTable.forAttempt(attemptId).name(),
+                ProbeTable.KEY_COLUMN,
+                ProbeTable.VALUE_COLUMN);
+    literalPrefix = dialect.getBinaryLiteralPrefix();
+  }
+
+  public static SqlWorkload of(AdapterContext context, SqlDialect dialect) {
+    TrialSettings settings = context.plan().settings();
+    return new SqlWorkload(
+        context.plan().attemptId(),
+        settings.load(),
+        context.localConfiguration().resolveSql(settings),
+        dialect);
+  }
+
+  /**
+   * Creates the accounts, runs the user's set-up statements, and tries the user's transaction
+   * without committing it. It may be repeated.
+   */
+  public void prepareDatabase(SqlConnector connector, String primary) throws IOException {
+    if (!usesTransactions()) {
+      return;
+    }
+    try (SqlSessionPool pool = new SqlSessionPool(connector)) {
+      pool.runUpdate(
+          primary,
+          SETUP_TIMEOUT,
+          session -> {
+            if (load.accounts() > 0) {
+              accounts.createAccounts(session, load.accounts());
+            }
+            runUserStatements(session, "setup", userSql.setup());
+            session.executeStatement("START TRANSACTION");
+            runUserStatements(session, "transaction", userSql.transaction());
+            session.executeStatement("ROLLBACK");
+          });
+    }
+  }
+
+  int getWritesPerCommit() {
+    return Objects.requireNonNullElse(load.writesPerCommit(), 1);
+  }
+
+  boolean hasIdempotencyKey() {
+    return load.retries() > 0;
+  }
+
+  /**
+   * Returns the statements of one commit, whose last reply is the ack. The probes come first, so
+   * that a retry meets its idempotency key before it has any other effect.
+   */
+  List<Step> listSteps(List<WriteQueue.Write> writes) {
+    StringJoiner rows = new StringJoiner(",", insertPrefix, "");
+    for (WriteQueue.Write write : writes) {
+      rows.add(
+          "(" + literalPrefix + write.keyHex() + "'," + literalPrefix + write.valueHex() + "')");
+    }
+    Step insert = new Step(rows.toString(), writes.size(), true);
+    if (!usesTransactions()) {
+      return List.of(insert);
+    }
+    List<Step> steps = new ArrayList<>(List.of(createStep("START TRANSACTION"), insert));
+    // Locking the accounts in ascending order prevents deadlocks.
+    SortedMap<Integer, AccountBalance> changes = new TreeMap<>();
+    List<Step> userSteps = new ArrayList<>();
+    for (WriteQueue.Write write : writes) {
+      int clientId = write.parseClientId();
+      long sequence = write.parseSequence();
+      if (load.accounts() > 0) {
+        AccountBalance.applyTransfer(Transfer.of(clientId, sequence, load.accounts()), changes);
+      }
+      userSql
+          .transaction()
+          .forEach(sql -> userSteps.add(createStep(bindVariables(sql, clientId, sequence))));
+    }
+    changes
+        .values()
+        .forEach(change -> steps.add(new Step(accounts.formatUpdate(change), 1, false)));
+    steps.addAll(userSteps);
+    // The comment distinguishes a session's commits in the server's process list.
+    steps.add(
+        createStep(
+            "COMMIT /* "
+                + writes.get(0).parseClientId()
+                + "."
+                + writes.get(0).parseSequence()
+                + " */ AND NO CHAIN"));
+    return steps;
+  }
+
+  private boolean usesTransactions() {
+    return load.accounts() > 0 || load.sql() != null;
+  }
+
+  private static Step createStep(String sql) {
+    return new Step(sql, ANY_ROW_COUNT, false);
+  }
+
+  private String bindVariables(String sql, int clientId, long sequence) {
+    String bound =
+        sql.replace("${client_id}", Integer.toString(clientId))
+            .replace("${sequence}", Long.toString(sequence));
+    if (load.accounts() == 0) {
+      return bound;
+    }
+    Transfer transfer = Transfer.of(clientId, sequence, load.accounts());
+    return bound
+        .replace("${account_table}", accounts.name())
+        .replace("${from_account}", Integer.toString(transfer.fromAccount()))
+        .replace("${to_account}", Integer.toString(transfer.toAccount()))
+        .replace("${amount}", Long.toString(transfer.amount()));
+  }
+
+  /** A failure omits the server's message, which can quote a secret from the statement. */
+  private void runUserStatements(SqlSession session, String listName, List<String> statements)
+      throws IOException {
+    for (int index = 0; index < statements.size(); index++) {
+      try (Statement statement = session.connection().createStatement()) {
+        statement.setEscapeProcessing(false);
+        statement.execute(bindVariables(statements.get(index), 0, 0));
+      } catch (SQLException e) {
+        String message =
+            "statement %s of sql.%s.%s failed with SQLSTATE %s and error code %s"
+                .formatted(index + 1, load.sql(), listName, e.getSQLState(), e.getErrorCode());
+        throw STATEMENT_ERROR.matcher(String.valueOf(e.getSQLState())).matches()
+            ? new PermanentSetupException(message)
+            : new IOException(message);
+      }
+    }
+  }
+}
