@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.oracle.tap.TapServer;
 import org.lossmeter.oracle.tap.WireProtocol;
 import picocli.CommandLine.Command;
@@ -25,10 +26,16 @@ final class TapCommand implements Callable<Integer> {
   @Option(names = "--database", description = "The trial's database.type.")
   private String databaseType = "builtin";
 
+  @Option(names = "--certificate", description = "The trial's database.pem, for database.tls.")
+  private @Nullable Path certificateFile;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     TapServer tap =
         new TapServer(WireProtocol.forDatabase(databaseType), port, threadCount, outputFile);
+    if (certificateFile != null) {
+      tap.setCertificateFile(certificateFile);
+    }
     Runtime.getRuntime()
         .addShutdownHook(
             new Thread(

@@ -86,6 +86,10 @@ public final class Scenario {
     return findSetting("database.type", "builtin");
   }
 
+  boolean usesTls() {
+    return Boolean.parseBoolean(findSetting("database.tls", "false"));
+  }
+
   int getRoundCount() {
     return Integer.parseInt(findSetting("fault.count", "1"));
   }

@@ -81,6 +81,9 @@ public final class ScenarioRunner {
 
   /** Writes settings.json, console.log and the output directory "trial" into {@code directory}. */
   LossmeterProcess startTrial(Scenario scenario, TapServer tap, Path directory) throws IOException {
+    if (scenario.usesTls()) {
+      tap.setCertificateFile(directory.resolve("trial/database.pem"));
+    }
     Path settingsFile = directory.resolve("settings.json");
     OracleJson.MAPPER.writeValue(settingsFile.toFile(), scenario.settings);
     List<String> arguments =

@@ -17,8 +17,16 @@ final class ClassificationCheck {
   }
 
   /** Compares outcomes.csv with the wire. It needs no primary. */
-  void checkOutcomes() {
-    expectNone(Promise.CLASSIFICATION, wire.sentTwice, "sent twice");
+  void checkOutcomes(boolean retries) {
+    if (retries) {
+      report.recordSize("retried", wire.sentTwice);
+    } else {
+      expectNone(Promise.CLASSIFICATION, wire.sentTwice, "sent twice");
+    }
+    expectNone(
+        Promise.CLASSIFICATION,
+        outcomes.getOutcome("rejected").intersectWith(wire.withoutReply),
+        "rejected although an attempt got no reply");
     expectNone(Promise.CLASSIFICATION, outcomes.listedTwice, "two outcomes");
     expectNone(
         Promise.CLASSIFICATION, wire.sent.subtractSet(outcomes.issued), "sent but not issued");

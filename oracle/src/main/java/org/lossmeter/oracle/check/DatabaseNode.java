@@ -15,13 +15,15 @@ record DatabaseNode(String name, String address, NodeDump client, ProbeChecker p
   /** Returns the nodes in processes.json, whether or not they are running. */
   static List<DatabaseNode> listNodes(TrialFiles files, String databaseType) throws IOException {
     String token = Files.readString(files.directory().resolve("database.token")).strip();
+    boolean tls = files.hasFile("database.pem");
     return files.listProcesses().stream()
         .filter(process -> process.required("role").asText().equals("database"))
-        .map(process -> createNode(process, databaseType, token))
+        .map(process -> createNode(process, databaseType, token, tls))
         .toList();
   }
 
-  private static DatabaseNode createNode(JsonNode process, String databaseType, String token) {
+  private static DatabaseNode createNode(
+      JsonNode process, String databaseType, String token, boolean tls) {
     Matcher directory = ATTEMPT_DIRECTORY.matcher(process.required("data_directory").asText());
     if (!directory.matches()) {
       throw new IllegalArgumentException("No attempt ID in the data_directory of " + process);
@@ -31,9 +33,9 @@ record DatabaseNode(String name, String address, NodeDump client, ProbeChecker p
         switch (WireProtocol.forDatabase(databaseType)) {
           case RESP ->
               new RespDump(
-                  token, databaseType.equals("builtin") ? "" : "lossmeter-" + attemptId + ":");
-          case MYSQL -> new MysqlDump(attemptId, token);
-          case POSTGRESQL -> new PostgresqlDump(attemptId, token);
+                  token, databaseType.equals("builtin") ? "" : "lossmeter-" + attemptId + ":", tls);
+          case MYSQL -> new MysqlDump(attemptId, token, tls);
+          case POSTGRESQL -> new PostgresqlDump(attemptId, token, tls);
         };
     return new DatabaseNode(
         process.required("name").asText(),

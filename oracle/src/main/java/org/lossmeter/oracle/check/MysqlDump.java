@@ -10,8 +10,11 @@ final class MysqlDump extends SqlDump {
 
   private final String password;
 
-  MysqlDump(String attemptId, String token) {
+  private final boolean tls;
+
+  MysqlDump(String attemptId, String token, boolean tls) {
     super(attemptId, "SELECT CONCAT(@@read_only) IN ('0', 'OFF')");
+    this.tls = tls;
     password = token.substring(0, Math.min(token.length(), PASSWORD_LENGTH));
   }
 
@@ -22,6 +25,7 @@ final class MysqlDump extends SqlDump {
             + address
             + "/lossmeter?allowPublicKeyRetrieval=true&socketTimeout="
             + timeoutMillis
+            + (tls ? "&sslMode=trust" : "")
             + "&connectTimeout="
             + timeoutMillis,
         "lossmeter",

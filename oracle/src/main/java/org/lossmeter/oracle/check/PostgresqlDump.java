@@ -8,9 +8,12 @@ import java.sql.SQLException;
 final class PostgresqlDump extends SqlDump {
   private final String token;
 
-  PostgresqlDump(String attemptId, String token) {
+  private final boolean tls;
+
+  PostgresqlDump(String attemptId, String token, boolean tls) {
     super(attemptId, "SELECT current_setting('transaction_read_only') = 'off'");
     this.token = token;
+    this.tls = tls;
   }
 
   @Override
@@ -18,7 +21,9 @@ final class PostgresqlDump extends SqlDump {
     return DriverManager.getConnection(
         "jdbc:postgresql://"
             + address
-            + "/lossmeter?sslmode=disable&socketTimeout="
+            + "/lossmeter?sslmode="
+            + (tls ? "require" : "disable")
+            + "&socketTimeout="
             + timeoutMillis / 1000,
         "lossmeter",
         token);

@@ -12,11 +12,14 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import redis.clients.jedis.DefaultJedisClientConfig;
 import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.Pipeline;
 import redis.clients.jedis.Response;
+import redis.clients.jedis.SslOptions;
+import redis.clients.jedis.SslVerifyMode;
 import redis.clients.jedis.params.ScanParams;
 import redis.clients.jedis.resps.ScanResult;
 
@@ -33,9 +36,11 @@ final class RespDump implements NodeDump {
 
   private final String token;
   private final String keyPrefix;
+  private final @Nullable SslOptions tls;
 
   /** {@code keyPrefix} precedes each stored key, and is not part of the checksum. */
-  RespDump(String token, String keyPrefix) {
+  RespDump(String token, String keyPrefix, boolean usesTls) {
+    tls = usesTls ? SslOptions.builder().sslVerifyMode(SslVerifyMode.INSECURE).build() : null;
     this.keyPrefix = keyPrefix;
     this.token = token;
   }
@@ -134,6 +139,7 @@ final class RespDump implements NodeDump {
         DefaultJedisClientConfig.builder()
             .serverDefaultProtocol()
             .password(token)
+            .sslOptions(tls)
             .timeoutMillis(timeoutMillis)
             .build());
   }

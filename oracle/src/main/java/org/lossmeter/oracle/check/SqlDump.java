@@ -53,4 +53,21 @@ abstract class SqlDump implements NodeDump {
       throw new IOException("Cannot dump " + address, e);
     }
   }
+
+  /** Fills both arrays by account number. */
+  void readAccounts(String address, long[] balances, long[] transferCounts) throws IOException {
+    try (Connection connection = openConnection(address, DUMP_TIMEOUT_MILLIS);
+        Statement statement = connection.createStatement()) {
+      ResultSet rows =
+          statement.executeQuery(
+              "SELECT * FROM "
+                  + statement.enquoteIdentifier("lossmeter_" + attemptId + "_accounts", false));
+      while (rows.next()) {
+        balances[rows.getInt("account")] = rows.getLong("balance");
+        transferCounts[rows.getInt("account")] = rows.getLong("transfer_count");
+      }
+    } catch (SQLException e) {
+      throw new IOException("Cannot read the accounts of " + address, e);
+    }
+  }
 }

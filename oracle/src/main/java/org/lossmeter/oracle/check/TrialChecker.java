@@ -53,7 +53,7 @@ public final class TrialChecker {
     ClusterObservation cluster = isInvalid ? null : clusterSource.call();
     RecordedOutcomes outcomes = new RecordedOutcomes(files);
     ClassificationCheck classification = new ClassificationCheck(wire, outcomes, report);
-    classification.checkOutcomes();
+    classification.checkOutcomes(settings.at("/load/retries").asInt() > 0);
     if (cluster == null) {
       return report;
     }
@@ -99,24 +99,34 @@ public final class TrialChecker {
       CalibrationCheck.checkPlantedWrites(
           files, wire, expected.outcomes(), expected.findClass("lost"), report);
     }
+    if (settings.at("/load/accounts").asInt() > 0) {
+      BalanceCheck.checkBalances(files, result, cluster.primaries(), stored, report);
+    }
+    if (settings.at("/load/retries").asInt() > 0) {
+      report.recordSize(
+          "retried_and_lost", wire.sentTwice.intersectWith(expected.findClass("lost")));
+    }
     report.recordSize("stored", stored);
     report.recordSize("log_only", expected.logOnly());
     report.recordSize("true_loss", wire.acknowledged.subtractSet(expected.present()));
     IdentitySet reappeared = expected.findClass("lost").intersectWith(stored);
     report.recordSize("reappeared", reappeared);
-    long reportedCount =
-        result
-            .path("anomalies")
-            .valueStream()
-            .filter(anomaly -> anomaly.path("kind").asText().equals("reappeared"))
-            .mapToLong(anomaly -> anomaly.required("count").asLong())
-            .sum();
+    long reportedCount = countAnomalies(result, "reappeared");
     report.expectTrue(
         Promise.ROUNDS,
         reportedCount >= reappeared.countIdentities(),
         reappeared.countIdentities()
             + " lost writes reappeared, but the result lists "
             + reportedCount);
+  }
+
+  static long countAnomalies(JsonNode result, String kind) {
+    return result
+        .path("anomalies")
+        .valueStream()
+        .filter(anomaly -> anomaly.path("kind").asText().equals(kind))
+        .mapToLong(anomaly -> anomaly.required("count").asLong())
+        .sum();
   }
 
   private JsonNode readDowntimes() throws IOException {

@@ -20,6 +20,7 @@ public final class WireHistory {
   final IdentitySet sentTwice = new IdentitySet();
   final IdentitySet acknowledged = new IdentitySet();
   final IdentitySet refused = new IdentitySet();
+  final IdentitySet withoutReply = new IdentitySet();
   final Map<String, IdentitySet> acknowledgedByNode = new TreeMap<>();
   final Map<Integer, String> workersByClient = new HashMap<>();
   final List<ConnectionRecord> connections;
@@ -91,7 +92,9 @@ public final class WireHistory {
     if (!addRange(sent, range)) {
       addRange(sentTwice, range);
     }
-    if (range.reply() == Reply.ERROR) {
+    if (range.reply() == Reply.NONE) {
+      addRange(withoutReply, range);
+    } else if (range.reply() == Reply.ERROR) {
       addRange(refused, range);
     } else if (range.reply() == Reply.ACK) {
       addRange(acknowledged, range);

@@ -15,6 +15,7 @@ import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpRequestDecoder;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -33,7 +34,8 @@ final class ConnectHandler extends SimpleChannelInboundHandler<FullHttpRequest> 
   }
 
   @Override
-  protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
+  protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request)
+      throws IOException {
     EpollSocketChannel client = (EpollSocketChannel) context.channel();
     Matcher target = LOOPBACK_TARGET.matcher(request.uri());
     String node = request.headers().get("X-Lossmeter-Node");
@@ -41,6 +43,7 @@ final class ConnectHandler extends SimpleChannelInboundHandler<FullHttpRequest> 
       writeStatus(client, "400 Bad Request").addListener(ChannelFutureListener.CLOSE);
       return;
     }
+    TlsTermination.Contexts tls = server.loadTlsContexts();
     int port = Integer.parseInt(target.group(1));
     String worker = request.headers().get("X-Lossmeter-Worker", "unknown");
     ChannelFuture connection =
@@ -60,8 +63,8 @@ final class ConnectHandler extends SimpleChannelInboundHandler<FullHttpRequest> 
           // A failed write must not discard requests that are still in the receive buffer.
           client.config().setAllowHalfClosure(true).setAutoClose(false);
           ByteBuf response = formatStatus("200 OK");
-          new Tunnel(client, (SocketChannel) connection.channel(), server, response.readableBytes())
-              .startForwarding(node, tapId + ":" + worker);
+          new Tunnel(client, (SocketChannel) connection.channel(), server)
+              .startForwarding(node, tapId + ":" + worker, tls);
           client.pipeline().remove(this);
           client.pipeline().remove(HttpObjectAggregator.class);
           client.pipeline().remove(HttpRequestDecoder.class);

@@ -7,14 +7,14 @@ import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.Consumer;
-import org.lossmeter.oracle.tap.ConnectionRecord.Reply;
 
-/** Decodes the unencrypted MySQL text protocol. An OK packet acknowledges an INSERT. */
+/** Decodes the MySQL text protocol. */
 final class MysqlDecoder implements WireDecoder {
   private static final int LENGTH_BYTES = 3;
   private static final int MAX_PACKET_BYTES = 1 << 24;
   private static final int COM_QUERY = 3;
-  private static final int OK_PACKET = 0;
+  private static final int ERROR_PACKET = 0xff;
+  private static final int ER_DUP_ENTRY = 1062;
 
   private final SqlInserts inserts;
 
@@ -35,10 +35,16 @@ final class MysqlDecoder implements WireDecoder {
 
   @Override
   public List<ChannelHandler> createReplyHandlers() {
-    return createHandlers(
-        packet ->
-            inserts.recordReply(
-                packet.skipBytes(1).readByte() == OK_PACKET ? Reply.ACK : Reply.ERROR));
+    return createHandlers(packet -> inserts.recordResult(decodeResult(packet.skipBytes(1))));
+  }
+
+  private static SqlInserts.Result decodeResult(ByteBuf payload) {
+    if (payload.readUnsignedByte() != ERROR_PACKET) {
+      return SqlInserts.Result.SUCCESS;
+    }
+    return payload.readUnsignedShortLE() == ER_DUP_ENTRY
+        ? SqlInserts.Result.DUPLICATE_KEY
+        : SqlInserts.Result.ERROR;
   }
 
   /** Passes each packet's sequence ID and payload to {@code consumer}. */

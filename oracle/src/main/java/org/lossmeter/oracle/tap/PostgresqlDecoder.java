@@ -8,11 +8,10 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.lossmeter.oracle.tap.ConnectionRecord.Reply;
 
 /**
- * Decodes PostgreSQL's unencrypted simple query protocol. A driver returns from a statement at
- * ReadyForQuery, so the reply counts there: an ack after CommandComplete, and otherwise an error.
+ * Decodes PostgreSQL's simple query protocol. A driver returns from a statement at ReadyForQuery,
+ * so the reply counts there: a success after CommandComplete, and otherwise an error.
  */
 final class PostgresqlDecoder implements WireDecoder {
   private static final char STARTUP = 0;
@@ -20,6 +19,7 @@ final class PostgresqlDecoder implements WireDecoder {
   private static final char COMMAND_COMPLETE = 'C';
   private static final char ERROR_RESPONSE = 'E';
   private static final char READY_FOR_QUERY = 'Z';
+  private static final String UNIQUE_VIOLATION_FIELD = "\0C23505\0";
   private static final char DATA_ROW = 'D';
 
   /** A row of one column in which the server states its own address. */
@@ -30,7 +30,7 @@ final class PostgresqlDecoder implements WireDecoder {
 
   private final ExchangeListener listener;
   private final SqlInserts inserts;
-  private Reply pendingReply = Reply.ERROR;
+  private SqlInserts.Result pendingResult = SqlInserts.Result.ERROR;
 
   PostgresqlDecoder(ExchangeListener listener) {
     this.listener = listener;
@@ -52,15 +52,19 @@ final class PostgresqlDecoder implements WireDecoder {
   private void handleRequest(Message message) {
     if (message.type() == QUERY) {
       inserts.recordStatement(message.body());
-      pendingReply = Reply.ERROR;
+      pendingResult = SqlInserts.Result.ERROR;
     }
   }
 
   private void handleReply(Message message) {
     switch (message.type()) {
-      case COMMAND_COMPLETE -> pendingReply = Reply.ACK;
-      case ERROR_RESPONSE -> pendingReply = Reply.ERROR;
-      case READY_FOR_QUERY -> inserts.recordReply(pendingReply);
+      case COMMAND_COMPLETE -> pendingResult = SqlInserts.Result.SUCCESS;
+      case ERROR_RESPONSE ->
+          pendingResult =
+              message.body().contains(UNIQUE_VIOLATION_FIELD)
+                  ? SqlInserts.Result.DUPLICATE_KEY
+                  : SqlInserts.Result.ERROR;
+      case READY_FOR_QUERY -> inserts.recordResult(pendingResult);
       case DATA_ROW -> {
         Matcher row = ADDRESS_ROW.matcher(message.body());
         if (row.matches()) {

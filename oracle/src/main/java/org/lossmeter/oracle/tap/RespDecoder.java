@@ -48,12 +48,14 @@ final class RespDecoder implements WireDecoder {
   private void recordRequest(RedisMessage request) {
     List<RedisMessage> arguments = ((ArrayRedisMessage) request).children();
     String command = getContent(arguments.get(0)).toString(StandardCharsets.UTF_8);
-    boolean isWait = command.equalsIgnoreCase("WAIT");
+    boolean isWait = command.equalsIgnoreCase("WAIT") || command.equalsIgnoreCase("WAITAOF");
     usesWait |= isWait;
     requestedCounts.add(
         isWait
             ? OptionalLong.of(
-                Long.parseLong(getContent(arguments.get(1)).toString(StandardCharsets.UTF_8)))
+                Long.parseLong(
+                    getContent(arguments.get(arguments.size() - 2))
+                        .toString(StandardCharsets.UTF_8)))
             : OptionalLong.empty());
     if (command.equalsIgnoreCase("RPUSH")) {
       listener.recordWrite(getContent(arguments.get(2)));
@@ -68,12 +70,18 @@ final class RespDecoder implements WireDecoder {
     if (usesWait && requestedCount.isEmpty()) {
       return;
     }
-    boolean confirmed =
-        !usesWait
-            || (message instanceof IntegerRedisMessage count
-                && count.value() >= requestedCount.getAsLong());
+    boolean confirmed = !usesWait || isConfirmed(message, requestedCount.getAsLong());
     unconfirmedReplies.forEach(reply -> listener.recordReply(confirmed ? reply : Reply.ERROR));
     unconfirmedReplies.clear();
+  }
+
+  /** WAITAOF replies with the number of primaries, and then of replicas, that have synced. */
+  private static boolean isConfirmed(RedisMessage message, long requestedCount) {
+    if (message instanceof ArrayRedisMessage counts) {
+      return isConfirmed(counts.children().get(0), 1)
+          && isConfirmed(counts.children().get(1), requestedCount);
+    }
+    return message instanceof IntegerRedisMessage count && count.value() >= requestedCount;
   }
 
   private static ByteBuf getContent(RedisMessage argument) {

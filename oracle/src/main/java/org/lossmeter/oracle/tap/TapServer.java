@@ -38,6 +38,8 @@ public final class TapServer implements AutoCloseable {
   private final int port;
   private final AtomicReference<@Nullable Runnable> earlyCloseListener = new AtomicReference<>();
   private final WireProtocol protocol;
+  private @Nullable Path certificateFile;
+  private TlsTermination.@Nullable Contexts tlsContexts;
 
   /** Starts a tap for RESP. */
   public TapServer(int requestedPort, int threadCount, Path outputFile) throws IOException {
@@ -105,6 +107,21 @@ public final class TapServer implements AutoCloseable {
       loop.schedule(
           () -> completeAfterPolls(loop, pollCount - 1, completion), 1, TimeUnit.MICROSECONDS);
     }
+  }
+
+  /**
+   * Makes the tap terminate TLS with a trial's database.pem. It refuses clients until that file
+   * exists.
+   */
+  public synchronized void setCertificateFile(Path file) {
+    certificateFile = file;
+  }
+
+  synchronized TlsTermination.@Nullable Contexts loadTlsContexts() throws IOException {
+    if (tlsContexts == null && certificateFile != null) {
+      tlsContexts = TlsTermination.Contexts.readFile(certificateFile);
+    }
+    return tlsContexts;
   }
 
   WireProtocol getProtocol() {

@@ -2,8 +2,10 @@ package org.lossmeter.oracle.tap;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -12,6 +14,7 @@ import io.netty.channel.socket.SocketChannel;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.oracle.tap.ConnectionRecord.WriteRange;
 
 /**
@@ -19,7 +22,8 @@ import org.lossmeter.oracle.tap.ConnectionRecord.WriteRange;
  * once the kernel shows that it reached the client's socket. Both channels share one event loop.
  */
 final class Tunnel {
-  private record ReplyChunk(ByteBuf bytes, long forwardedMillis) {}
+  /** {@code endOffset} is the position in the client's TCP stream that follows the chunk. */
+  private record ReplyChunk(ByteBuf bytes, long endOffset, long forwardedMillis) {}
 
   private final ConnectionRecorder recorder = new ConnectionRecorder();
   private final Deque<ReplyChunk> unconfirmedChunks = new ArrayDeque<>();
@@ -29,20 +33,23 @@ final class Tunnel {
   private final TapServer server;
   private final TcpCounters counters;
   private long requestByteCount;
-  private long deliveredByteCount;
+  private long replyByteCount;
+  private boolean encrypted;
 
-  /** {@code responseLength} is the length of the CONNECT response, which precedes all replies. */
-  Tunnel(EpollSocketChannel client, SocketChannel upstream, TapServer server, int responseLength) {
+  Tunnel(EpollSocketChannel client, SocketChannel upstream, TapServer server) {
     this.server = server;
     this.client = client;
     this.upstream = upstream;
     counters = new TcpCounters(client);
     requestByteCount = counters.readReceivedBytes();
-    deliveredByteCount = responseLength;
   }
 
   /** Starts forwarding. The record is written when the client connection closes. */
-  void startForwarding(String node, String worker) {
+  void startForwarding(String node, String worker, TlsTermination.@Nullable Contexts tls) {
+    client.pipeline().addLast(new ByteCounter());
+    if (tls != null) {
+      client.pipeline().addLast(new TlsTermination(upstream, tls, this::startEncryption));
+    }
     client.pipeline().addLast(new RequestForwarder());
     WireDecoder decoder =
         server.getProtocol().createDecoder(new ExchangeListener(recorder, server));
@@ -76,17 +83,44 @@ final class Tunnel {
     }
   }
 
-  /** Decodes the bytes for the client up to the stream offset {@code endOffset}. */
+  /** The replies so far only negotiated TLS. */
+  private void startEncryption() {
+    encrypted = true;
+    unconfirmedChunks.clear();
+  }
+
+  /**
+   * Decodes the replies up to the stream offset {@code endOffset}. Part of a TLS record is
+   * unreadable.
+   */
   private void decodeReplies(long endOffset) {
-    while (deliveredByteCount < endOffset && !unconfirmedChunks.isEmpty()) {
+    while (!unconfirmedChunks.isEmpty()) {
       ReplyChunk chunk = unconfirmedChunks.getFirst();
-      int length = (int) Math.min(chunk.bytes().readableBytes(), endOffset - deliveredByteCount);
-      deliveredByteCount += length;
+      long missingCount = Math.max(0, chunk.endOffset() - endOffset);
+      long length = chunk.bytes().readableBytes() - missingCount;
+      if (length <= 0 || (encrypted && missingCount > 0)) {
+        return;
+      }
       recorder.setReplyMillis(chunk.forwardedMillis());
-      replyDecoder.pipeline().fireChannelRead(chunk.bytes().readRetainedSlice(length));
+      replyDecoder.pipeline().fireChannelRead(chunk.bytes().readRetainedSlice((int) length));
       if (!chunk.bytes().isReadable()) {
         unconfirmedChunks.removeFirst();
       }
+    }
+  }
+
+  /** Counts the bytes of the client's TCP stream, outside TLS. */
+  private final class ByteCounter extends ChannelDuplexHandler {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      requestByteCount += ((ByteBuf) message).readableBytes();
+      context.fireChannelRead(message);
+    }
+
+    @Override
+    public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+      replyByteCount += ((ByteBuf) message).readableBytes();
+      context.write(message, promise);
     }
   }
 
@@ -94,7 +128,7 @@ final class Tunnel {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
       ByteBuf bytes = (ByteBuf) message;
-      requestByteCount += bytes.readableBytes();
+
       upstream.writeAndFlush(bytes.copy());
       if (client.isOpen() && !unconfirmedChunks.isEmpty()) {
         decodeReplies(counters.readAcknowledgedBytes());
@@ -117,9 +151,11 @@ final class Tunnel {
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
       // An unpooled heap copy needs no release.
-      unconfirmedChunks.add(
-          new ReplyChunk(Unpooled.copiedBuffer(bytes), System.currentTimeMillis()));
+      ByteBuf copy = Unpooled.copiedBuffer(bytes);
+      long nowMillis = System.currentTimeMillis();
+      // The flush encrypts and counts the bytes.
       client.writeAndFlush(bytes.retain());
+      unconfirmedChunks.add(new ReplyChunk(copy, replyByteCount, nowMillis));
     }
 
     @Override
