@@ -128,7 +128,7 @@ class MysqlReplicationTest {
 
   private void checkIncompleteLogReadFails() {
     BinlogFileReader reader =
-        new BinlogFileReader(cluster.getContext().plan(), "binlog.000001", 1 << 30);
+        new BinlogFileReader(cluster.getContext(), "binlog.000001", 1 << 30);
 
     assertThatThrownBy(
             () ->
