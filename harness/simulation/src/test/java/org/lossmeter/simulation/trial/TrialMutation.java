@@ -104,7 +104,8 @@ enum TrialMutation {
         recording.markers(),
         recording.state(),
         recording.log(),
-        recording.reads());
+        recording.reads(),
+        List.of());
   }
 
   Verdict alterVerdict(TrialResult.Round result) {
