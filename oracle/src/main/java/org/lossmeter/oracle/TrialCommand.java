@@ -29,6 +29,9 @@ final class TrialCommand implements Callable<Integer> {
       description = "A settings file, which replaces the oracle's small load.")
   private @Nullable Path settingsFile;
 
+  @Option(names = "--local-config", description = "The trial's local configuration.")
+  private @Nullable Path localConfigurationFile;
+
   @Option(names = "--output", required = true, description = "New directory for the trial.")
   private Path outputDirectory;
 
@@ -37,8 +40,12 @@ final class TrialCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    Scenario scenario = createScenario();
+    if (localConfigurationFile != null) {
+      scenario.useLocalConfiguration(localConfigurationFile);
+    }
     return CheckCommand.printReport(
-        new ScenarioRunner(new Launcher(launcher)).runScenario(createScenario(), outputDirectory));
+        new ScenarioRunner(new Launcher(launcher)).runScenario(scenario, outputDirectory));
   }
 
   private Scenario createScenario() throws IOException {

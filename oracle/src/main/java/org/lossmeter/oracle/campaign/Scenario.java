@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -23,6 +24,7 @@ public final class Scenario {
   final Map<String, String> overrides = new TreeMap<>();
   final List<OutsideFault> outsideFaults = new ArrayList<>();
   final Map<String, FigureRange> expectedFigures = new TreeMap<>();
+  final List<String> extraArguments = new ArrayList<>();
   final SplittableRandom random;
   boolean losesMajority;
   boolean restoresDisk;
@@ -75,6 +77,12 @@ public final class Scenario {
       scenario.expectedFigures.clear();
     }
     return scenario;
+  }
+
+  /** Passes {@code file} as {@code --local-config}, and returns this scenario. */
+  public Scenario useLocalConfiguration(Path file) {
+    extraArguments.addAll(List.of("--local-config", file.toAbsolutePath().toString()));
+    return this;
   }
 
   public String describeDatabase() {

@@ -94,6 +94,7 @@ public final class ScenarioRunner {
                 "--hold",
                 "--output",
                 directory.resolve("trial").toString()));
+    arguments.addAll(scenario.extraArguments);
     scenario.overrides.forEach(
         (key, value) -> arguments.addAll(List.of("--set", key + "=" + value)));
     arguments.addAll(List.of("--set", "load.tap=" + tap.getAddress()));

@@ -61,13 +61,13 @@ public final class WireHistory {
     return connections.stream().flatMap(connection -> connection.ranges().stream());
   }
 
-  /** Returns the writes that were certainly sent before {@code timeMillis}. */
+  /** Returns the writes whose every attempt was certainly sent before {@code timeMillis}. */
   IdentitySet findSentBefore(long timeMillis) {
-    IdentitySet writes = new IdentitySet();
+    IdentitySet later = new IdentitySet();
     streamRanges()
-        .filter(range -> range.sentMillis() + ConnectionRecord.TIME_RESOLUTION_MILLIS <= timeMillis)
-        .forEach(range -> addRange(writes, range));
-    return writes;
+        .filter(range -> range.sentMillis() + ConnectionRecord.TIME_RESOLUTION_MILLIS > timeMillis)
+        .forEach(range -> addRange(later, range));
+    return sent.subtractSet(later);
   }
 
   /** Returns a time before the last write under {@code markers} was sent, or 0 if there is none. */

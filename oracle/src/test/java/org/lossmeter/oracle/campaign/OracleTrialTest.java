@@ -1,6 +1,7 @@
 package org.lossmeter.oracle.campaign;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThatCode;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -81,6 +82,47 @@ class OracleTrialTest {
         .anyMatch(violation -> violation.startsWith("recorded ack not sent"))
         .anyMatch(violation -> violation.startsWith("sent twice"))
         .anyMatch(violation -> violation.startsWith("false zero_loss"));
+  }
+
+  @Test
+  void reportsATornTransferOverTls() throws Exception {
+    assumeThatCode(() -> new ProcessBuilder("postgres", "--version").start().waitFor())
+        .doesNotThrowAnyException();
+    Path configuration =
+        Files.writeString(
+            directory.resolve("local.yaml"),
+            """
+            sql:
+              drop-credit:
+                transaction:
+                  - UPDATE ${account_table} SET balance = balance - ${amount}
+                    WHERE account = ${to_account} AND ${client_id} = 1 AND ${sequence} = 1
+            """);
+    Scenario scenario = new Scenario(1).useLocalConfiguration(configuration);
+    scenario.settings.putAll(
+        Map.of(
+            "database.type",
+            "postgresql",
+            "database.tls",
+            true,
+            "load.workload",
+            "transfer",
+            "load.sql",
+            "drop-credit",
+            "load.retries",
+            2,
+            "load.clients",
+            4,
+            "load.rate",
+            50,
+            "load.duration",
+            "3s",
+            "ledger.quorum_timeout",
+            "10s"));
+    CheckReport report = new ScenarioRunner(LAUNCHER).runScenario(scenario, directory);
+    assertThat(report.violations()).isEmpty();
+    assertThat(report.figures()).containsEntry("torn_accounts", 1L);
+    assertThat(report.reasons()).anyMatch(reason -> reason.startsWith("anomal"));
   }
 
   /** Sized for two busy cores. */
