@@ -13,6 +13,9 @@ public interface WriteListener {
   /** Called before the acks of each commit, by a database with transactions. */
   default void onCommit() {}
 
+  /** Called instead of {@link #onCommit} if the ack is a retry's duplicate-key error. */
+  default void onDuplicateKey() {}
+
   /** Called once. No reply follows, so the remaining writes are unanswered. */
   void onClosed();
 }

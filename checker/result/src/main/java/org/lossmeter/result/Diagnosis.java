@@ -1,5 +1,8 @@
 package org.lossmeter.result;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -14,6 +17,7 @@ import org.lossmeter.recording.cause.LossCause;
  * @param unrecoveredRounds the rounds whose acks never resumed, and so have no downtime
  * @param steadyLatencyP50Micros the highest of the workers' values in the window before the fault;
  *     likewise {@code steadyLatencyP99Micros}
+ * @param commitsPerSecond of all workers in that window; empty without transactions
  * @param explanations the largest loss first
  */
 public record Diagnosis(
@@ -21,9 +25,11 @@ public record Diagnosis(
     List<Integer> unrecoveredRounds,
     List<@Nullable Long> steadyLatencyP50Micros,
     List<@Nullable Long> steadyLatencyP99Micros,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<@Nullable Long> commitsPerSecond,
     List<Explanation> explanations) {
   public static final Diagnosis NONE =
-      new Diagnosis(List.of(), List.of(), List.of(), List.of(), List.of());
+      new Diagnosis(List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
 
   /**
    * The rounds that lost writes by the same mechanisms.

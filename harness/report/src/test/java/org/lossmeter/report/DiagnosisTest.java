@@ -109,6 +109,15 @@ class DiagnosisTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"5,duplicate_key", "4,''"})
+  void requiresADuplicateKeyForEachLostWrite(String ackCount, String expected) {
+    failOver(10_000, "first");
+    addAcks(OLD, 12_000, 12_010, "duplicate_keys", ackCount);
+
+    assertThat(findMechanisms()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
   @CsvSource({"5,cancelled_commit", "4,''"})
   void requiresAnAckAfterCancelForEachLostWrite(String ackCount, String expected) {
     failOver(10_000, "first");

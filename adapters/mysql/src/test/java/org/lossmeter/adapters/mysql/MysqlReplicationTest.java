@@ -127,8 +127,7 @@ class MysqlReplicationTest {
   }
 
   private void checkIncompleteLogReadFails() {
-    BinlogFileReader reader =
-        new BinlogFileReader(cluster.getContext(), "binlog.000001", 1 << 30);
+    BinlogFileReader reader = new BinlogFileReader(cluster.getContext(), "binlog.000001", 1 << 30);
 
     assertThatThrownBy(
             () ->

@@ -27,6 +27,7 @@ import org.lossmeter.adapter.DatabaseLogin;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapter.Position;
 import org.lossmeter.adapters.server.ServerPrograms;
+import org.lossmeter.adapters.testkit.LoadSession;
 import org.lossmeter.adapters.testkit.RecordingListener;
 import org.lossmeter.adapters.testkit.ServerCluster;
 import org.lossmeter.common.Endpoint;
@@ -180,6 +181,27 @@ class RedisReplicationTest {
     cluster.assertAttachRefused("database-3 has appendonly=no", login);
     connector.runQuery(NODE_2, TIMEOUT, jedis -> jedis.aclSetUser("default", "-config"));
     cluster.assertAttachRefused("database-2 has appendfsync=unknown", login);
+  }
+
+  @Test
+  void shouldWaitForEveryReplicaThroughAnEndpoint() throws Exception {
+    cluster.startCluster(directory, "redis");
+    DatabaseLogin login = new DatabaseLogin("default", cluster.getContext().plan().token());
+    cluster.killNode(NODE_3);
+    try (LoadSession load =
+        new LoadSession(
+            cluster.createAttachedContext(
+                login,
+                "database.endpoint=" + NODE_1,
+                "replication.mode=sync",
+                "load.wait_for_fsync=true"))) {
+      RecordingListener listener = load.sendWrite(NODE_2, "all");
+      assertThat(awaitReply(cluster.sendWrite(NODE_1, "one"))).isEqualTo("ACKNOWLEDGED");
+      assertThat(listener.getCalls()).isEmpty();
+      cluster.startNode(NODE_3);
+      cluster.getAdmin().repoint(NODE_3, 1, NODE_1);
+      assertThat(awaitReply(listener)).isEqualTo("ACKNOWLEDGED");
+    }
   }
 
   @Test

@@ -54,6 +54,9 @@ final class SqlWriteConnection implements WriteConnection {
   /** Whether no further statement may start. Guarded by {@code this}. */
   private boolean ending;
 
+  /** Whether the latest ack was a duplicate key. Confined to the connection's thread. */
+  private boolean duplicateKey;
+
   private volatile SqlDialect.@Nullable Canceller canceller;
   private volatile @Nullable String answeringNode;
 
@@ -209,6 +212,7 @@ final class SqlWriteConnection implements WriteConnection {
 
   private void commitWrites(Statement statement, List<WriteQueue.Write> writes, DriverSocket socket)
       throws SQLException {
+    duplicateKey = false;
     // Stays if the driver throws an unchecked exception, which may hide a success.
     Outcome outcome = Outcome.UNCOVERED;
     try {
@@ -259,6 +263,7 @@ final class SqlWriteConnection implements WriteConnection {
   private Outcome classifyError(SQLException error, SqlWorkload.Step step, DriverSocket socket) {
     LOGGER.debug("A statement failed with SQLSTATE {}", error.getSQLState());
     if (step.insertsProbes() && workload.hasIdempotencyKey() && dialect.isDuplicateKey(error)) {
+      duplicateKey = true;
       return Outcome.ACKNOWLEDGED;
     }
     if (dialect.isRejection(error)) {
@@ -272,10 +277,11 @@ final class SqlWriteConnection implements WriteConnection {
   }
 
   private void reportOutcome(Outcome outcome, int rowCount) {
+    Runnable ackNotice = duplicateKey ? listener::onDuplicateKey : listener::onCommit;
     loop.execute(
         () -> {
           if (outcome == Outcome.ACKNOWLEDGED) {
-            listener.onCommit();
+            ackNotice.run();
           }
           for (int index = 0; index < rowCount; index++) {
             listener.onReply(outcome);

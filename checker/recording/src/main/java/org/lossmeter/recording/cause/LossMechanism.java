@@ -9,6 +9,7 @@ public enum LossMechanism {
   REPLACED_DISK("primary restarted without its data"),
   RESTARTED_PRIMARY("restarted primary resumed its role"),
   CANCELLED_COMMIT("cancelled commit reported success"),
+  DUPLICATE_KEY("retry met its own unreplicated row"),
   FORCED_SHUTDOWN("shutdown released waiting commits"),
   NO_REPLICA_WAIT("no wait without a connected replica"),
   FALLBACK("fallback to async replication"),

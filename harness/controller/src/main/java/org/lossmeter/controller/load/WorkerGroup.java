@@ -260,7 +260,7 @@ public final class WorkerGroup {
     return timers.awaitReply(
         Futures.collectResults(
             workers.values().stream().map(worker -> worker.takeCheckpoint(name)).toList()),
-        load.timeout().plus(DRAIN_TIMEOUT));
+        load.computeOutcomeTimeout().plus(DRAIN_TIMEOUT));
   }
 
   /**

@@ -59,7 +59,12 @@ public final class ProcessPorts {
     return new ControllerPorts(
         thread,
         thread.confineReplies(LedgerPort.class, new RemoteLedger(ledger)),
-        thread.confineReplies(ClusterPort.class, new RemoteCluster(observer, manager)),
+        thread.confineReplies(
+            ClusterPort.class,
+            new RemoteCluster(
+                observer,
+                manager,
+                AdapterContext.of(context).localConfiguration().resolveSql(plan.settings()))),
         agent ->
             thread.confineReplies(
                 AgentPort.class, new RemoteAgent(agents.apply(agent).getApi(), plan.attemptId())),

@@ -69,7 +69,7 @@ final class AttemptDeadline {
             .plus(settings.load().autoRate() ? RATE_SEARCH_ALLOWANCE : Duration.ZERO)
             .plus(loadDuration)
             .plus(loadDuration.dividedBy(2))
-            .plus(settings.load().timeout())
+            .plus(settings.load().computeOutcomeTimeout())
             .plus(failover.deadline().plus(failover.settleTime()).multipliedBy(MAX_SETTLE_COUNT));
     return Stream.concat(
             settings.fault().steps().stream(),

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.EventKinds;
@@ -31,6 +32,7 @@ final class AckObserver {
     final String node;
     long lastMicros;
     long afterCancelCount;
+    long duplicateKeyCount;
 
     Run(String node) {
       this.node = node;
@@ -45,6 +47,7 @@ final class AckObserver {
   private @Nullable Histogram windowMicros;
   private long windowStartMicros;
   private long windowCommitCount;
+  private boolean duplicateKey;
 
   AckObserver(Listener listener) {
     this.listener = listener;
@@ -55,6 +58,8 @@ final class AckObserver {
     Run run = findOrStartRun(node, nowMicros);
     run.lastMicros = nowMicros;
     run.afterCancelCount += afterCancel ? 1 : 0;
+    run.duplicateKeyCount += duplicateKey ? 1 : 0;
+    duplicateKey = false;
     if (windowMicros != null) {
       windowMicros.recordValue(Math.max(0, nowMicros - sentMicros));
     }
@@ -64,16 +69,22 @@ final class AckObserver {
     windowCommitCount++;
   }
 
+  /** Applies to the next ack. */
+  void recordDuplicateKey() {
+    duplicateKey = true;
+  }
+
   void stopIdleRuns(long nowMicros) {
     for (int index = runs.size() - 1; index >= 0; index--) {
       if (nowMicros - runs.get(index).lastMicros >= gapMicros) {
         Run run = runs.remove(index);
         stopMicrosByNode.put(run.node, run.lastMicros);
-        listener.recordEvent(
-            EventKinds.ACKS_STOPPED,
-            run.node,
-            Map.of("after_cancel", Long.toString(run.afterCancelCount)),
-            run.lastMicros);
+        Map<String, String> details = new TreeMap<>();
+        details.put("after_cancel", Long.toString(run.afterCancelCount));
+        if (run.duplicateKeyCount > 0) {
+          details.put("duplicate_keys", Long.toString(run.duplicateKeyCount));
+        }
+        listener.recordEvent(EventKinds.ACKS_STOPPED, run.node, details, run.lastMicros);
       }
     }
   }

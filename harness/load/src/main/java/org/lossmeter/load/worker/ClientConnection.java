@@ -184,6 +184,11 @@ final class ClientConnection implements WriteListener, Workload.Sink {
   }
 
   @Override
+  public void onDuplicateKey() {
+    acks.recordDuplicateKey();
+  }
+
+  @Override
   public void onClosed() {
     closed = true;
     long nowMicros = clockMicros.getAsLong();

@@ -34,6 +34,18 @@ class AckObserverTest {
   }
 
   @Test
+  void measuresCommitsInsteadOfWritesInTheWindow() {
+    observer.recordCommit();
+    observer.handleMarker(Marker.WINDOW_STEP, 10_000);
+    observer.recordCommit();
+    observer.recordAck("a", 10_000, 10_100, false);
+    observer.recordAck("a", 10_000, 10_100, false);
+    observer.handleMarker("fault", 20_000);
+
+    assertThat(events).last().asString().contains("commits_per_second=100,");
+  }
+
+  @Test
   void measuresLatencyOnlyFromLastWindowMarkerToFault() {
     observer.handleMarker(Marker.qualifyStep(2, Marker.WINDOW_STEP), 0);
     observer.recordAck("a", 0, 5_000, false);

@@ -29,10 +29,14 @@ public final class RecordedSettings {
           "failover.require_quorum=true",
           "failover.restart_as_primary=false",
           "conditions.network=proxy",
+          "load.workload=append",
+          "load.writes_per_commit=1",
           "database.calibration_loss=0.0");
 
   private static final Pattern DATABASE_KEYS =
-      Pattern.compile("database\\.(calibration_loss|cluster|settings\\..*)|conditions\\.network");
+      Pattern.compile(
+          "database\\.(calibration_loss|cluster|settings\\..*)|conditions\\.network"
+              + "|database\\.(tls|endpoint)|load\\.(workload|writes_per_commit|sql|retries|wait_for_fsync)");
 
   /** Settings that only lossmeter's own failover manager obeys. */
   private static final Pattern OWN_MANAGER_KEYS =

@@ -101,7 +101,7 @@ final class CauseFinder {
         .flatMap(cause -> restarts.findResumedRole(node, successor.millis()))
         .ifPresent(found::add);
     if (found.isEmpty() || acks.hasImpairedLinks()) {
-      unreplicated.or(() -> acks.findCancelledCommit(lostCount)).ifPresent(found::add);
+      found.addAll(unreplicated.map(List::of).orElseGet(() -> acks.listClientCauses(lostCount)));
     }
     twoPrimaries.ifPresent(cause -> found.add(acks.hasImpairedLinks() ? found.size() : 0, cause));
     return found.isEmpty() && restarts.listWipes().isEmpty() ? copies.listRestartCauses() : found;

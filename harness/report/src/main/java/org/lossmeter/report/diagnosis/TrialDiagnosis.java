@@ -44,6 +44,7 @@ public final class TrialDiagnosis {
     List<Integer> unrecovered = new ArrayList<>();
     List<@Nullable Long> medians = new ArrayList<>();
     List<@Nullable Long> tails = new ArrayList<>();
+    List<@Nullable Long> commitRates = new ArrayList<>();
     int roundCount = trial.observations() == null ? 0 : trial.observations().rounds().size();
     for (int number = 1; number <= roundCount; number++) {
       Optional<RoundFacts> round = Optional.ofNullable(rounds.get(number));
@@ -55,17 +56,29 @@ public final class TrialDiagnosis {
           outage.filter(gap -> !gap.isOpen()).map(AckHistory.Interval::computeMillis).orElse(null));
       medians.add(round.flatMap(facts -> findLatency(facts, "p50_micros")).orElse(null));
       tails.add(round.flatMap(facts -> findLatency(facts, "p99_micros")).orElse(null));
+      if (trial.settings().path("load").has("writes_per_commit")) {
+        commitRates.add(
+            round
+                .flatMap(facts -> streamWindowValues(facts, "commits_per_second").reduce(Long::sum))
+                .orElse(null));
+      }
     }
     return new Diagnosis(
-        downtimes, unrecovered, medians, tails, explainLosses(recording, result, rounds));
+        downtimes,
+        unrecovered,
+        medians,
+        tails,
+        commitRates,
+        explainLosses(recording, result, rounds));
   }
 
   /** A percentile of all clients lies between the lowest and the highest of the workers' values. */
   private static Optional<Long> findLatency(RoundFacts round, String key) {
-    return round
-        .streamEvents(EventKinds.STEADY_LATENCY)
-        .map(event -> event.readNumber(key, 0))
-        .max(Comparator.naturalOrder());
+    return streamWindowValues(round, key).max(Comparator.naturalOrder());
+  }
+
+  private static Stream<Long> streamWindowValues(RoundFacts round, String key) {
+    return round.streamEvents(EventKinds.STEADY_LATENCY).map(event -> event.readNumber(key, 0));
   }
 
   private static List<Diagnosis.Explanation> explainLosses(

@@ -1,5 +1,7 @@
 package org.lossmeter.report.diagnosis;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.lossmeter.common.Durations;
@@ -42,12 +44,35 @@ record UnreplicatedAcks(RoundFacts round, String node, RoleObservation successor
         .map(cause -> cause.addObservation(describeIsolation()));
   }
 
-  /** Requires at least as many acks after a cancel as the node's {@code lostCount}. */
-  Optional<LossCause> findCancelledCommit(long lostCount) {
-    long ackCount = round.acks().countAcksAfterCancel(node, round.faultMillis(), round.endMillis());
+  /** Requires at least {@code lostCount} acks that followed a cancel or were a duplicate key. */
+  List<LossCause> listClientCauses(long lostCount) {
+    long cancelCount =
+        round.acks().countAcksAfterCancel(node, round.faultMillis(), round.endMillis());
+    long duplicateCount =
+        round
+            .streamEvents(EventKinds.ACKS_STOPPED, node)
+            .filter(event -> RoundFacts.getMillis(event) >= round.faultMillis())
+            .mapToLong(event -> event.readNumber("duplicate_keys", 0))
+            .sum();
+    List<LossCause> causes = new ArrayList<>();
+    findCancelledCommit(cancelCount).ifPresent(causes::add);
+    if (duplicateCount > 0) {
+      causes.add(
+          LossCause.of(
+              LossMechanism.DUPLICATE_KEY,
+              "%s answered the retries of %s with a duplicate-key error."
+                  .formatted(node, Numbers.formatCount(duplicateCount, "write")),
+              "The clients took the error as proof that the write was saved, but no replica had the row.",
+              "After a duplicate key, commit another write and wait for its replication before reporting success.",
+              "load.retries=0"));
+    }
+    return cancelCount + duplicateCount >= lostCount ? causes : List.of();
+  }
+
+  private Optional<LossCause> findCancelledCommit(long ackCount) {
     return round
         .findAdapterCause(LossMechanism.CANCELLED_COMMIT, node)
-        .filter(cause -> ackCount >= lostCount)
+        .filter(cause -> ackCount > 0)
         .map(
             cause ->
                 cause

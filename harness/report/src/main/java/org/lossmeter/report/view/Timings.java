@@ -22,7 +22,8 @@ public record Timings(
     @Nullable Distribution writeDowntimeMillis,
     int unrecoveredRounds,
     @Nullable Distribution steadyLatencyP50Micros,
-    @Nullable Distribution steadyLatencyP99Micros) {
+    @Nullable Distribution steadyLatencyP99Micros,
+    @Nullable Distribution commitsPerSecond) {
   /** Percentiles by the nearest-rank method. */
   public record Distribution(int count, long min, long p50, long p90, long p99, long max) {
     static @Nullable Distribution of(
@@ -62,7 +63,8 @@ public record Timings(
         Distribution.of(diagnoses, Diagnosis::writeDowntimeMillis),
         diagnoses.stream().mapToInt(diagnosis -> diagnosis.unrecoveredRounds().size()).sum(),
         Distribution.of(diagnoses, Diagnosis::steadyLatencyP50Micros),
-        Distribution.of(diagnoses, Diagnosis::steadyLatencyP99Micros));
+        Distribution.of(diagnoses, Diagnosis::steadyLatencyP99Micros),
+        Distribution.of(diagnoses, Diagnosis::commitsPerSecond));
   }
 
   public String formatDowntime(ToLongFunction<Distribution> statistic) {
@@ -81,7 +83,7 @@ public record Timings(
     return formatMicros(steadyLatencyP99Micros, statistic);
   }
 
-  /** Returns up to three sentences; empty if nothing was measured. */
+  /** Returns up to four sentences; empty if nothing was measured. */
   public String describeTimings() {
     StringJoiner text = new StringJoiner(" ");
     if (writeDowntimeMillis != null) {
@@ -99,6 +101,10 @@ public record Timings(
           "Steady write latency was %s (p99 %s)."
               .formatted(
                   formatMedianLatency(Distribution::p50), formatTailLatency(Distribution::p50)));
+    }
+    if (commitsPerSecond != null) {
+      text.add(
+          "The steady load was " + Numbers.formatCount(commitsPerSecond.p50()) + " commits/s.");
     }
     return text.toString();
   }

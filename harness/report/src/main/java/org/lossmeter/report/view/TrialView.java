@@ -15,6 +15,7 @@ import java.util.stream.Collectors;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.TrialRecord;
+import org.lossmeter.result.Anomaly;
 import org.lossmeter.result.Counts;
 import org.lossmeter.result.Diagnosis;
 import org.lossmeter.result.LossWindow;
@@ -127,21 +128,27 @@ public record TrialView(TrialResult result) {
     return result.anomalies().stream()
         .map(
             anomaly ->
-                anomaly.identities().stream()
-                    .limit(MAX_ANOMALY_EXAMPLES)
-                    .map(
-                        range ->
-                            "client "
-                                + range.clientId()
-                                + " sequence "
-                                + formatRange(range.firstSequence(), range.lastSequence()))
-                    .collect(
-                        Collectors.joining(
-                            "; ",
-                            formatCount(anomaly.count()) + " " + anomaly.kind().getLabel() + ": ",
-                            anomaly.identities().size() > MAX_ANOMALY_EXAMPLES
-                                ? "; more in result.json"
-                                : "")))
+                anomaly.kind() == Anomaly.Kind.TORN_TRANSFER
+                    ? formatCount(anomaly.count())
+                        + " torn_transfer: accounts in balances.csv that differ from the sum of the stored transfers"
+                    : anomaly.identities().stream()
+                        .limit(MAX_ANOMALY_EXAMPLES)
+                        .map(
+                            range ->
+                                "client "
+                                    + range.clientId()
+                                    + " sequence "
+                                    + formatRange(range.firstSequence(), range.lastSequence()))
+                        .collect(
+                            Collectors.joining(
+                                "; ",
+                                formatCount(anomaly.count())
+                                    + " "
+                                    + anomaly.kind().getLabel()
+                                    + ": ",
+                                anomaly.identities().size() > MAX_ANOMALY_EXAMPLES
+                                    ? "; more in result.json"
+                                    : "")))
         .toList();
   }
 
