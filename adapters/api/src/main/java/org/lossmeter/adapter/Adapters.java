@@ -11,6 +11,7 @@ import org.lossmeter.common.AdapterJars;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.settings.AttachedCluster;
 import org.lossmeter.settings.LocalConfiguration;
+import org.lossmeter.settings.Role;
 import org.lossmeter.settings.TrialSettings;
 import org.lossmeter.settings.topology.DatabaseType;
 
@@ -49,6 +50,10 @@ public final class Adapters {
     if (settings.load().waitForFsync()) {
       requireCapability(adapter, Capability.FSYNC_WAIT, "load.wait_for_fsync");
     }
+    if (settings.database().configuration() != null) {
+      requireCapability(adapter, Capability.CONFIGURATION_FILES, "database.configuration");
+    }
+    OperatorStepValidator.validateSteps(adapter, settings);
     adapter.validate(settings);
     findFailoverTool(settings).validate(settings);
   }
@@ -58,6 +63,14 @@ public final class Adapters {
    */
   public static void checkMachine(TrialSettings settings, LocalConfiguration configuration) {
     configuration.resolveSql(settings);
+    for (String node : settings.describeTopology().listNames(Role.DATABASE)) {
+      if (!configuration.findFiles(settings, node).failoverTool().isEmpty()
+          && !findFailoverTool(settings).readsConfigurationFile()) {
+        throw new UsageException(
+            "database.configuration has a failover_tool file, which failover.manager: %s does not read"
+                .formatted(settings.failover().manager()));
+      }
+    }
     configuration
         .findCluster(settings)
         .ifPresentOrElse(

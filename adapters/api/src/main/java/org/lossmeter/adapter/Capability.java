@@ -4,6 +4,8 @@ package org.lossmeter.adapter;
 public enum Capability {
   /** {@code database.cluster}: a trial on servers that lossmeter did not start. */
   ATTACHED_CLUSTER,
+  /** {@code database.configuration}: started servers run the team's own files. */
+  CONFIGURATION_FILES,
   /** {@code database.endpoint}: the load goes through another address than the nodes' own. */
   ENDPOINT,
   /** {@code database.tls}: every connection verifies the server's certificate. */

@@ -1,11 +1,13 @@
 package org.lossmeter.adapter;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.lossmeter.recording.cause.LossCause;
 import org.lossmeter.recording.cause.LossMechanism;
 import org.lossmeter.recording.observation.ServerObservation;
+import org.lossmeter.settings.Action;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.TrialSettings;
 import org.lossmeter.settings.topology.DatabaseType;
@@ -79,5 +81,14 @@ public interface DatabaseAdapter extends DatabaseType {
    */
   default Map<String, LossMechanism> getLossLogTexts() {
     return Map.of();
+  }
+
+  /** Returns the actions that {@link #createNodeOperator} can apply. */
+  default Set<Action> listServerCommands() {
+    return Set.of();
+  }
+
+  default NodeOperator createNodeOperator(AdapterContext context) throws IOException {
+    throw new IOException("database.type " + getType() + " has no operator commands");
   }
 }

@@ -43,4 +43,12 @@ public interface FailoverTool {
   default ManagerClient createClient(AdapterContext context, EventLoopGroup group) {
     return new ManagerClient() {};
   }
+
+  /**
+   * Returns whether the tool runs the {@code failover_tool} files of {@code
+   * database.configuration}.
+   */
+  default boolean readsConfigurationFile() {
+    return false;
+  }
 }

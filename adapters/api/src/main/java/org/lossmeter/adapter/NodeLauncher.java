@@ -2,6 +2,7 @@ package org.lossmeter.adapter;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.settings.ProcessConfiguration;
 
 /**
@@ -23,6 +24,25 @@ public interface NodeLauncher {
   /** Returns the file that ends with the dead node's newest log records. */
   default Path findLogFile(ProcessConfiguration node) throws IOException {
     throw new IOException("the adapter of " + node.name() + " cannot damage the tail of a log");
+  }
+
+  /** Returns the offset after the last record in the result of {@link #findLogFile}. */
+  default long findLogEnd(Path logFile) throws IOException {
+    return logFile.toFile().length();
+  }
+
+  /** Replaces the directory {@code snapshot} with a copy of the stopped node's files. */
+  default void takeSnapshot(ProcessConfiguration node, Path snapshot) throws IOException {
+    throw new IOException("the adapter of " + node.name() + " cannot take a snapshot");
+  }
+
+  /**
+   * Gives the dead node the files of {@code snapshot}, or no data if that is null. Returns whether
+   * it had files.
+   */
+  default boolean replaceData(ProcessConfiguration node, @Nullable Path snapshot)
+      throws IOException {
+    throw new IOException("the adapter of " + node.name() + " cannot wipe a disk");
   }
 
   default void setDiskStalled(ProcessConfiguration node, boolean stalled) throws IOException {

@@ -17,11 +17,20 @@ public enum Action implements Labeled {
   APPLY_STALL,
   LOAD_BURST,
   SWITCHOVER,
+  PROMOTE,
+  REPOINT,
+  PURGE_RELAY_LOG,
+  CHANGE_SETTING,
   WAIT,
   HEAL,
   EXTERNAL;
 
   public boolean isLinkFault() {
     return this == LINK_STALL || this == LINK_DELAY || this == LINK_LIMIT || this == LINK_RESET;
+  }
+
+  /** Returns whether the action is a command that an operator sends to a running server. */
+  public boolean isServerCommand() {
+    return this == PROMOTE || this == REPOINT || this == PURGE_RELAY_LOG || this == CHANGE_SETTING;
   }
 }

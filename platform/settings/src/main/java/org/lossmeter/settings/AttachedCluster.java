@@ -18,6 +18,7 @@ import org.lossmeter.common.UsageException;
  * @param endpoints by name, addresses that lead to the primary, such as a proxy's
  * @param caFile the trusted certificates in PEM; null for those of the Java runtime
  * @param clientCertificateFile the client's certificate and PKCS #8 key in PEM
+ * @param cleanupHook the hook that restores the cluster after each attempt
  */
 public record AttachedCluster(
     List<Endpoint> nodes,
@@ -25,7 +26,8 @@ public record AttachedCluster(
     @Nullable String passwordFile,
     Map<String, Endpoint> endpoints,
     @Nullable String caFile,
-    @Nullable String clientCertificateFile) {
+    @Nullable String clientCertificateFile,
+    @Nullable String cleanupHook) {
   /** Returns the address that {@code database.endpoint} names, and throws if it is not defined. */
   public Optional<Endpoint> findEndpoint(DatabaseSettings database) {
     String name = database.endpoint();

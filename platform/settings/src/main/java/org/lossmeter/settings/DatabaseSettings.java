@@ -15,7 +15,8 @@ public record DatabaseSettings(
     Duration groupCommitInterval,
     @Nullable String cluster,
     @Nullable String endpoint,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean tls) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean tls,
+    @Nullable String configuration) {
   public static final int MIN_NODES = 2;
   public static final int MAX_NODES = 7;
   public static final String DEFAULT_TYPE = "builtin";

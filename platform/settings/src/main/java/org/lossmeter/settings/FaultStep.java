@@ -2,6 +2,7 @@ package org.lossmeter.settings;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param bandwidth the bytes per second that each connection of a limited link carries
  * @param factor the multiple of the load's rate during a burst
  * @param bytes the distance of a log's damage from its end
+ * @param setting the server setting that a change-setting step sets to {@code value}
  */
 public record FaultStep(
     Action action,
@@ -31,7 +33,9 @@ public record FaultStep(
     @Nullable Duration offset,
     @Nullable Integer bandwidth,
     @Nullable Integer factor,
-    @Nullable Integer bytes) {
+    @Nullable Integer bytes,
+    @Nullable String setting,
+    @Nullable String value) {
   /** Returns a step with default values and no targets. */
   public static FaultStep of(Action action) {
     return new FaultStep(
@@ -46,6 +50,8 @@ public record FaultStep(
         null,
         true,
         WipeMode.EMPTY,
+        null,
+        null,
         null,
         null,
         null,
@@ -74,11 +80,21 @@ public record FaultStep(
         offset,
         bandwidth,
         factor,
-        bytes);
+        bytes,
+        setting,
+        value);
   }
 
   /** Returns false for a step that only ends a failure. */
   public boolean canCauseFailure() {
     return action != Action.RESTART && signal != Signal.CONT;
+  }
+
+  public String requireSetting() {
+    return Objects.requireNonNull(setting, "setting");
+  }
+
+  public String requireValue() {
+    return Objects.requireNonNull(value, "value");
   }
 }

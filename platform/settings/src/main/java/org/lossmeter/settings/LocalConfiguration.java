@@ -22,13 +22,15 @@ import org.lossmeter.settings.yaml.YamlFile;
  * @param clusters by name, the existing clusters that {@code database.cluster} can refer to
  * @param adapterJars the absolute paths of adapters' jars, or of directories of jars
  * @param sql by name, the statements that {@code load.sql} can refer to
+ * @param configurations by name, the files that {@code database.configuration} can refer to
  */
 public record LocalConfiguration(
     Map<String, String> binaryDirectories,
     Map<String, List<String>> hooks,
     Map<String, AttachedCluster> clusters,
     List<String> adapterJars,
-    Map<String, UserSql> sql) {
+    Map<String, UserSql> sql,
+    Map<String, ConfigurationFiles> configurations) {
   private static final int MAX_LIST_SIZE = 1_000;
 
   /**
@@ -37,7 +39,7 @@ public record LocalConfiguration(
    */
   public static LocalConfiguration load(@Nullable Path file) {
     if (file == null) {
-      return new LocalConfiguration(Map.of(), Map.of(), Map.of(), List.of(), Map.of());
+      return new LocalConfiguration(Map.of(), Map.of(), Map.of(), List.of(), Map.of(), Map.of());
     }
     return YamlFile.readFile(file)
         .asRecord(
@@ -46,9 +48,15 @@ public record LocalConfiguration(
                     readMap(
                         section, "binary_directories", directory -> resolvePath(file, directory)),
                     readMap(section, "hooks", LocalConfiguration::readHook),
-                    readMap(section, "clusters", cluster -> readCluster(file, cluster)),
+                    readMap(
+                        section,
+                        "clusters",
+                        cluster ->
+                            readCluster(
+                                file, cluster, readMap(section, "hooks", hook -> hook).keySet())),
                     section.getList("adapter_jars", MAX_LIST_SIZE, jar -> resolvePath(file, jar)),
-                    readMap(section, "sql", UserSql::readSql)));
+                    readMap(section, "sql", UserSql::readSql),
+                    readMap(section, "configurations", files -> readFiles(file, files, true))));
   }
 
   /**
@@ -94,6 +102,38 @@ public record LocalConfiguration(
     return statements;
   }
 
+  /**
+   * Returns the files of {@code database.configuration} for {@code node}; none without that
+   * setting.
+   */
+  public ConfigurationFiles findFiles(TrialSettings settings, String node) {
+    String name = settings.database().configuration();
+    ConfigurationFiles files = name == null ? ConfigurationFiles.NONE : configurations.get(name);
+    if (files == null) {
+      throw new UsageException(
+          "database.configuration is \"%s\", but the configurations in --local-config are %s"
+              .formatted(name, configurations.keySet()));
+    }
+    List<String> nodes = settings.describeTopology().listNames(Role.DATABASE);
+    if (!nodes.containsAll(files.nodes().keySet())) {
+      throw new UsageException(
+          "configurations.%s.nodes has %s, but the trial's nodes are %s"
+              .formatted(name, files.nodes().keySet(), nodes));
+    }
+    return files.selectNode(node);
+  }
+
+  private static ConfigurationFiles readFiles(Path file, Value value, boolean shared) {
+    return value.asRecord(
+        fields ->
+            new ConfigurationFiles(
+                fields.getList("server", MAX_LIST_SIZE, path -> resolvePath(file, path)),
+                fields.getList("failover_tool", MAX_LIST_SIZE, path -> resolvePath(file, path)),
+                shared
+                    ? readMap(fields, "nodes", node -> readFiles(file, node, false))
+                    : Map.of()));
+  }
+
   private static List<String> readHook(Value hook) {
     List<String> arguments = hook.asList(MAX_LIST_SIZE, Value::asText);
     // No shell splits a command line, so a single value with a space is ambiguous.
@@ -104,7 +144,14 @@ public record LocalConfiguration(
     return arguments;
   }
 
-  private static AttachedCluster readCluster(Path file, Value value) {
+  private static String readHookName(Value hook, Set<String> hookNames) {
+    if (!hookNames.contains(hook.asText())) {
+      throw hook.createMismatch("one of the hooks " + hookNames);
+    }
+    return hook.asText();
+  }
+
+  private static AttachedCluster readCluster(Path file, Value value, Set<String> hookNames) {
     AttachedCluster cluster =
         value.asRecord(
             fields ->
@@ -116,7 +163,11 @@ public record LocalConfiguration(
                     findPath(file, fields, "password_file"),
                     readMap(fields, "endpoints", Value::asEndpoint),
                     findPath(file, fields, "ca_file"),
-                    findPath(file, fields, "client_certificate_file")));
+                    findPath(file, fields, "client_certificate_file"),
+                    fields
+                        .findValue("cleanup_hook")
+                        .map(hook -> readHookName(hook, hookNames))
+                        .orElse(null)));
     if (Set.copyOf(cluster.nodes()).size()
         < Math.max(DatabaseSettings.MIN_NODES, cluster.nodes().size())) {
       throw value.createError(

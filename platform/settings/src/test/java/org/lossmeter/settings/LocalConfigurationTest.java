@@ -40,6 +40,7 @@ class LocalConfigurationTest {
                 directory.resolve("password.txt").toString(),
                 Map.of(),
                 null,
+                null,
                 null));
   }
 

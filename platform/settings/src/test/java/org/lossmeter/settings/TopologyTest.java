@@ -34,9 +34,16 @@ class TopologyTest {
   void attachedClusterMustHaveTheConfiguredSize() {
     AttachedCluster pair =
         new AttachedCluster(
-            List.of(new Endpoint("a", 1), new Endpoint("b", 1)), null, null, Map.of(), null, null);
+            List.of(new Endpoint("a", 1), new Endpoint("b", 1)),
+            null,
+            null,
+            Map.of(),
+            null,
+            null,
+            null);
     LocalConfiguration configuration =
-        new LocalConfiguration(Map.of(), Map.of(), Map.of("pair", pair), List.of(), Map.of());
+        new LocalConfiguration(
+            Map.of(), Map.of(), Map.of("pair", pair), List.of(), Map.of(), Map.of());
     assertThat(
             configuration.findCluster(
                 loadOverrides("database.cluster=pair", "fault.type=none", "database.nodes=2")))

@@ -7,6 +7,7 @@ import java.util.List;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapters.SettingConflict;
+import org.lossmeter.adapters.configuration.ServerDescription;
 import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.sql.SqlConnector;
 import org.lossmeter.adapters.sql.SqlRow;
@@ -67,7 +68,14 @@ final class ClusterChecks implements AutoCloseable {
   }
 
   ServerObservation describeServer(String node) throws IOException {
-    return queryVariables(node).describeServer(node, flavor);
+    return ServerDescription.extendObservation(
+        queryVariables(node).describeServer(node, flavor),
+        plan.settings(),
+        () ->
+            pool.runQuery(
+                node,
+                STATUS_TIMEOUT,
+                session -> session.queryText("SELECT configuration FROM node_control")));
   }
 
   /** Waits for a running applier, but never starts a stopped one on the failover tool's behalf. */

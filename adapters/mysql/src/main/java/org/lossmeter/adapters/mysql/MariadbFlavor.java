@@ -50,6 +50,7 @@ final class MariadbFlavor implements Flavor {
   public String translateName(String mysqlName) {
     return mysqlName
         .replace("source", "master")
+        .replace("Source", "Master")
         .replace("replica", "slave")
         .replace("Replica", "Slave");
   }

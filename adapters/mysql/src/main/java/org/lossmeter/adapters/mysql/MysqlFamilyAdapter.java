@@ -4,12 +4,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.Capability;
 import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapter.DatabaseAdapter;
 import org.lossmeter.adapter.NodeLauncher;
+import org.lossmeter.adapter.NodeOperator;
 import org.lossmeter.adapter.ResourceEstimate;
 import org.lossmeter.adapter.RowReader;
 import org.lossmeter.adapter.WriteClient;
@@ -21,6 +23,7 @@ import org.lossmeter.common.UsageException;
 import org.lossmeter.recording.cause.LossCause;
 import org.lossmeter.recording.cause.LossMechanism;
 import org.lossmeter.recording.observation.ServerObservation;
+import org.lossmeter.settings.Action;
 import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.TrialSettings;
@@ -50,7 +53,11 @@ abstract class MysqlFamilyAdapter implements DatabaseAdapter {
 
   @Override
   public Set<Capability> getCapabilities() {
-    return Set.of(Capability.ATTACHED_CLUSTER, Capability.ENDPOINT, Capability.TLS);
+    return Set.of(
+        Capability.ATTACHED_CLUSTER,
+        Capability.CONFIGURATION_FILES,
+        Capability.ENDPOINT,
+        Capability.TLS);
   }
 
   @Override
@@ -95,6 +102,7 @@ abstract class MysqlFamilyAdapter implements DatabaseAdapter {
           "database.type is %s, but the server is \"%s\"; set binary_directories.%s in the local configuration"
               .formatted(getType(), version, getType()));
     }
+    new OptionFormat(flavor).checkSettings(settings, localConfiguration, server);
     ServerFaults.checkMachine(settings);
   }
 
@@ -107,6 +115,21 @@ abstract class MysqlFamilyAdapter implements DatabaseAdapter {
         IDLE_CORES + load.getPeakRate() * CORE_SECONDS_PER_WRITE,
         RESIDENT_BYTES,
         INSTALLED_BYTES + load.computeWriteCount() * bytesPerWrite);
+  }
+
+  @Override
+  public Optional<String> findSettingProblem(String name, String value) {
+    return new OptionFormat(flavor).findProblem(name, value);
+  }
+
+  @Override
+  public Set<Action> listServerCommands() {
+    return Set.of(Action.PROMOTE, Action.REPOINT, Action.PURGE_RELAY_LOG, Action.CHANGE_SETTING);
+  }
+
+  @Override
+  public NodeOperator createNodeOperator(AdapterContext context) {
+    return new MysqlOperator(context, flavor);
   }
 
   @Override

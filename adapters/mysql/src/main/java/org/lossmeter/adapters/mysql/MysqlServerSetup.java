@@ -2,10 +2,15 @@ package org.lossmeter.adapters.mysql;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.lossmeter.adapter.RestoreRequest;
+import org.lossmeter.adapter.RowReader;
+import org.lossmeter.adapters.configuration.ServerFiles;
 import org.lossmeter.adapters.server.ServerDirectory;
 import org.lossmeter.adapters.server.ServerPrograms;
 import org.lossmeter.adapters.server.ServerRecovery;
@@ -23,9 +28,15 @@ record MysqlServerSetup(Flavor flavor) implements ServerSetup {
   private static final String INIT_SCRIPT = "init.sql";
   private static final String INSTALL_SCRIPT = "install.sql";
 
+  /** The options that cannot change after the installation. */
+  private static final List<String> INSTALL_OPTIONS =
+      List.of("innodb_page_size", "lower_case_table_names");
+
   @Override
   public List<String> prepareServer(ProcessConfiguration node, ServerDirectory directory)
       throws IOException {
+    ServerFiles files = new OptionFormat(flavor).readFiles(node);
+    Map<String, String> options = deriveOptions(node, directory);
     if (!Files.exists(directory.resolveLocalPath(OPTION_FILE))) {
       // An installation that failed part of the way starts again from nothing.
       directory.deleteRecursively(DATA_DIRECTORY);
@@ -36,11 +47,18 @@ record MysqlServerSetup(Flavor flavor) implements ServerSetup {
       command.add("--no-defaults");
       command.add("--datadir=" + directory.resolveServerPath(DATA_DIRECTORY));
       command.addAll(flavor.listInstallOptions(directory.resolveServerPath(INSTALL_SCRIPT)));
+      Map<String, String> values = new HashMap<>(files.getAppliedValues());
+      values.putAll(files.overrides());
+      INSTALL_OPTIONS.stream()
+          .filter(values::containsKey)
+          .forEach(name -> command.add("--" + name + "=" + values.get(name)));
       directory.writeFile(INSTALL_SCRIPT, NodeSchema.formatInstallScript(node.plan()));
       directory.runProgram(command);
     }
-    directory.writeFile(INIT_SCRIPT, NodeSchema.formatInitScript(node.plan()));
-    directory.writeFile(OPTION_FILE, formatOptionFile(node, directory));
+    directory.writeFile(
+        INIT_SCRIPT,
+        NodeSchema.formatInitScript(node.plan(), files.formatSummary(options.keySet())));
+    directory.writeFile(OPTION_FILE, formatOptionFile(files, options));
     return List.of(
         ServerPrograms.findProgram(node, flavor.getServerProgram()).toString(),
         "--defaults-file=" + directory.resolveServerPath(OPTION_FILE));
@@ -61,14 +79,30 @@ record MysqlServerSetup(Flavor flavor) implements ServerSetup {
         ServerRecovery.startServer(request.process(), recovered);
         directory.syncImage();
       }
-      new ReplicaRewind(admin, pool, flavor, index, request.node().name(), request.primary())
+      new ReplicaRewind(
+              admin,
+              pool,
+              flavor,
+              index,
+              request.node().name(),
+              request.primary(),
+              directory.isDamaged())
           .rewindReplica(
-              BinlogCursor.parseText(request.cursor()).rows(),
+              directory.isDamaged()
+                  ? RowReader.NO_CURSOR
+                  : BinlogCursor.parseText(request.cursor()).rows(),
               request.node().plan().settings().load().accounts() > 0);
     }
   }
 
-  private String formatOptionFile(ProcessConfiguration node, ServerDirectory directory) {
+  @Override
+  public Path findLogFile(ServerDirectory directory) throws IOException {
+    return directory.listFiles(DATA_DIRECTORY, "binlog\\.\\d+").stream()
+        .findFirst()
+        .orElseThrow(() -> new IOException("the node has no binary log"));
+  }
+
+  private Map<String, String> deriveOptions(ProcessConfiguration node, ServerDirectory directory) {
     ProcessPlan process = node.plan().getProcess(node.name());
     Map<String, String> options = ServerOptions.deriveOptions(node.plan().settings(), flavor);
     options.put("server_id", Integer.toString(process.number()));
@@ -84,7 +118,20 @@ record MysqlServerSetup(Flavor flavor) implements ServerSetup {
       options.put("ssl_cert", directory.resolveServerPath(ServerDirectory.CERTIFICATE_FILE));
       options.put("ssl_key", directory.resolveServerPath(ServerDirectory.KEY_FILE));
     }
+    return options;
+  }
+
+  private String formatOptionFile(ServerFiles files, Map<String, String> ownOptions) {
     StringBuilder text = new StringBuilder("[mysqld]\n");
+    if (flavor instanceof MariadbFlavor) {
+      // An abbreviation could otherwise set a reserved option.
+      text.append("getopt_prefix_matching = OFF\n");
+    }
+    files
+        .applied()
+        .forEach(directive -> text.append(OptionFormat.formatLine(directive)).append('\n'));
+    Map<String, String> options = new TreeMap<>(ownOptions);
+    options.keySet().removeAll(files.getAppliedValues().keySet());
     options.forEach(
         (name, value) -> text.append(name).append(" = ").append(quoteValue(value)).append('\n'));
     return text.toString();

@@ -77,7 +77,8 @@ final class NodeSchema {
         CREATE TABLE node_control (
           id INT PRIMARY KEY, process_identity TEXT, term_record TEXT, term_history MEDIUMTEXT,
           apply_stalled INT NOT NULL DEFAULT 0, draining INT NOT NULL DEFAULT 0,
-          restoring INT NOT NULL DEFAULT 0, log_identity TEXT, log_reset INT NOT NULL DEFAULT 0
+          restoring INT NOT NULL DEFAULT 0, log_identity TEXT, log_reset INT NOT NULL DEFAULT 0,
+          configuration TEXT
         ) ENGINE = InnoDB;
         """
         .formatted(
@@ -87,7 +88,7 @@ final class NodeSchema {
   }
 
   /** Returns the script that the server runs at every start, before it serves connections. */
-  static String formatInitScript(AttemptPlan plan) {
+  static String formatInitScript(AttemptPlan plan, String configurationSummary) {
     return """
         SET SESSION sql_log_bin = 0;
         ALTER USER root@localhost ACCOUNT LOCK;
@@ -97,7 +98,9 @@ final class NodeSchema {
         GRANT SELECT, INSERT, UPDATE, DELETE, EXECUTE ON %1$s.* TO %3$s;
         INSERT INTO %1$s.node_control (id, process_identity, log_identity) VALUES (1, UUID(), UUID())
           ON DUPLICATE KEY UPDATE process_identity = UUID(), apply_stalled = 0;
+        UPDATE %1$s.node_control SET configuration = '%5$s' WHERE id = 1;
+        COMMIT;
         """
-        .formatted(DATABASE, ADMIN_USER, LOAD_USER, derivePassword(plan));
+        .formatted(DATABASE, ADMIN_USER, LOAD_USER, derivePassword(plan), configurationSummary);
   }
 }

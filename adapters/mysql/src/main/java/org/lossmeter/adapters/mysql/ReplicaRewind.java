@@ -18,6 +18,8 @@ import org.lossmeter.recording.RowScan;
  * Makes a running {@code node} equal to {@code primary} under load. A node that has diverged or
  * does not replicate skips to the primary's GTIDs. Then the two tables are compared, because a
  * crash can also leave a table ahead of its binary log or behind it.
+ *
+ * @param damaged whether a wipe step changed the files, so that the GTIDs cannot be trusted
  */
 record ReplicaRewind(
     MysqlClusterAdmin admin,
@@ -25,7 +27,8 @@ record ReplicaRewind(
     Flavor flavor,
     IdentityIndex index,
     String node,
-    String primary) {
+    String primary,
+    boolean damaged) {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   /**
@@ -34,7 +37,7 @@ record ReplicaRewind(
    */
   void rewindReplica(String cursor, boolean hasAccounts) throws IOException {
     NodeStatus source = admin.getStatus(primary);
-    boolean skipping = !canContinue(source.term());
+    boolean skipping = damaged || !canContinue(source.term());
     if (skipping) {
       skipToPrimary();
     }

@@ -122,6 +122,9 @@ record ServerVariables(Map<String, String> values, Map<String, String> serverNam
     if (!values.containsKey(TIMEOUT)) {
       return createConflict(SOURCE_ENABLED, "replication.mode must be async");
     }
+    if (!getText(TIMEOUT).matches("\\d+")) {
+      return createConflict(TIMEOUT, "it must be written as a number of milliseconds");
+    }
     Duration timeout =
         Duration.ofMillis(
             new BigInteger(getText(TIMEOUT))

@@ -27,9 +27,7 @@ class MysqlSettingsTest {
     "replication.mode=sync, replication.mode"
   })
   void unsupportedSettingIsRefusedByName(String override, String expectedName) {
-    TrialSettings settings = loadSettings(override);
-
-    assertThatThrownBy(() -> new MariadbAdapter().validate(settings))
+    assertThatThrownBy(() -> new MariadbAdapter().validate(loadSettings(override)))
         .isInstanceOf(UsageException.class)
         .hasMessageContaining(expectedName);
   }

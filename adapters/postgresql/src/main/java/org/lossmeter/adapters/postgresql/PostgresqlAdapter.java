@@ -2,6 +2,7 @@ package org.lossmeter.adapters.postgresql;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.Capability;
@@ -9,6 +10,7 @@ import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapter.DatabaseAdapter;
 import org.lossmeter.adapter.FailoverTool;
 import org.lossmeter.adapter.NodeLauncher;
+import org.lossmeter.adapter.NodeOperator;
 import org.lossmeter.adapter.ResourceEstimate;
 import org.lossmeter.adapter.RowReader;
 import org.lossmeter.adapter.WriteClient;
@@ -50,7 +52,11 @@ public final class PostgresqlAdapter implements DatabaseAdapter {
 
   @Override
   public Set<Capability> getCapabilities() {
-    return Set.of(Capability.ATTACHED_CLUSTER, Capability.ENDPOINT, Capability.TLS);
+    return Set.of(
+        Capability.ATTACHED_CLUSTER,
+        Capability.CONFIGURATION_FILES,
+        Capability.ENDPOINT,
+        Capability.TLS);
   }
 
   @Override
@@ -74,6 +80,11 @@ public final class PostgresqlAdapter implements DatabaseAdapter {
       throw new UsageException(
           "replication.fallback_timeout is not supported: PostgreSQL never stops waiting for a synchronous standby");
     }
+    if (PatroniTool.isSelected(settings)
+        && ServerFaults.listDatabaseActions(settings).contains(Action.REPOINT)) {
+      throw new UsageException(
+          "repoint is not supported with failover.manager: patroni, which owns primary_conninfo");
+    }
     if (!settings.failover().applyBacklog()) {
       throw new UsageException(
           "failover.apply_backlog: false is not supported: PostgreSQL replays all received WAL before a promotion");
@@ -89,6 +100,7 @@ public final class PostgresqlAdapter implements DatabaseAdapter {
 
   @Override
   public void checkMachine(TrialSettings settings, LocalConfiguration localConfiguration) {
+    PostgresqlFormat.INSTANCE.checkFiles(settings, localConfiguration);
     ServerParameters.checkWithServer(
         settings, ServerPrograms.findProgram(getType(), localConfiguration, SERVER_PROGRAM));
     ServerFaults.checkMachine(settings);
@@ -108,6 +120,21 @@ public final class PostgresqlAdapter implements DatabaseAdapter {
                 (writeCount
                     * (2 * (ProbeCodec.HEADER_BYTES + maxPayloadBytes)
                         + DISK_OVERHEAD_BYTES_PER_WRITE)));
+  }
+
+  @Override
+  public Optional<String> findSettingProblem(String name, String value) {
+    return PostgresqlFormat.INSTANCE.findProblem(name, value);
+  }
+
+  @Override
+  public Set<Action> listServerCommands() {
+    return Set.of(Action.PROMOTE, Action.REPOINT, Action.CHANGE_SETTING);
+  }
+
+  @Override
+  public NodeOperator createNodeOperator(AdapterContext context) {
+    return new PostgresqlOperator(context.plan(), PostgresqlConnector.forAdministration(context));
   }
 
   @Override

@@ -147,7 +147,10 @@ class PostgresqlClusterAdmin extends PostgresqlObserver implements ClusterAdmin 
     server.storeRole(server.queryRole().adoptPrimary(term, node, replicas));
     server.storeParameter(
         ServerParameters.STANDBY_NAMES,
-        ServerParameters.formatStandbyNames(plan.settings().replication().mode(), replicas));
+        ServerParameters.formatStandbyNames(
+            plan.settings().replication().mode(),
+            replicas,
+            server.queryParameter(ServerParameters.STANDBY_NAMES)));
   }
 
   /** Uses a session of its own, whose end releases the lock. */

@@ -8,6 +8,7 @@ import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapters.SettingConflict;
+import org.lossmeter.adapters.configuration.ServerDescription;
 import org.lossmeter.adapters.sql.SqlConnector;
 import org.lossmeter.adapters.sql.SqlRow;
 import org.lossmeter.adapters.sql.SqlSessionPool;
@@ -107,15 +108,24 @@ class PostgresqlObserver implements ClusterObserver {
 
   @Override
   public ServerObservation describeServer(String node) throws IOException {
-    return pool.runQuery(
-        node,
-        STATUS_TIMEOUT,
-        session ->
-            new ServerObservation(
+    ServerObservation server =
+        pool.runQuery(
+            node,
+            STATUS_TIMEOUT,
+            session ->
+                new ServerObservation(
+                    node,
+                    session.queryText("SHOW server_version"),
+                    ServerConfiguration.queryConfiguration(session)
+                        .listSettings(plan.settings().replication().mode())));
+    return ServerDescription.extendObservation(
+        server,
+        plan.settings(),
+        () ->
+            pool.runQuery(
                 node,
-                session.queryText("SHOW server_version"),
-                ServerConfiguration.queryConfiguration(session)
-                    .listSettings(plan.settings().replication().mode())));
+                STATUS_TIMEOUT,
+                session -> session.queryText("SHOW " + PostgresqlFormat.SUMMARY_PARAMETER)));
   }
 
   /** A commit that waits for a standby is invisible until its session ends. */

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.lossmeter.adapter.RestoreRequest;
 import org.lossmeter.adapters.server.ServerDirectory;
 import org.lossmeter.adapters.server.ServerPrograms;
@@ -28,6 +29,7 @@ final class PostgresqlSetup implements ServerSetup {
 
   static final String DATA_DIRECTORY = "data";
   static final String STANDBY_FILE = DATA_DIRECTORY + "/standby.signal";
+  static final String PARAMETER_FILE = DATA_DIRECTORY + "/postgresql.auto.conf";
   private static final String LOCK_FILE = DATA_DIRECTORY + "/postmaster.pid";
   private static final String FIRST_NODE = Role.DATABASE.formatName(1);
   private static final Duration FIRST_NODE_TIMEOUT = Duration.ofSeconds(60);
@@ -75,6 +77,7 @@ final class PostgresqlSetup implements ServerSetup {
     directory.writeFile("pg_hba.conf", formatAccessRule(node.plan()) + "\n");
     directory.writeFile("pg_ident.conf", "");
     directory.writeFile("passwords", "*:*:*:*:" + node.plan().token() + "\n");
+    resetChangedSettings(node, directory);
     boolean restarted = Files.exists(directory.resolveLocalPath(DATA_DIRECTORY));
     if (PatroniTool.isSelected(node.plan().settings())) {
       if (node.incarnation() == 1 && node.name().equals(FIRST_NODE)) {
@@ -101,6 +104,55 @@ final class PostgresqlSetup implements ServerSetup {
         "-D",
         directory.resolveServerPath(""),
         "--data-directory=" + directory.resolveServerPath(DATA_DIRECTORY));
+  }
+
+  /**
+   * Patroni copies the leader into an empty directory. Any other node gets a new, empty instance.
+   */
+  @Override
+  public void eraseData(ProcessConfiguration node, ServerDirectory directory) throws IOException {
+    boolean standby = Files.exists(directory.resolveLocalPath(STANDBY_FILE));
+    if (node.plan().getProcess(node.name()).role() != Role.DATABASE) {
+      ServerSetup.super.eraseData(node, directory);
+      return;
+    }
+    directory.deleteRecursively(DATA_DIRECTORY);
+    if (!PatroniTool.isSelected(node.plan().settings())) {
+      initializeData(
+          node.plan(),
+          directory,
+          ServerPrograms.findProgram(node, PostgresqlAdapter.SERVER_PROGRAM).toRealPath());
+      if (standby) {
+        directory.writeFile(STANDBY_FILE, "");
+      }
+    }
+  }
+
+  @Override
+  public Path findLogFile(ServerDirectory directory) throws IOException {
+    for (Path segment : directory.listFiles(DATA_DIRECTORY + "/pg_wal", "[0-9A-F]{24}")) {
+      if (findLogEnd(segment) > 0) {
+        return segment;
+      }
+    }
+    throw new IOException("no WAL segment holds a record");
+  }
+
+  @Override
+  public long findLogEnd(Path segment) throws IOException {
+    return WalSegment.findEndOffset(segment);
+  }
+
+  /** ALTER SYSTEM is durable, but a change-setting step ends with the server's process. */
+  private static void resetChangedSettings(ProcessConfiguration node, ServerDirectory directory)
+      throws IOException {
+    Path file = directory.resolveLocalPath(PARAMETER_FILE);
+    for (String name : PostgresqlFormat.INSTANCE.listChangedNames(node.plan().settings())) {
+      if (Files.exists(file)) {
+        directory.writeFile(
+            PARAMETER_FILE, Files.readString(file).replaceAll("(?mi)^" + name + " = .*\n", ""));
+      }
+    }
   }
 
   @Override
@@ -157,6 +209,9 @@ final class PostgresqlSetup implements ServerSetup {
         serverProgram,
         "postgres",
         SETUP_SCRIPT.formatted(plan.token(), PostgresqlDialect.formatCreateTable(plan))
+            + PostgresqlFormat.INSTANCE.listChangedNames(plan.settings()).stream()
+                .map(name -> "GRANT ALTER SYSTEM ON PARAMETER " + name + " TO lossmeter\n")
+                .collect(Collectors.joining())
             + (hasRounds || PatroniTool.isSelected(plan.settings()) ? FILE_ACCESS_SCRIPT : "")
             + (hasRounds
                 ? "CREATE INDEX ON %s (%s)\n"
@@ -182,6 +237,8 @@ final class PostgresqlSetup implements ServerSetup {
             "-D",
             DATA_DIRECTORY,
             "--exit_on_error=on",
+            // The control file keeps this value, and a standby refuses to start with a lower one.
+            "--max_connections=10",
             "--log_min_error_statement=panic",
             database));
   }

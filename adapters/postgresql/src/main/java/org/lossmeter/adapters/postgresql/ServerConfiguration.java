@@ -42,6 +42,11 @@ record ServerConfiguration(
     for (SqlRow row : session.queryRows(QUERY)) {
       parameters.put(row.getText("name"), row.getText("setting"));
     }
+    return parseParameters(parameters, PatroniSettings.querySettings(session));
+  }
+
+  static ServerConfiguration parseParameters(
+      SortedMap<String, String> parameters, @Nullable PatroniSettings patroni) {
     String names = parameters.getOrDefault(ServerParameters.STANDBY_NAMES, "").strip();
     Matcher quorum = STANDBY_QUORUM.matcher(names.toUpperCase(Locale.ROOT));
     int awaitedCount = 0;
@@ -54,8 +59,7 @@ record ServerConfiguration(
       awaitedCount = 1;
       parameters.put(ServerParameters.STANDBY_NAMES, "FIRST 1");
     }
-    return new ServerConfiguration(
-        parameters, awaitedCount, PatroniSettings.querySettings(session));
+    return new ServerConfiguration(parameters, awaitedCount, patroni);
   }
 
   /** Returns the parameters that a failover does not change, together with Patroni's settings. */
@@ -101,7 +105,10 @@ record ServerConfiguration(
           ServerParameters.SYNCHRONOUS_COMMIT,
           "replication.mode and replication.ack_point, which mean "
               + expectedLevel
-              + ", do not describe it");
+              + ", do not describe it"
+              + (settings.database().cluster() == null
+                  ? "; name the level in database.settings.synchronous_commit"
+                  : ""));
     }
     if (!syncs && expectedCount > 0 && settings.replication().ackPoint() == AckPoint.FSYNC) {
       return createConflict(ServerParameters.FSYNC, "replication.ack_point must be receive");

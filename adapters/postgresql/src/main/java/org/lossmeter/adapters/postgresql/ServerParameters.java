@@ -9,6 +9,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.lossmeter.adapters.SettingConflict;
+import org.lossmeter.adapters.configuration.ServerFiles;
 import org.lossmeter.adapters.server.ServerDirectory;
 import org.lossmeter.adapters.server.ServerPrograms;
 import org.lossmeter.common.UsageException;
@@ -33,60 +34,13 @@ final class ServerParameters {
   private static final List<String> COMMIT_LEVELS =
       List.of("off", "local", "remote_write", "on", "remote_apply");
 
-  /** None of these runs a command, loads a library, names a file or logs a statement. */
-  private static final List<String> ALLOWED_NAMES =
-      List.of(
-          SYNCHRONOUS_COMMIT,
-          "fsync",
-          "full_page_writes",
-          "commit_*",
-          "wal_*",
-          "checkpoint_*",
-          "bgwriter_*",
-          "autovacuum*",
-          "vacuum_*",
-          "max_*",
-          "min_*",
-          "effective_*",
-          "io_*",
-          "tcp_*",
-          "huge_pages",
-          "hot_standby_feedback",
-          "recovery_min_apply_delay",
-          "recovery_prefetch",
-          "*_buffers",
-          "*work_mem",
-          "*_timeout",
-          "*_flush_after");
-
   private ServerParameters() {}
 
   /**
    * Throws a {@link UsageException} for an entry of {@code database.settings} that is not allowed.
    */
   static void validateParameters(TrialSettings settings) {
-    settings
-        .database()
-        .settings()
-        .forEach(
-            (name, value) -> {
-              if (ALLOWED_NAMES.stream()
-                  .noneMatch(glob -> name.matches(glob.replace("*", "[a-z_]*")))) {
-                throw new UsageException(
-                    "database.settings."
-                        + name
-                        + " is not allowed for postgresql; expected one of "
-                        + String.join(", ", ALLOWED_NAMES));
-              }
-              if (!value.matches("[\\w .+-]{1,64}")) {
-                throw new UsageException(
-                    "database.settings."
-                        + name
-                        + " is \""
-                        + value
-                        + "\"; expected a keyword or a number with an optional unit");
-              }
-            });
+    PostgresqlFormat.INSTANCE.normalizeSettings(settings);
     if (!COMMIT_LEVELS.contains(getCommitLevel(settings))) {
       throw new UsageException(
           "database.settings.synchronous_commit is \""
@@ -160,12 +114,15 @@ final class ServerParameters {
     return settings.replication().mode().countAwaitedReplicas(settings.database().nodes());
   }
 
-  static String formatStandbyNames(ReplicationMode mode, List<String> replicas) {
+  /** Keeps the method of {@code previousNames}, which is FIRST unless it is empty or says ANY. */
+  static String formatStandbyNames(
+      ReplicationMode mode, List<String> replicas, String previousNames) {
+    String method = previousNames.matches("(?i)\\s*(ANY\\s.*)?") ? "ANY " : "FIRST ";
     String names = replicas.stream().collect(Collectors.joining("\", \"", " (\"", "\")"));
     return switch (mode) {
       case ASYNC -> "";
-      case SEMI_SYNC -> "ANY 1" + names;
-      case SYNC -> "ANY " + replicas.size() + names;
+      case SEMI_SYNC -> method + 1 + names;
+      case SYNC -> method + replicas.size() + names;
     };
   }
 
@@ -180,7 +137,12 @@ final class ServerParameters {
   /** Returns the configuration file of a node that has no term yet. */
   static String formatConfiguration(ProcessConfiguration node) {
     return deriveParameters(node).entrySet().stream()
-        .map(entry -> entry.getKey() + " = '" + entry.getValue() + "'\n")
+        .map(
+            entry ->
+                entry.getKey()
+                    + " = '"
+                    + entry.getValue().toString().replaceAll("['\\\\]", "$0$0")
+                    + "'\n")
         .collect(Collectors.joining());
   }
 
@@ -193,6 +155,8 @@ final class ServerParameters {
             .map(ProcessPlan::name)
             .filter(name -> !name.equals(node.name()))
             .toList();
+    ServerFiles files = PostgresqlFormat.INSTANCE.readFiles(node);
+    Map<String, String> requested = files.resolveValues(Map.of());
     Map<String, Object> parameters = new LinkedHashMap<>();
     parameters.put("listen_addresses", node.bindHost());
     parameters.put("port", plan.getProcess(node.name()).address().port());
@@ -213,8 +177,13 @@ final class ServerParameters {
     parameters.put("wal_retrieve_retry_interval", "200ms");
     // Defined from the start: the checkpointer enables the wait for standbys some time after a
     // reload.
-    parameters.put(STANDBY_NAMES, formatStandbyNames(settings.replication().mode(), otherNodes));
-    parameters.put(SYNCHRONOUS_COMMIT, getCommitLevel(settings));
+    parameters.put(
+        STANDBY_NAMES,
+        formatStandbyNames(
+            settings.replication().mode(), otherNodes, requested.getOrDefault(STANDBY_NAMES, "")));
+    if (!files.configured()) {
+      parameters.put(SYNCHRONOUS_COMMIT, getCommitLevel(settings));
+    }
     // Other tools expect a promoted standby to be writable.
     parameters.put(READ_ONLY, settings.failover().hasBuiltinManager() ? "on" : "off");
     parameters.put(TERM_RECORD, "");
@@ -223,7 +192,15 @@ final class ServerParameters {
       parameters.put("ssl_cert_file", "../" + ServerDirectory.CERTIFICATE_FILE);
       parameters.put("ssl_key_file", "../" + ServerDirectory.KEY_FILE);
     }
-    parameters.putAll(settings.database().settings());
+    if (requested.containsKey("archive_mode")) {
+      // The team's archive must not be written, and WAL that is never archived would fill the disk.
+      parameters.put("archive_command", "exit 0");
+    }
+    parameters.putAll(files.getAppliedValues());
+    parameters.putAll(files.overrides());
+    if (files.configured()) {
+      parameters.put(PostgresqlFormat.SUMMARY_PARAMETER, files.formatSummary(parameters.keySet()));
+    }
     return parameters;
   }
 }

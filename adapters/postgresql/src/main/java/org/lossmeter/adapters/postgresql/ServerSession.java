@@ -25,11 +25,16 @@ record ServerSession(SqlSession session, Duration timeout) {
     return session.queryText("SELECT current_setting(?)", name);
   }
 
-  /** Durably sets a parameter, and waits until the server has reloaded its configuration. */
-  void storeParameter(String name, String value) throws SQLException {
+  /** Durably sets a parameter, and requests a reload. */
+  void requestParameter(String name, String value) throws SQLException {
     String escapedValue = session.connection().unwrap(PGConnection.class).escapeLiteral(value);
     session.executeStatement("ALTER SYSTEM SET " + name + " = '" + escapedValue + "'");
     session.executeStatement("SELECT pg_reload_conf()");
+  }
+
+  /** Durably sets a parameter, and waits until the server has reloaded its configuration. */
+  void storeParameter(String name, String value) throws SQLException {
+    requestParameter(name, value);
     Polling.awaitCondition(
         "the reload of " + name,
         timeout,

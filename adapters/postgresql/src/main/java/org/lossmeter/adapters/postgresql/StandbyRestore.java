@@ -29,8 +29,6 @@ record StandbyRestore(RestoreRequest request, ServerDirectory directory, SqlSess
   /** A standby that neither streams nor replays anything for this long cannot follow. */
   private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(2);
 
-  private static final String PARAMETER_FILE = DATA_DIRECTORY + "/postgresql.auto.conf";
-
   /** Exists while the data directory is unusable, and holds the node's term meanwhile. */
   private static final String SAVED_TERM_FILE = "restore.conf";
 
@@ -42,6 +40,10 @@ record StandbyRestore(RestoreRequest request, ServerDirectory directory, SqlSess
     try {
       if (Files.exists(directory.resolveLocalPath(SAVED_TERM_FILE))) {
         throw new IOException("an earlier restore was interrupted");
+      }
+      if (directory.isDamaged()) {
+        // pg_rewind finds the changed pages in the WAL, which may have lost records.
+        throw new IOException("a wipe step changed its files");
       }
       if (Files.exists(directory.resolveLocalPath(STANDBY_FILE))) {
         if (startAndFollow(target)) {
@@ -107,7 +109,7 @@ record StandbyRestore(RestoreRequest request, ServerDirectory directory, SqlSess
     if (!Files.exists(directory.resolveLocalPath(SAVED_TERM_FILE))) {
       directory.writeFile(
           SAVED_TERM_FILE,
-          Files.readAllLines(directory.resolveLocalPath(PARAMETER_FILE)).stream()
+          Files.readAllLines(directory.resolveLocalPath(PostgresqlSetup.PARAMETER_FILE)).stream()
               .filter(line -> line.startsWith(ServerParameters.TERM_RECORD))
               .collect(Collectors.joining("\n")));
     }
@@ -120,7 +122,7 @@ record StandbyRestore(RestoreRequest request, ServerDirectory directory, SqlSess
             request.node().plan(), request.node().name(), request.primary());
     Path savedTerm = directory.resolveLocalPath(SAVED_TERM_FILE);
     directory.writeFile(
-        PARAMETER_FILE,
+        PostgresqlSetup.PARAMETER_FILE,
         Files.readString(savedTerm)
             + "\nprimary_conninfo = '"
             + connection.replaceAll("['\\\\]", "$0$0")

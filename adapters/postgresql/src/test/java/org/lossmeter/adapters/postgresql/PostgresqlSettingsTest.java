@@ -40,9 +40,7 @@ class PostgresqlSettingsTest {
       fault.steps=[{name: fault, action: disk-full, target: primary}] | disk-full
       """)
   void refusesUnsupportedSettingByName(String override, String expectedName) {
-    TrialSettings settings = loadSettings(override);
-
-    assertThatThrownBy(() -> Adapters.validateSettings(settings))
+    assertThatThrownBy(() -> Adapters.validateSettings(loadSettings(override)))
         .isInstanceOf(UsageException.class)
         .hasMessageContaining(expectedName);
   }
@@ -99,6 +97,7 @@ class PostgresqlSettingsTest {
             Map.of(),
             Map.of(),
             List.of(),
+            Map.of(),
             Map.of());
 
     assertThatThrownBy(() -> adapter.checkMachine(loadSettings("seed=1"), configuration))

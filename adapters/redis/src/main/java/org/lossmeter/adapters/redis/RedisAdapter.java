@@ -1,6 +1,8 @@
 package org.lossmeter.adapters.redis;
 
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.Capability;
@@ -8,6 +10,7 @@ import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapter.DatabaseAdapter;
 import org.lossmeter.adapter.FailoverTool;
 import org.lossmeter.adapter.NodeLauncher;
+import org.lossmeter.adapter.NodeOperator;
 import org.lossmeter.adapter.ResourceEstimate;
 import org.lossmeter.adapter.RowReader;
 import org.lossmeter.adapter.WriteClient;
@@ -42,7 +45,11 @@ public class RedisAdapter implements DatabaseAdapter {
   @Override
   public Set<Capability> getCapabilities() {
     return Set.of(
-        Capability.ATTACHED_CLUSTER, Capability.ENDPOINT, Capability.TLS, Capability.FSYNC_WAIT);
+        Capability.ATTACHED_CLUSTER,
+        Capability.CONFIGURATION_FILES,
+        Capability.ENDPOINT,
+        Capability.TLS,
+        Capability.FSYNC_WAIT);
   }
 
   @Override
@@ -82,8 +89,10 @@ public class RedisAdapter implements DatabaseAdapter {
 
   @Override
   public void checkMachine(TrialSettings settings, LocalConfiguration localConfiguration) {
-    ServerPrograms.findProgram(
-        getType(), localConfiguration, RedisSetup.formatProgramName(getType()));
+    Path server =
+        ServerPrograms.findProgram(
+            getType(), localConfiguration, RedisSetup.formatProgramName(getType()));
+    RedisFormat.INSTANCE.checkSettings(settings, localConfiguration, server);
     ServerFaults.checkMachine(settings);
   }
 
@@ -97,6 +106,21 @@ public class RedisAdapter implements DatabaseAdapter {
         IDLE_CORES + load.getPeakRate() * CORE_SECONDS_PER_WRITE,
         dataBytes,
         dataBytes + writeCount * DISK_OVERHEAD_BYTES_PER_WRITE);
+  }
+
+  @Override
+  public Optional<String> findSettingProblem(String name, String value) {
+    return RedisFormat.INSTANCE.findProblem(name, value);
+  }
+
+  @Override
+  public Set<Action> listServerCommands() {
+    return Set.of(Action.PROMOTE, Action.REPOINT, Action.CHANGE_SETTING);
+  }
+
+  @Override
+  public NodeOperator createNodeOperator(AdapterContext context) {
+    return new RedisOperator(context.plan(), new RedisConnector(context));
   }
 
   @Override

@@ -76,11 +76,7 @@ final class RedisClusterAdmin extends RedisObserver implements ClusterAdmin {
             // No replica is connected yet. The server runs the pipeline before any client's write.
             List.of("CONFIG", "SET", MIN_REPLICAS, "0"),
             List.of("SET", LOG_TERM_KEY, Long.toString(term)),
-            List.of(
-                "CONFIG",
-                "SET",
-                MIN_REPLICAS,
-                plan.settings().database().settings().getOrDefault(MIN_REPLICAS, "0"))));
+            List.of("CONFIG", "SET", MIN_REPLICAS, connector.queryParameter(node, MIN_REPLICAS))));
   }
 
   @Override

@@ -97,6 +97,10 @@ final class RedisConnector {
     return keys;
   }
 
+  String queryParameter(String node, String name) throws IOException {
+    return runQuery(node, STATUS_TIMEOUT, jedis -> jedis.configGet(name).getOrDefault(name, ""));
+  }
+
   ServerInfo queryInfo(String node) throws IOException {
     return ServerInfo.parseReply(runQuery(node, STATUS_TIMEOUT, Jedis::info));
   }

@@ -9,6 +9,7 @@ import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapter.Position;
 import org.lossmeter.adapters.SettingConflict;
+import org.lossmeter.adapters.configuration.ServerDescription;
 import org.lossmeter.recording.ProbeCodec;
 import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.settings.AttemptPlan;
@@ -69,8 +70,11 @@ class RedisObserver implements ClusterObserver {
 
   @Override
   public ServerObservation describeServer(String node) throws IOException {
-    return new ServerObservation(
-        node, connector.queryInfo(node).getVersion(), queryConfiguration(node).parameters());
+    return ServerDescription.extendObservation(
+        new ServerObservation(
+            node, connector.queryInfo(node).getVersion(), queryConfiguration(node).parameters()),
+        plan.settings(),
+        () -> connector.queryParameter(node, RedisFormat.SUMMARY_PARAMETER));
   }
 
   /** A server executes each command as it reads it, so it has no backlog. */

@@ -4,15 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.regex.Pattern;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.lossmeter.adapter.RestoreRequest;
 import org.lossmeter.adapters.SettingConflict;
+import org.lossmeter.adapters.configuration.ServerFiles;
 import org.lossmeter.adapters.server.ServerDirectory;
 import org.lossmeter.adapters.server.ServerPrograms;
 import org.lossmeter.adapters.server.ServerRecovery;
@@ -31,22 +34,18 @@ final class RedisSetup implements ServerSetup {
   /** Nothing listens on port 0, so a replica of it neither receives nor accepts writes. */
   static final Endpoint NO_UPSTREAM = new Endpoint("127.0.0.1", 0);
 
+  private static final String LOG_DIRECTORY = "appendonlydir";
   private static final String FILE_NAME = "server.conf";
-
-  /** None of these names a path, loads code, evicts keys or changes a role or an account. */
-  private static final Pattern ALLOWED_NAME =
-      Pattern.compile(
-          "appendonly|appendfsync|no-appendfsync-on-rewrite|save|hz|io-threads|loglevel|maxclients|maxmemory"
-              + "|client-output-buffer-limit|replica-priority|stop-writes-on-bgsave-error"
-              + "|(aof|auto-aof|repl|min-replicas|list|lazyfree|tcp)-[a-z-]+");
-
-  private static final Pattern ALLOWED_VALUE = Pattern.compile("[A-Za-z0-9 -]*");
 
   /**
    * Returns the parameters that follow from {@code settings}, or throws a {@link UsageException}.
    */
   static SortedMap<String, String> deriveParameters(TrialSettings settings) {
-    validateSettings(settings.database().settings());
+    SortedMap<String, String> overrides = RedisFormat.INSTANCE.normalizeSettings(settings);
+    if (settings.database().configuration() != null) {
+      // Where the team's files are silent, the server's own defaults apply.
+      return overrides;
+    }
     AckPoint ackPoint = settings.replication().ackPoint();
     SortedMap<String, String> parameters = new TreeMap<>();
     parameters.put("save", "");
@@ -55,31 +54,12 @@ final class RedisSetup implements ServerSetup {
         RedisConfiguration.APPEND_FSYNC, ackPoint == AckPoint.FSYNC ? "always" : "everysec");
     parameters.put("repl-diskless-sync-delay", "0");
     parameters.put("repl-backlog-size", "64mb");
-    parameters.putAll(settings.database().settings());
+    parameters.putAll(overrides);
     SettingConflict conflict = new RedisConfiguration(parameters).findConflict(settings);
     if (conflict != null) {
       throw conflict.toUsageException();
     }
     return parameters;
-  }
-
-  private static void validateSettings(Map<String, String> settings) {
-    settings.forEach(
-        (name, value) -> {
-          if (!ALLOWED_NAME.matcher(name).matches()) {
-            throw new UsageException(
-                "database.settings."
-                    + name
-                    + " is not supported; the name must match "
-                    + ALLOWED_NAME);
-          }
-          if (!ALLOWED_VALUE.matcher(value).matches()) {
-            throw new UsageException(
-                "database.settings."
-                    + name
-                    + " may contain only letters, digits, spaces and hyphens");
-          }
-        });
   }
 
   static String formatProgramName(String type) {
@@ -97,11 +77,10 @@ final class RedisSetup implements ServerSetup {
       lines.addAll(listPortLines(node, directory));
       lines.add("requirepass " + quoteValue(node.plan().token()));
       lines.add("set-proc-title no");
-      lines.addAll(
-          sentinel
-              ? List.of("sentinel resolve-hostnames yes")
-              : listServerLines(node.plan(), node.name()));
+      lines.addAll(sentinel ? List.of("sentinel resolve-hostnames yes") : listServerLines(node));
       directory.writeFile(FILE_NAME, String.join("\n", lines) + "\n");
+    } else if (!sentinel) {
+      resetChangedSettings(node, directory);
     }
     List<String> command = new ArrayList<>();
     command.add(
@@ -142,8 +121,7 @@ final class RedisSetup implements ServerSetup {
       ServerRecovery.startServer(request.process(), loaded);
     } catch (IOException damage) {
       request.stopForRebuild(damage);
-      directory.deleteRecursively("appendonlydir");
-      directory.deleteRecursively("dump.rdb");
+      eraseData(request.node(), directory);
       ServerRecovery.startServer(request.process(), loaded);
     }
   }
@@ -164,11 +142,32 @@ final class RedisSetup implements ServerSetup {
         "tls-replication yes");
   }
 
+  /**
+   * A server keeps its configuration file, and with it its role. That file is all the data of a
+   * Sentinel.
+   */
+  @Override
+  public void eraseData(ProcessConfiguration node, ServerDirectory directory) throws IOException {
+    directory.deleteRecursively(LOG_DIRECTORY);
+    directory.deleteRecursively(
+        node.plan().getProcess(node.name()).role() == Role.DATABASE ? "dump.rdb" : FILE_NAME);
+  }
+
+  /** The last line of the manifest is {@code file NAME seq N type i}. */
+  @Override
+  public Path findLogFile(ServerDirectory directory) throws IOException {
+    Path manifest = directory.resolveLocalPath(LOG_DIRECTORY + "/appendonly.aof.manifest");
+    List<String> lines = Files.readAllLines(manifest);
+    return manifest.resolveSibling(lines.get(lines.size() - 1).split(" ", -1)[1]);
+  }
+
   private static String formatUpstream(Endpoint upstream) {
     return "replicaof " + quoteValue(upstream.host()) + " " + upstream.port();
   }
 
-  private static List<String> listServerLines(AttemptPlan plan, String node) {
+  private static List<String> listServerLines(ProcessConfiguration process) {
+    AttemptPlan plan = process.plan();
+    String node = process.name();
     TrialSettings settings = plan.settings();
     List<String> lines = new ArrayList<>();
     lines.add("masterauth " + quoteValue(plan.token()));
@@ -182,10 +181,38 @@ final class RedisSetup implements ServerSetup {
       Endpoint upstream = builtinManager ? NO_UPSTREAM : plan.resolveRoute(node, firstPrimary);
       lines.add(formatUpstream(upstream));
     }
-    deriveParameters(settings)
-        .forEach(
-            (name, value) -> lines.add(name + " " + (value.isBlank() ? quoteValue("") : value)));
+    lines.addAll(listParameterLines(process));
     return lines;
+  }
+
+  private static List<String> listParameterLines(ProcessConfiguration node) {
+    ServerFiles files = RedisFormat.INSTANCE.readFiles(node);
+    List<String> lines = new ArrayList<>();
+    files
+        .applied()
+        .forEach(
+            directive -> lines.add(RedisFormat.formatLine(directive.name(), directive.value())));
+    deriveParameters(node.plan().settings())
+        .forEach((name, value) -> lines.add(RedisFormat.formatLine(name, value)));
+    if (files.configured()) {
+      lines.add(RedisFormat.SUMMARY_PARAMETER + " \"" + files.formatSummary(List.of()) + "\"");
+    }
+    return lines;
+  }
+
+  /** A failover tool's CONFIG REWRITE also stores the value of a change-setting step. */
+  private static void resetChangedSettings(ProcessConfiguration node, ServerDirectory directory)
+      throws IOException {
+    for (String name : RedisFormat.INSTANCE.listChangedNames(node.plan().settings())) {
+      Predicate<String> changed = line -> line.startsWith(name + " ");
+      directory.writeFile(
+          FILE_NAME,
+          Stream.concat(
+                  Files.readAllLines(directory.resolveLocalPath(FILE_NAME)).stream()
+                      .filter(changed.negate()),
+                  listParameterLines(node).stream().filter(changed))
+              .collect(Collectors.joining("\n", "", "\n")));
+    }
   }
 
   private static String quoteValue(String value) {

@@ -33,7 +33,6 @@ import org.lossmeter.adapters.testkit.ServerCluster;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.settings.SettingsLoader;
-import org.lossmeter.settings.TrialSettings;
 
 class RedisReplicationTest {
   @RegisterExtension final ServerCluster cluster = new ServerCluster();
@@ -118,7 +117,7 @@ class RedisReplicationTest {
   @CsvSource({
     "database.settings.loadmodule=module, loadmodule",
     "database.settings.dir=data, dir",
-    "database.settings.maxmemory-policy=allkeys-lru, maxmemory-policy",
+    "database.settings.slaveof=host 1, slaveof",
     "database.settings.hz=\"10\\nport 1\", only letters",
     "database.settings.appendonly=no, ack_point must be receive",
     "database.settings.appendfsync=everysec, ack_point must be receive",
@@ -129,9 +128,10 @@ class RedisReplicationTest {
     "failover.apply_backlog=false, failover.apply_backlog"
   })
   void shouldRefuseASettingByName(String override, String expectedMessage) {
-    TrialSettings settings = SettingsLoader.load(null, List.of("database.type=redis", override), 2);
-
-    assertThatThrownBy(() -> Adapters.validateSettings(settings))
+    assertThatThrownBy(
+            () ->
+                Adapters.validateSettings(
+                    SettingsLoader.load(null, List.of("database.type=redis", override), 2)))
         .isInstanceOf(UsageException.class)
         .hasMessageContaining(expectedMessage);
   }

@@ -5,6 +5,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.agrona.IoUtil;
@@ -20,6 +21,8 @@ import org.lossmeter.common.DurableFiles;
 public final class ServerDirectory {
   public static final String CERTIFICATE_FILE = "server.crt";
   public static final String KEY_FILE = "server.key";
+
+  private static final String DAMAGE_MARKER = "damaged";
 
   private final Path hostPath;
   private final Path serverPath;
@@ -54,6 +57,36 @@ public final class ServerDirectory {
   /** Deletes the file or directory {@code name}, if it exists. */
   public void deleteRecursively(String name) throws IOException {
     IoUtil.delete(resolveLocalPath(name).toFile(), false);
+  }
+
+  /**
+   * Returns the entries of the subdirectory {@code name} that match the regular expression, in
+   * descending order.
+   */
+  public List<Path> listFiles(String name, String regex) throws IOException {
+    try (Stream<Path> files = Files.list(resolveLocalPath(name))) {
+      return files
+          .filter(file -> file.toFile().getName().matches(regex))
+          .sorted(Comparator.reverseOrder())
+          .toList();
+    }
+  }
+
+  /** Returns whether a wipe step has changed the files since the node's last restore. */
+  public boolean isDamaged() throws IOException {
+    return Files.exists(resolveLocalPath(DAMAGE_MARKER));
+  }
+
+  void setDamaged(boolean damaged) throws IOException {
+    if (damaged) {
+      writeFile(DAMAGE_MARKER, "");
+    } else {
+      deleteRecursively(DAMAGE_MARKER);
+    }
+  }
+
+  void deleteContent() throws IOException {
+    listFiles("", ".*").forEach(file -> IoUtil.delete(file.toFile(), false));
   }
 
   /** Runs a set-up program like the server itself: as its user and in this directory. */

@@ -14,11 +14,12 @@ import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.Role;
 import org.lossmeter.settings.TargetBinding;
 import org.lossmeter.settings.TrialSettings;
+import org.lossmeter.settings.WipeMode;
 
 /** Decides which faults a {@link ServerLauncher} can apply to a database server. */
 public final class ServerFaults {
   private static final Set<Action> UNSUPPORTED_ACTIONS =
-      Set.of(Action.DISK_DELAY, Action.DISK_FULL, Action.SNAPSHOT, Action.WIPE);
+      Set.of(Action.DISK_DELAY, Action.DISK_FULL);
   private static final Set<Action> IMAGE_ACTIONS = Set.of(Action.POWER_CUT, Action.DISK_STALL);
   private static final Path LOOP_CONTROL = Path.of("/dev/loop-control");
 
@@ -47,6 +48,9 @@ public final class ServerFaults {
   /** Throws a {@link UsageException} that names a step that no server supports. */
   public static void validateFaults(TrialSettings settings) {
     String refusal = " is not supported for database.type " + settings.database().type();
+    if (settings.fault().steps().stream().anyMatch(step -> step.wipe() == WipeMode.CORRUPT)) {
+      throw new UsageException("wipe: corrupt" + refusal);
+    }
     Set<Action> actions = listDatabaseActions(settings);
     for (Action action : actions) {
       if (UNSUPPORTED_ACTIONS.contains(action)) {

@@ -6,6 +6,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.agrona.IoUtil;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.DatabaseAdapter;
 import org.lossmeter.adapter.LaunchCommand;
 import org.lossmeter.adapter.NodeLauncher;
@@ -56,6 +58,45 @@ public final class ServerLauncher implements NodeLauncher {
     return 0;
   }
 
+  /** Also marks the node as damaged, which the caller is about to do. */
+  @Override
+  public Path findLogFile(ProcessConfiguration node) throws IOException {
+    ServerDirectory directory = attachDirectory(node);
+    directory.setDamaged(true);
+    return setup.findLogFile(directory);
+  }
+
+  @Override
+  public long findLogEnd(Path logFile) throws IOException {
+    return setup.findLogEnd(logFile);
+  }
+
+  @Override
+  public void takeSnapshot(ProcessConfiguration node, Path snapshot) throws IOException {
+    IoUtil.delete(snapshot.toFile(), false);
+    copyDirectory(attachDirectory(node).resolveLocalPath(""), snapshot);
+  }
+
+  @Override
+  public boolean replaceData(ProcessConfiguration node, @Nullable Path snapshot)
+      throws IOException {
+    if (snapshot != null && !Files.exists(snapshot)) {
+      throw new IOException(node.name() + " has no snapshot");
+    }
+    ServerDirectory directory = attachDirectory(node);
+    boolean hadFiles = !directory.listFiles("", ".*").isEmpty();
+    setup.releaseResources(directory);
+    if (snapshot == null) {
+      setup.eraseData(node, directory);
+    } else {
+      directory.deleteContent();
+      copyDirectory(snapshot, directory.resolveLocalPath(""));
+    }
+    directory.setDamaged(true);
+    directory.syncImage();
+    return hadFiles;
+  }
+
   @Override
   public void setDiskStalled(ProcessConfiguration node, boolean stalled) throws IOException {
     getDirectory(node).setStalled(stalled);
@@ -63,7 +104,9 @@ public final class ServerLauncher implements NodeLauncher {
 
   @Override
   public void restoreNode(RestoreRequest request) throws IOException {
-    setup.restoreServer(request, attachDirectory(request.node()));
+    ServerDirectory directory = attachDirectory(request.node());
+    setup.restoreServer(request, directory);
+    directory.setDamaged(false);
   }
 
   @Override
@@ -105,5 +148,17 @@ public final class ServerLauncher implements NodeLauncher {
       throw new IOException(node.name() + " was not started by this agent");
     }
     return directory;
+  }
+
+  /** Keeps owners and modes, so that no other user can read the copy. */
+  private static void copyDirectory(Path source, Path target) throws IOException {
+    ServerPrograms.runProgram(
+        List.of(
+            "cp",
+            "--archive",
+            "--no-target-directory",
+            "--",
+            source.toString(),
+            target.toString()));
   }
 }

@@ -1,6 +1,8 @@
 package org.lossmeter.adapters.server;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.lossmeter.adapter.RestoreRequest;
 import org.lossmeter.settings.ProcessConfiguration;
@@ -18,6 +20,21 @@ public interface ServerSetup {
   /** See {@link org.lossmeter.adapter.NodeLauncher#restoreNode}. */
   default void restoreServer(RestoreRequest request, ServerDirectory directory) throws IOException {
     request.process().startOrThrow();
+  }
+
+  /** Removes the data of a dead server, so that its next start is that of a new installation. */
+  default void eraseData(ProcessConfiguration node, ServerDirectory directory) throws IOException {
+    directory.deleteContent();
+  }
+
+  /** See {@link org.lossmeter.adapter.NodeLauncher#findLogFile}. */
+  default Path findLogFile(ServerDirectory directory) throws IOException {
+    throw new IOException("the adapter cannot damage the tail of a log");
+  }
+
+  /** See {@link org.lossmeter.adapter.NodeLauncher#findLogEnd}. */
+  default long findLogEnd(Path logFile) throws IOException {
+    return Files.size(logFile);
   }
 
   /** Releases what a killed server left outside {@code directory}. Must be idempotent. */

@@ -177,8 +177,10 @@ public final class ServerCluster implements AfterEachCallback {
                     passwordFile.toString(),
                     Map.of(NODE_1, nodes.get(0)),
                     settings.database().tls() ? caFile.toString() : null,
+                    null,
                     null)),
             List.of(),
+            Map.of(),
             Map.of()));
   }
 

@@ -147,6 +147,9 @@ public final class Attempt {
   /** Writes no file, so it succeeds on a full disk. */
   public synchronized void stopAttempt(boolean keepData) throws IOException {
     suspendAttempt();
+    if (deployment != null && Files.exists(resolveMarker(RUNNING_MARKER))) {
+      getDeployment().cleanUpCluster();
+    }
     if (!keepData) {
       DirectoryDeletion.deleteDirectory(files.getDataDirectory());
     }

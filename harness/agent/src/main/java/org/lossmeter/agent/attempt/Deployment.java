@@ -24,6 +24,7 @@ import org.lossmeter.adapter.NodeLauncher;
 import org.lossmeter.agent.AgentOptions;
 import org.lossmeter.agent.fault.FaultApplier;
 import org.lossmeter.agent.fault.LinkFaults;
+import org.lossmeter.agent.fault.ServerCommands;
 import org.lossmeter.agent.network.NetworkBackend;
 import org.lossmeter.agent.process.ClassArchive;
 import org.lossmeter.agent.process.HookRunner;
@@ -107,7 +108,13 @@ public final class Deployment {
     this.nodeLauncher = adapter.createNodeLauncher();
     this.logScanner = new LogTextScanner(adapter.getLossLogTexts().keySet());
     this.dialer = network.createDialer(plan);
-    this.faults = new FaultApplier(processes, links, nodeLauncher, plan.settings().seed());
+    this.faults =
+        new FaultApplier(
+            processes,
+            links,
+            nodeLauncher,
+            new ServerCommands(adapter, getDatabase().context()),
+            plan.settings().seed());
     for (ProcessPlan process : plan.processes()) {
       addIfLocal(plan, process);
     }
@@ -159,6 +166,17 @@ public final class Deployment {
     CompletableFuture.allOf(releases.toArray(CompletableFuture<?>[]::new))
         .orTimeout(RELEASE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
         .join();
+  }
+
+  /** Restores an attached cluster if this agent hosts the controller or has run a hook. */
+  void cleanUpCluster() {
+    if (plan.settings().database().cluster() != null
+        && (hooks.hasStartedHook()
+            || processes.values().stream()
+                .anyMatch(process -> process.getRole() == Role.CONTROLLER))) {
+      hooks.runCleanupHook(
+          LocalConfiguration.load(options.localConfigurationFile()), plan.settings());
+    }
   }
 
   public DatabaseAccess getDatabase() {

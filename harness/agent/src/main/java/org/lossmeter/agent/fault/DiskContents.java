@@ -3,6 +3,7 @@ package org.lossmeter.agent.fault;
 import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
@@ -37,25 +38,37 @@ final class DiskContents {
               + " cannot be wiped while it runs; kill it with auto_restart: false first");
     }
     return process.modifyFiles(
-        directories ->
-            step.wipe().damagesLogTail()
-                ? damageTail(
-                    directories, launcher.findLogFile(process.getConfiguration()).toFile(), step)
-                : replaceContent(directories, step.wipe(), random));
+        directories -> {
+          if (step.wipe().damagesLogTail()) {
+            Path log = launcher.findLogFile(process.getConfiguration());
+            return damageTail(directories, log.toFile(), launcher.findLogEnd(log), step);
+          }
+          if (process.isNative() && step.wipe() != WipeMode.CORRUPT) {
+            return launcher.replaceData(
+                process.getConfiguration(),
+                step.wipe() == WipeMode.SNAPSHOT ? directories.getSnapshotDirectory() : null);
+          }
+          return replaceContent(directories, step.wipe(), random);
+        });
   }
 
-  private static boolean damageTail(ProcessFiles directories, File log, FaultStep step)
-      throws IOException {
-    if (log.length() == 0) {
+  private static boolean damageTail(
+      ProcessFiles directories, File log, long endOffset, FaultStep step) throws IOException {
+    if (endOffset == 0) {
       return false;
     }
     new StorageControl(directories.runtimeDirectory()).clearSyncedLengths();
-    long position = Math.max(0, log.length() - Objects.requireNonNull(step.bytes()));
+    long position = Math.max(0, endOffset - Objects.requireNonNull(step.bytes()));
     if (step.wipe() == WipeMode.CORRUPT_TAIL) {
       invertByte(log, position);
     } else {
       try (RandomAccessFile content = new RandomAccessFile(log, "rw")) {
+        long length = content.length();
         content.setLength(position);
+        // A preallocated file keeps its length.
+        if (endOffset < length) {
+          content.setLength(length);
+        }
       }
     }
     return true;

@@ -37,6 +37,7 @@ public final class FaultApplier {
   private final Map<String, ManagedProcess> processes;
   private final LinkFaults links;
   private final NodeLauncher nodeLauncher;
+  private final ServerCommands serverCommands;
   private final Random random;
   private final Map<ManagedProcess, DiskFaults> diskFaults = new ConcurrentHashMap<>();
   private final List<AppliedStep> appliedSteps = new CopyOnWriteArrayList<>();
@@ -50,7 +51,9 @@ public final class FaultApplier {
       Map<String, ManagedProcess> processes,
       LinkFaults links,
       NodeLauncher nodeLauncher,
+      ServerCommands serverCommands,
       long seed) {
+    this.serverCommands = serverCommands;
     this.processes = processes;
     this.links = links;
     this.nodeLauncher = nodeLauncher;
@@ -108,7 +111,7 @@ public final class FaultApplier {
               sendSignal(Objects.requireNonNull(step.signal()), targets, step.autoRestart()));
       case POWER_CUT -> applied.addEffect(cutPower(targets, step.autoRestart()));
       case RESTART -> applied.addEffect(restartProcesses(targets));
-      case SNAPSHOT -> applied.addEffect(applyToEach(targets, DiskContents::takeSnapshot));
+      case SNAPSHOT -> applied.addEffect(applyToEach(targets, this::takeSnapshot));
       case WIPE ->
           applied.addEffect(
               applyToEach(
@@ -122,9 +125,29 @@ public final class FaultApplier {
           applied.addEffect(getDiskFaults(target).applyFault(step));
         }
       }
+      case PROMOTE, REPOINT, PURGE_RELAY_LOG, CHANGE_SETTING -> {
+        for (ManagedProcess target : targets) {
+          applied.addEffect(serverCommands.applyCommand(bound, target));
+        }
+      }
       case APPLY_STALL, LOAD_BURST, SWITCHOVER, WAIT, HEAL, EXTERNAL ->
           throw new IOException("an agent does not apply the action " + step.action().getLabel());
     }
+  }
+
+  /** A native server is stopped during the copy, which then equals its files after a crash. */
+  private boolean takeSnapshot(ManagedProcess target) throws IOException {
+    if (!target.isNative()) {
+      return DiskContents.takeSnapshot(target);
+    }
+    Effect stop = sendSignal(Signal.STOP, List.of(target), false);
+    try {
+      nodeLauncher.takeSnapshot(
+          target.getConfiguration(), target.getFiles().getSnapshotDirectory());
+    } finally {
+      stop.revertEffect();
+    }
+    return true;
   }
 
   private void applyLinkRule(BoundStep bound, LinkRule.Kind kind, AppliedStep applied)

@@ -2,19 +2,28 @@ package org.lossmeter.agent.process;
 
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import org.apache.commons.io.file.PathUtils;
+import org.lossmeter.process.BlockingTasks;
+import org.lossmeter.settings.AttachedCluster;
 import org.lossmeter.settings.LocalConfiguration;
+import org.lossmeter.settings.TrialSettings;
+import org.slf4j.LoggerFactory;
 
 /** Runs one attempt's hooks, whose command lines come from the local configuration. Thread-safe. */
 public final class HookRunner {
   /** Other names could change what a hook executes; LOSSMETER_OPTS, for one, holds JVM options. */
-  private static final Set<String> VARIABLE_NAMES = Set.of("step", "targets", "addresses");
+  private static final Set<String> VARIABLE_NAMES =
+      Set.of("step", "targets", "addresses", "cluster");
+
+  private static final Duration CLEANUP_TIMEOUT = Duration.ofMinutes(2);
 
   private final String attemptId;
   private final Path logFile;
@@ -51,6 +60,33 @@ public final class HookRunner {
       throw new IOException(
           "hook \"" + hook + "\" exited with code " + exitCode + "; see hooks/output.log");
     }
+  }
+
+  /**
+   * Runs the attached cluster's {@code cleanup_hook}, if any, also after {@link #stopHooks}. Logs
+   * its failure.
+   */
+  public void runCleanupHook(LocalConfiguration configuration, TrialSettings settings) {
+    AttachedCluster cluster = configuration.findCluster(settings).orElse(null);
+    if (cluster == null || cluster.cleanupHook() == null) {
+      return;
+    }
+    HookRunner runner = new HookRunner(attemptId, logFile, watchdog);
+    BlockingTasks.scheduleTask("stopping the cleanup_hook", CLEANUP_TIMEOUT, runner::stopHooks);
+    try {
+      runner.runHook(
+          configuration,
+          cluster.cleanupHook(),
+          Map.of("cluster", String.valueOf(settings.database().cluster())));
+    } catch (IOException e) {
+      LoggerFactory.getLogger(HookRunner.class)
+          .warn("The cleanup_hook of attempt {} failed: {}", attemptId, e.getMessage());
+    }
+  }
+
+  /** Returns whether this agent has started a hook for the attempt, also before its own restart. */
+  public boolean hasStartedHook() {
+    return Files.exists(logFile);
   }
 
   /** Kills the hooks that are still running, and refuses new ones. */

@@ -194,7 +194,8 @@ public final class StepInjector {
   private CompletableFuture<Void> sendStep(BoundStep bound) {
     Duration timeout =
         switch (bound.step().action()) {
-          case RESTART, WIPE, SNAPSHOT -> RESTART_TIMEOUT;
+          case RESTART, WIPE, SNAPSHOT, PROMOTE, REPOINT, PURGE_RELAY_LOG, CHANGE_SETTING ->
+              RESTART_TIMEOUT;
           default -> APPLY_TIMEOUT;
         };
     return timers.awaitReply(

@@ -265,10 +265,22 @@ final class StepRun {
           DISK_STALL,
           DISK_DELAY,
           DISK_FULL,
-          APPLY_STALL ->
+          APPLY_STALL,
+          CHANGE_SETTING ->
           true;
       case SIGNAL -> step.signal() == Signal.STOP;
-      case POWER_CUT, RESTART, SNAPSHOT, WIPE, LOAD_BURST, SWITCHOVER, WAIT, HEAL, EXTERNAL ->
+      case POWER_CUT,
+          RESTART,
+          SNAPSHOT,
+          WIPE,
+          PROMOTE,
+          REPOINT,
+          PURGE_RELAY_LOG,
+          LOAD_BURST,
+          SWITCHOVER,
+          WAIT,
+          HEAL,
+          EXTERNAL ->
           false;
     };
   }

@@ -35,9 +35,11 @@ final class StepReader {
           "factor",
           "hook",
           "peers",
+          "setting",
           "signal",
           "target",
           "until",
+          "value",
           "wipe");
 
   private StepReader() {}
@@ -78,7 +80,9 @@ final class StepReader {
             fields.findDuration("offset", "0s", "1h").orElse(null),
             findNumber(fields, "bandwidth", 1, Integer.MAX_VALUE),
             findNumber(fields, "factor", 2, MAX_BURST_FACTOR),
-            findNumber(fields, "bytes", 1, Integer.MAX_VALUE));
+            findNumber(fields, "bytes", 1, Integer.MAX_VALUE),
+            fields.findValue("setting").map(Value::asName).orElse(null),
+            fields.findValue("value").map(Value::asText).orElse(null));
     fields.refuseUnknownNames();
     checkFields(value, step);
     checkTrigger(value, step);
@@ -98,7 +102,9 @@ final class StepReader {
               List.of(
                   "target", "signal", step.signal() == Signal.STOP ? "duration?" : "auto_restart?");
           case POWER_CUT -> List.of("target", "auto_restart?");
-          case RESTART, SNAPSHOT -> List.of("target");
+          case REPOINT -> List.of("target", "peers");
+          case CHANGE_SETTING -> List.of("target", "setting", "value", "duration?");
+          case RESTART, SNAPSHOT, PROMOTE, PURGE_RELAY_LOG -> List.of("target");
           case WIPE ->
               step.wipe().damagesLogTail()
                   ? List.of("target", "wipe", "bytes")

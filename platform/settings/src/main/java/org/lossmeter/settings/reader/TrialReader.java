@@ -1,12 +1,14 @@
 package org.lossmeter.settings.reader;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.apache.commons.lang3.ObjectUtils;
 import org.lossmeter.common.Durations;
+import org.lossmeter.common.UsageException;
 import org.lossmeter.settings.AckPoint;
 import org.lossmeter.settings.Conditions;
 import org.lossmeter.settings.DatabaseSettings;
@@ -41,6 +43,7 @@ public final class TrialReader {
     Section section = layer.toSection();
 
     DatabaseSettings database = readDatabase(section);
+    checkServerSettings(section, database);
     LoadSettings load = readLoad(section, cores, database);
     ReplicationSettings replication = readReplication(section);
     FailoverSettings failover = readFailover(section, database);
@@ -116,7 +119,24 @@ public final class TrialReader {
         section.getDuration("database.group_commit_interval", "20ms", "0s", "1s"),
         section.findValue("database.cluster").map(Value::asText).orElse(null),
         section.findValue("database.endpoint").map(Value::asText).orElse(null),
-        section.getBoolean("database.tls", false));
+        section.getBoolean("database.tls", false),
+        section.findValue("database.configuration").map(Value::asName).orElse(null));
+  }
+
+  /** Names every refused entry of {@code database.settings} in one error. */
+  private static void checkServerSettings(Section section, DatabaseSettings database) {
+    List<String> errors = new ArrayList<>();
+    database
+        .settings()
+        .forEach(
+            (name, text) -> {
+              Value value = section.findValue("database.settings." + name).orElseThrow();
+              database
+                  .resolveType()
+                  .findSettingProblem(name, text)
+                  .ifPresent(problem -> errors.add(value.createError(problem).getMessage()));
+            });
+    UsageException.throwIfAny(errors);
   }
 
   private static ReplicationSettings readReplication(Section section) {
@@ -145,6 +165,7 @@ public final class TrialReader {
       throw cluster.createError(
           "needs fault.count: 1, because lossmeter does not restore an attached cluster");
     }
+    refuseValues(section, "excludes database.cluster", "database.configuration");
     if (!settings.database().settings().isEmpty()) {
       throw cluster.createError(
           "excludes database.settings, because lossmeter does not configure an attached cluster");

@@ -42,4 +42,11 @@ public interface DatabaseType {
   default boolean hasTransactions() {
     return false;
   }
+
+  /**
+   * Returns why an entry of {@code database.settings} is refused, as text that follows its name.
+   */
+  default Optional<String> findSettingProblem(String name, String value) {
+    return Optional.empty();
+  }
 }

@@ -1,0 +1,24 @@
+package org.lossmeter.settings;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * A team's own configuration files, as absolute paths. A later file overrides an earlier one.
+ *
+ * @param nodes by node name, further files for that node alone
+ */
+public record ConfigurationFiles(
+    List<String> server, List<String> failoverTool, Map<String, ConfigurationFiles> nodes) {
+  static final ConfigurationFiles NONE = new ConfigurationFiles(List.of(), List.of(), Map.of());
+
+  /** Returns the shared files, followed by those of {@code node}. */
+  ConfigurationFiles selectNode(String node) {
+    ConfigurationFiles own = nodes.getOrDefault(node, NONE);
+    return new ConfigurationFiles(
+        Stream.concat(server.stream(), own.server.stream()).toList(),
+        Stream.concat(failoverTool.stream(), own.failoverTool.stream()).toList(),
+        Map.of());
+  }
+}
