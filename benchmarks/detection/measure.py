@@ -11,6 +11,7 @@ import os
 import random
 import shutil
 import subprocess
+import time
 from pathlib import Path
 from typing import NamedTuple
 
@@ -18,7 +19,20 @@ PRESETS = (
     "kill-9 power-cut pause one-way-partition full-partition split-brain replica-lag apply-lag disk-stall "
     "crash-restart double-failure cluster-power-cut"
 ).split()
-COMMON_SETTINGS = {"replication.mode": "semi-sync", "load.clients": 40, "load.workers": 2, "load.rate": 4000}
+COMMON_SETTINGS = {
+    "replication.mode": "semi-sync",
+    "load.clients": 10,
+    "load.workers": 2,
+    "load.rate": 1000,
+    "ledger.batch_interval": "100ms",
+    "failover.detection_timeout": "1500ms",
+    "failover.deadline": "15s",
+}
+# The light load never fills a memtable. This payload fills one every 9 s, as the night's 60,000 writes/s do.
+CHECKPOINT_SETTINGS = {"load.payload_bytes": 1896}
+BUG_SETTINGS = dict.fromkeys(["ack-before-fsync-at-checkpoint", "checkpoint-records-log-end"], CHECKPOINT_SETTINGS)
+# The JVMs of trials that start together overload the machine.
+STARTUP_CORE_SECONDS = 16
 
 
 class Schedule(NamedTuple):
@@ -27,7 +41,7 @@ class Schedule(NamedTuple):
     cores_per_trial: float
 
 
-SCHEDULES = {"rounds": Schedule(10, "10s", 0.4), "single": Schedule(1, "8s", 0.8)}
+SCHEDULES = {"rounds": Schedule(10, "10s", 0.85), "single": Schedule(1, "8s", 1.4)}
 
 
 class Trial(NamedTuple):
@@ -69,6 +83,7 @@ def is_needed(trial, records):
 def start_trial(trial, arguments):
     schedule = SCHEDULES[trial.schedule]
     settings = COMMON_SETTINGS | {
+        **BUG_SETTINGS.get(trial.bug, {}),
         "seed": trial.seed,
         "fault.type": trial.fault,
         "fault.count": schedule.round_count,
@@ -119,6 +134,7 @@ def run_trials(trials, records, arguments, record_file):
         if is_needed(trial, records):
             process = start_trial(trial, arguments)
             running[process.pid] = (trial, process)
+            time.sleep(STARTUP_CORE_SECONDS / arguments.cores)
     while running:
         await_trial()
 

@@ -23,7 +23,7 @@ class NightSimulationTest {
     List<TrialSimulation.Summary> trials =
         LongStream.range(0, SEED_COUNT)
             .parallel()
-            .mapToObj(seed -> runTrial(preset, seed))
+            .mapToObj(seed -> runTrial(preset, seed, ROUND_COUNT))
             .toList();
     List<Verdict> verdicts =
         trials.stream().flatMap(trial -> trial.roundVerdicts().stream()).toList();
@@ -47,7 +47,7 @@ class NightSimulationTest {
     return ScenarioGenerator.PRESETS;
   }
 
-  private static TrialSimulation.Summary runTrial(String preset, long seed) {
+  static TrialSimulation.Summary runTrial(String preset, long seed, int roundCount) {
     List<String> overrides =
         List.of(
             "seed=" + seed,
@@ -55,9 +55,9 @@ class NightSimulationTest {
             "load.workers=2",
             "load.clients=2",
             "load.rate=100",
-            "load.duration=" + 5 * ROUND_COUNT + "s",
+            "load.duration=" + 5 * roundCount + "s",
             "fault.type=" + preset,
-            "fault.count=" + ROUND_COUNT);
+            "fault.count=" + roundCount);
     Scenario scenario = new Scenario(overrides, Scenario.loadSettings(overrides), List.of(), false);
     return TrialSimulation.runSeed(seed, simulator -> scenario, TrialMutation.NONE);
   }
