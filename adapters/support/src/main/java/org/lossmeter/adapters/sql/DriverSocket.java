@@ -153,6 +153,11 @@ final class DriverSocket extends SocketImpl {
   }
 
   @Override
+  protected void shutdownInput() {
+    // TLS calls this at the end of the stream. The inherited exception would become a TLS error.
+  }
+
+  @Override
   protected void create(boolean stream) {
     // The connect creates the channel.
   }
