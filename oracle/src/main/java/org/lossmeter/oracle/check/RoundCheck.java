@@ -120,10 +120,15 @@ final class RoundCheck {
    * Returns the name of the first step that ends or stops a process, if it hits the primary at
    * once.
    */
-  private static @Nullable String findFirstHaltingStep(JsonNode steps) {
+  private @Nullable String findFirstHaltingStep(JsonNode steps) {
+    // A real server is stopped during its snapshot.
+    Set<String> haltingActions =
+        settings.at("/database/type").asText("builtin").equals("builtin")
+            ? Set.of("power-cut", "signal")
+            : Set.of("power-cut", "signal", "snapshot");
     return steps
         .valueStream()
-        .filter(step -> Set.of("power-cut", "signal").contains(step.path("action").asText()))
+        .filter(step -> haltingActions.contains(step.path("action").asText()))
         .filter(
             step ->
                 !step.path("targets")

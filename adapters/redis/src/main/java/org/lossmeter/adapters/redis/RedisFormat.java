@@ -94,17 +94,17 @@ final class RedisFormat extends ConfigurationFormat {
         .forEach(
             (name, value) -> {
               try {
-                // The server reports the first invalid line and exits, so it never starts.
+                // Without a port, the server exits after it has checked its configuration.
                 ServerPrograms.runProgram(
                     List.of(
                         "sh",
                         "-c",
-                        "printf '%s\\nend-of-check\\n' \"$1\" | \"$0\" -",
+                        "printf '%s\\nport 0\\nloglevel warning\\n' \"$1\" | \"$0\" -",
                         server.toString(),
                         formatLine(name, value)));
               } catch (IOException e) {
                 String output = String.valueOf(e.getMessage());
-                if (!output.contains(">>> 'end-of-check'")) {
+                if (!output.contains("Configured to not listen anywhere")) {
                   errors.add(
                       "database.settings."
                           + name

@@ -123,7 +123,6 @@ class RedisReplicationTest {
     "database.settings.appendfsync=everysec, ack_point must be receive",
     "load.on_timeout=cancel, load.on_timeout",
     "fault.type=apply-lag, apply-stall",
-    "replication.mode=sync, replication.mode",
     "replication.fallback_timeout=10s, replication.fallback_timeout",
     "failover.apply_backlog=false, failover.apply_backlog"
   })

@@ -10,6 +10,7 @@ import org.lossmeter.adapter.DatabaseAdapter;
 import org.lossmeter.adapter.NodeOperator;
 import org.lossmeter.adapter.NodeProcess;
 import org.lossmeter.adapter.NodeStatus;
+import org.lossmeter.agent.process.Incarnation;
 import org.lossmeter.agent.process.ManagedProcess;
 import org.lossmeter.agent.process.RestoredProcess;
 import org.lossmeter.common.EventKinds;
@@ -108,9 +109,10 @@ public record ServerCommands(DatabaseAdapter adapter, AdapterContext context) {
       throw new IOException(name + " " + problem.get());
     }
     String node = target.getName();
+    Optional<Incarnation> changedIncarnation = target.findRunning();
     String original = operator.querySetting(node, name);
     operator.storeSetting(node, name, value);
-    boolean changed = !operator.querySetting(node, name).equals(original);
+    boolean changed = hasChanged(operator, node, name, original);
     return new Effect() {
       private volatile boolean revertFailed;
 
@@ -121,6 +123,9 @@ public record ServerCommands(DatabaseAdapter adapter, AdapterContext context) {
 
       @Override
       public void revertEffect() throws IOException {
+        if (!target.findRunning().equals(changedIncarnation)) {
+          return;
+        }
         NodeProcess process = new RestoredProcess(target);
         try (NodeOperator reverter = adapter.createNodeOperator(context)) {
           if (process.isRunning()) {
@@ -136,6 +141,16 @@ public record ServerCommands(DatabaseAdapter adapter, AdapterContext context) {
         }
       }
     };
+  }
+
+  /** A failed query is no evidence, and must not prevent the revert. */
+  private static boolean hasChanged(
+      NodeOperator operator, String node, String name, String original) {
+    try {
+      return !operator.querySetting(node, name).equals(original);
+    } catch (IOException unreachable) {
+      return false;
+    }
   }
 
   private List<String> listOtherNodes(String node) {

@@ -39,7 +39,9 @@ class AttachedClusterTest {
           staging:
             nodes: ["127.0.0.1:%d", "127.0.0.1:%d", "127.0.0.1:%d"]
             password_file: password
+            cleanup_hook: restore
         hooks:
+          restore: [sh, -c, 'sleep 1; echo "$LOSSMETER_CLUSTER" >>restored']
           kill: [sh, -c, kill -9 %d]
           promote:
             - sh
@@ -99,6 +101,17 @@ class AttachedClusterTest {
       JsonNode failover = trial.readJson("recording/trial.json").get("failover");
       assertThat(failover.get("old_primary").asText()).isEqualTo("database-3");
       assertThat(failover.get("new_primary").asText()).isIn("database-1", "database-2");
+    }
+  }
+
+  @Test
+  void runsTheCleanupHookAfterAnInterruption() throws Exception {
+    try (RunningTrial trial = startTrial("fault.type=none", "load.duration=5m")) {
+      trial.process.awaitStderr("writing to");
+      trial.process.interruptGroup();
+      trial.process.waitUntil(() -> !trial.process.getHandle().isAlive());
+
+      assertThat(directory.resolve("restored")).hasContent("staging");
     }
   }
 

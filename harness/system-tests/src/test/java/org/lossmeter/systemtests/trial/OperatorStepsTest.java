@@ -1,9 +1,15 @@
 package org.lossmeter.systemtests.trial;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -41,5 +47,30 @@ class OperatorStepsTest {
 
     assertThatThrownBy(() -> Adapters.validateSettings(settings))
         .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void primaryThatRestartsEmptyWithTheTeamsFileLosesWritesAndRecordsNoSecret(
+      @TempDir Path directory) throws IOException {
+    AdapterContractTest.assumeInstalled("redis");
+    try (RunningTrial trial =
+        new RunningTrial(
+            directory,
+            "--local-config=" + Path.of("../../examples/configurations/local.yaml").toRealPath(),
+            "database.type=redis",
+            "database.configuration=redis",
+            "replication.mode=async",
+            "failover.manager=sentinel",
+            "failover.detection_timeout=10s",
+            "failover.deadline=11s",
+            "failover.settle_time=2s",
+            "fault.type=empty-disk-restart")) {
+      assertThat(trial.awaitResult(3).at("/counts/lost").asLong()).isPositive();
+      JsonNode settings =
+          trial.readJson("recording/trial.json").at("/observations/servers/0/settings");
+      assertThat(settings.path("save").asText()).isEqualTo("900 1 300 10");
+      assertThat(settings.path("configuration.overridden").asText()).contains("dir", "requirepass");
+      trial.assertSecretAbsent("example-secret");
+    }
   }
 }
