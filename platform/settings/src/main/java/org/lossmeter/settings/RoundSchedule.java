@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** When the rounds of a trial are due, as offsets from the start of its load. */
 public record RoundSchedule(TrialSettings settings) {
@@ -17,6 +18,14 @@ public record RoundSchedule(TrialSettings settings) {
 
   private static final Duration READ_AND_RESTORE_ESTIMATE = Duration.ofSeconds(2);
   private static final int ESTIMATE_DRAW_COUNT = 16;
+
+  /** The controller ends the rounds when its ledger decisions reach this size. */
+  private static final long MAX_DECISION_BYTES = 7L << 20;
+
+  /** A round's decisions hold each node's roles and each step's effects; see journal/rounds.md. */
+  private static final int DECISION_BYTES_PER_NODE = 1_500;
+
+  private static final int DECISION_BYTES_PER_STEP = 1_200;
 
   /**
    * Spreads the rounds evenly from {@code fault.at} to the end of the load. {@code round} counts
@@ -52,12 +61,23 @@ public record RoundSchedule(TrialSettings settings) {
         : Collections.max(List.of(configured, estimateRoundDuration().multipliedBy(count)));
   }
 
+  /** Returns how many rounds probably fit into the ledger. It does not depend on the seed. */
+  public long estimateMaxCount() {
+    long stepBytes = DECISION_BYTES_PER_STEP * streamSampleSteps().count() / ESTIMATE_DRAW_COUNT;
+    return MAX_DECISION_BYTES
+        / (stepBytes + (long) DECISION_BYTES_PER_NODE * settings.database().nodes());
+  }
+
+  private Stream<FaultStep> streamSampleSteps() {
+    return IntStream.rangeClosed(1, ESTIMATE_DRAW_COUNT)
+        .boxed()
+        .flatMap(round -> RoundDraw.drawRound(settings.withSeed(0), round).steps().stream());
+  }
+
   private Duration estimateRoundDuration() {
     FailoverSettings failover = settings.failover();
     Duration waits =
-        IntStream.rangeClosed(1, ESTIMATE_DRAW_COUNT)
-            .boxed()
-            .flatMap(round -> RoundDraw.drawRound(settings.withSeed(0), round).steps().stream())
+        streamSampleSteps()
             .filter(step -> step.action() == Action.WAIT && step.until() == null)
             .map(step -> Objects.requireNonNullElse(step.duration(), Duration.ZERO))
             .reduce(Duration.ZERO, Duration::plus);

@@ -71,7 +71,7 @@ class RoundDrawTest {
   void oneRoundInSixHasThePlainSteps() {
     List<FaultStep> plainSteps = RoundDraw.drawRound(loadOverrides("fault.type=pause"), 1).steps();
 
-    assertThat(drawRounds(loadOverrides("fault.type=pause", "fault.count=600", "seed=1")))
+    assertThat(drawRounds(loadOverrides("fault.type=pause", "fault.count=2", "seed=1"), 600))
         .filteredOn(draw -> draw.variants().contains("plain"))
         .hasSizeBetween(70, 130)
         .allMatch(draw -> draw.steps().equals(plainSteps));
@@ -189,8 +189,20 @@ class RoundDrawTest {
         "needs a hook");
   }
 
+  @Test
+  void refusesMoreRoundsThanTheLedgerHolds() {
+    assertThat(loadOverrides("fault={count: 1287, varied: false}").fault().count()).isEqualTo(1287);
+    assertRefused(
+        () -> loadOverrides("fault={count: 1288, varied: false}"), "fault.count", "at most 1287");
+    assertRefused(() -> loadOverrides("fault.count=1000"), "several trials");
+  }
+
   private static List<RoundDraw> drawRounds(TrialSettings settings) {
-    return IntStream.rangeClosed(1, settings.fault().count())
+    return drawRounds(settings, settings.fault().count());
+  }
+
+  private static List<RoundDraw> drawRounds(TrialSettings settings, int roundCount) {
+    return IntStream.rangeClosed(1, roundCount)
         .mapToObj(round -> RoundDraw.drawRound(settings, round))
         .toList();
   }

@@ -23,6 +23,7 @@ import org.lossmeter.settings.FaultSettings;
 import org.lossmeter.settings.HarnessFault;
 import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.ReplicationSettings;
+import org.lossmeter.settings.RoundSchedule;
 import org.lossmeter.settings.TrialSettings;
 import org.lossmeter.settings.yaml.Section;
 import org.lossmeter.settings.yaml.Value;
@@ -198,6 +199,17 @@ public final class FaultReader {
       concurrentHarnessFaults.add(value);
     }
     return fault;
+  }
+
+  /** Refuses more rounds than the ledger can hold. */
+  static void checkCount(TrialSettings settings, Value count) {
+    long maxCount = new RoundSchedule(settings).estimateMaxCount();
+    if (settings.fault().count() > maxCount) {
+      throw count.createMismatch(
+          "at most "
+              + maxCount
+              + ", because the ledger holds no more rounds of this fault; split them over several trials");
+    }
   }
 
   /** Refuses faults that would start after the load or never. */

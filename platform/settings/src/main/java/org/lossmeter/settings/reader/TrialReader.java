@@ -71,6 +71,7 @@ public final class TrialReader {
     checkNamespaces(section, settings);
     checkAttachment(section, settings);
     faultReader.checkOffsets(settings);
+    section.findValue("fault.count").ifPresent(count -> FaultReader.checkCount(settings, count));
     new StepValidator(settings, faultReader.getSourcedSteps()).checkSteps();
     return settings;
   }
