@@ -17,13 +17,16 @@ import picocli.CommandLine.Parameters;
         "Measures lossmeter beside its references. redis-server, redis-benchmark, redis-cli and etcd must be on PATH.")
 public final class BenchmarkMain implements Callable<Integer> {
   enum Suite {
+    TRIAL,
     CPU,
     LEDGER,
     VERDICT
   }
 
-  @Parameters(paramLabel = "SUITE", description = "cpu, ledger or verdict.")
-  private List<Suite> suites = List.of(Suite.values());
+  @Parameters(
+      paramLabel = "SUITE",
+      description = "trial (lossmeter alone), cpu, ledger or verdict.")
+  private List<Suite> suites = List.of(Suite.CPU, Suite.LEDGER, Suite.VERDICT);
 
   @Option(names = "--rounds", description = "Runs of each measurement.")
   private int roundCount = 3;
@@ -43,6 +46,7 @@ public final class BenchmarkMain implements Callable<Integer> {
     for (int round = 0; round < roundCount; round++) {
       for (Suite suite : suites) {
         switch (suite) {
+          case TRIAL -> CpuSuite.measureDefaultTrial(options, figures);
           case CPU -> CpuSuite.runRound(options, figures);
           case LEDGER -> LedgerSuite.runRound(options, figures);
           case VERDICT -> VerdictSuite.runRound(options, figures);

@@ -22,12 +22,12 @@ final class BenchmarkOptions {
   @Option(names = "--clients", description = "Clients, and connections of the references.")
   int clients = 400;
 
-  @Option(names = "--rate", description = "Writes per second in the cpu suite.")
+  @Option(names = "--rate", description = "Writes per second in the trial and cpu suites.")
   long rate = 60_000;
 
   @Option(
       names = "--trial-seconds",
-      description = "Length of a trial in the cpu suite, JIT warm-up included.")
+      description = "Length of a trial in the trial and cpu suites, JIT warm-up included.")
   int trialSeconds = 180;
 
   @Option(names = "--rows", description = "Rows in the verdict suite.")

@@ -35,7 +35,7 @@ final class CpuSuite {
         figures.addValue(
             "echo pair, lossmeter's client skew (µs/request)",
             measureEcho(options, options.clients, clientSkew, ECHO_TICK));
-    double own = measureTrial(options, figures, "lossmeter", listOverrides(options, 1));
+    double own = measureDefaultTrial(options, figures);
     double redis =
         figures.addValue(
             "Redis, 2 replicas and its benchmark (µs/write)",
@@ -63,6 +63,12 @@ final class CpuSuite {
     figures.addValue("lossmeter / echo pair, 8 connections, same tick", shared / pipelinedEcho);
   }
 
+  /** Returns the CPU microseconds per write with a connection per client. */
+  static double measureDefaultTrial(BenchmarkOptions options, Figures figures)
+      throws IOException, InterruptedException {
+    return measureTrial(options, figures, "lossmeter", listOverrides(options, 1));
+  }
+
   private static List<String> listOverrides(BenchmarkOptions options, int clientsPerConnection) {
     return List.of(
         "load.clients=" + options.clients,
@@ -79,14 +85,23 @@ final class CpuSuite {
     TrialRun trial = TrialRun.runTrial(options, overrides.toArray(String[]::new));
     double total =
         figures.addValue(name + " (µs/write)", trial.getFigure("/total/load_cpu_micros_per_write"));
-    for (String role : List.of("database", "worker", "ledger", "agent")) {
+    for (String role : List.of("database", "worker", "ledger", "agent", "controller")) {
       figures.addValue(
           name + ": " + role + " share (µs/write)",
           trial.getFigure("/roles/" + role + "/load_cpu_micros_per_write"));
     }
     figures.addValue(
-        "set-up plus teardown (s)",
-        (trial.getFigure("/setup_millis") + trial.getFigure("/teardown_millis")) / 1e3);
+        name + ": outside workers and primary (µs/write)",
+        total
+            - trial.getFigure("/roles/worker/load_cpu_micros_per_write")
+            - trial.getFigure("/processes/database-1/load_cpu_micros_per_write"));
+    figures.addValue(
+        name + ": write latency, p50 (ms)",
+        trial.getWorkerMaximum("/write_latency/p50_micros") / 1e3);
+    figures.addValue(
+        name + ": ack to commit, p99 (ms)",
+        trial.getWorkerMaximum("/ack_to_commit/p99_micros") / 1e3);
+    trial.addOverheadFigures(name, figures);
     return total;
   }
 

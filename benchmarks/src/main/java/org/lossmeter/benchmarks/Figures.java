@@ -18,7 +18,7 @@ final class Figures {
   }
 
   String formatTable() {
-    StringBuilder table = new StringBuilder("| Figure | Min | Median | Max |\n|---|--:|--:|--:|\n");
+    StringBuilder table = new StringBuilder("| Figure | Median (range) |\n|---|---|\n");
     valuesByName.forEach(
         (name, values) -> {
           double[] sorted = values.stream().mapToDouble(Double::doubleValue).sorted().toArray();
@@ -26,10 +26,10 @@ final class Figures {
           table.append(
               String.format(
                   Locale.ROOT,
-                  "| %s | %.2f | %.2f | %.2f |%n",
+                  "| %s | %.2f (%.2f to %.2f) |%n",
                   name,
-                  sorted[0],
                   median,
+                  sorted[0],
                   sorted[sorted.length - 1]));
         });
     return table.toString();

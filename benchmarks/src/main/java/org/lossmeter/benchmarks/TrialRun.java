@@ -40,6 +40,23 @@ record TrialRun(JsonNode metrics) {
     }
   }
 
+  void addOverheadFigures(String name, Figures figures) {
+    figures.addValue(
+        name + ": set-up plus teardown (s)",
+        (getFigure("/setup_millis") + getFigure("/teardown_millis")) / 1e3);
+    figures.addValue(
+        name + ": sum of peak memory (GB)", getFigure("/total/peak_resident_bytes") / 1e9);
+  }
+
+  double getWorkerMaximum(String jsonPointer) {
+    return metrics
+        .required("workers")
+        .valueStream()
+        .mapToDouble(worker -> worker.requiredAt(jsonPointer).asDouble())
+        .max()
+        .orElseThrow();
+  }
+
   double getFigure(String jsonPointer) {
     return metrics.requiredAt(jsonPointer).asDouble();
   }

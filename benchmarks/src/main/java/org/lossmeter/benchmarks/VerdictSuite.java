@@ -32,6 +32,7 @@ final class VerdictSuite {
             "load.clients_per_connection=" + options.clients / 8,
             "load.rate=" + FILL_RATE,
             "load.writes=" + options.rows);
+    trial.addOverheadFigures("verdict trial", figures);
     addResourceFigures(trial, figures);
     double own =
         figures.addValue(
