@@ -5,6 +5,6 @@
   <dt>${paragraph.getKey()}</dt><dd>${paragraph.getValue()}</dd>
 @endfor
 @if(cause.command() != null)
-  <dt>${cause.getCommandLabel()}</dt><dd><pre>${cause.command()}</pre></dd>
+  <dt>${cause.getCommandLabel()}</dt><dd>@template.command(cause.command())</dd>
 @endif
 </dl>

@@ -7,7 +7,11 @@
 !{String worstUrl = page.findWorstUrl(profile);}
 <div class="card ${CampaignPage.getStyle(profile)}">
   <h3>${profile.getName()}: <span class="answer">${profile.formatAnswer()}</span></h3>
-  <p>${profile.explainAnswer()}</p>
+  <p>${profile.explainAnswer()}
+    @if(profile.getProfile().totals().unresolvedAttempts() > 0)
+      <a href="#findings">Findings</a>
+    @endif
+  </p>
   <p><span class="result">${Phrases.describeLoss(profile.getProfile().totals())}</span>
     @if(worstUrl != null)
       <a href="${worstUrl}">Worst trial</a>

@@ -21,11 +21,13 @@ a { color: #1f5799; }
 small, .note, footer, figcaption { color: var(--muted); font-size: 13px; font-weight: 400; }
 pre { margin: 0; padding: 8px 10px; background: var(--surface); border-radius: 4px; font-size: 12px;
   white-space: pre-wrap; overflow-wrap: anywhere; }
+pre span { display: inline-block; }
 .banner { margin: 14px 0; padding: 18px 22px; background: var(--tint); border: 1px solid var(--accent); border-radius: 8px; }
 .badge { padding: 2px 8px; border-radius: 4px; background: var(--accent); color: #fff; font-size: 12px;
   font-weight: 700; white-space: nowrap; }
 .banner .badge { float: right; }
 .cards { display: grid; grid-template-columns: repeat(auto-fit, minmax(250px, 1fr)); gap: 14px; }
+#findings .cards { margin-top: 14px; }
 .card, .attempt { padding: 14px 16px; border: 1px solid var(--border); border-radius: 8px; break-inside: avoid; }
 .card h3, .attempt h3 { margin: 0; }
 .card .result { font-size: 17px; font-weight: 700; color: var(--accent); }

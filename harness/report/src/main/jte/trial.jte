@@ -48,7 +48,7 @@
             @template.timeline(timeline)
           @endif
           @if(!commands.isEmpty())
-            <pre>${commands.get(round.round().number() - 1)}</pre>
+            @template.command(commands.get(round.round().number() - 1))
           @endif
         </div>
       </details>

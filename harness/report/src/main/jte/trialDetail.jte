@@ -52,5 +52,5 @@
 !{String command = view.formatRerunCommand().orElse(null);}
 @if(command != null)
   <h4>Rerun</h4>
-  <pre>${command}</pre>
+  @template.command(command)
 @endif

@@ -64,7 +64,7 @@ record FixCost(ProfileView losing, List<String> overrides, List<String> faults) 
     List<String> shared = listSharedFaults(fixed);
     List<AttemptSummary> attempts = listAttempts(fixed, shared);
     List<String> others = listOtherDifferences(fixed);
-    return "Profile %s has %s, and lost %s in %s of %s. Their median downtime goes from %s to %s, which includes any time that the fault itself blocks writes. %s%s"
+    return "Profile %s has %s, and lost %s in %s of %s. Median downtime goes from %s to %s, which includes any time that the fault itself blocks writes. %s%s"
         .formatted(
             fixed.getName(),
             overrides.size() == 1 ? "that setting" : "those settings",

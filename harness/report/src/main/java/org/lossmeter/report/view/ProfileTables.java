@@ -26,7 +26,7 @@ public final class ProfileTables {
           "Recoveries: conclusive rounds in which the same node resumed as primary. The others are failovers.",
           "Upper bound: lost writes, plus acknowledged or uncovered writes that no query returns.",
           "Indeterminate: absent writes that are not lost. Except for those in the upper bound, no client got an ack for them: they timed out or were rejected.",
-          "Uncovered: writes whose outcome was not recorded, because their client died.",
+          "Uncovered: writes with no certain outcome, because their client died, was cut off or may have discarded the reply.",
           "Worst window: where the client that lost the most lost its writes. -760..+3 runs from 760 writes before its last one before the fault to 3 writes after it.",
           "Unresolved: invalid or inconclusive attempts that may hide a loss, so that no rerun replaces them.",
           "Risk: the 95% upper bound on the probability of any loss; what is unresolved counts as a loss. The risk per failover leaves out recoveries. The rounds of a trial share its processes, so the risk per trial is given too.",
