@@ -19,6 +19,7 @@ import org.lossmeter.recording.cause.LossCause;
  *     likewise {@code steadyLatencyP99Micros}
  * @param commitsPerSecond of all workers in that window; empty without transactions
  * @param explanations the largest loss first
+ * @param localPrograms whether a rerun needs the programs or adapter jars of a local configuration
  */
 public record Diagnosis(
     List<@Nullable Long> writeDowntimeMillis,
@@ -27,9 +28,10 @@ public record Diagnosis(
     List<@Nullable Long> steadyLatencyP99Micros,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<@Nullable Long> commitsPerSecond,
-    List<Explanation> explanations) {
+    List<Explanation> explanations,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean localPrograms) {
   public static final Diagnosis NONE =
-      new Diagnosis(List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
+      new Diagnosis(List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), false);
 
   /**
    * The rounds that lost writes by the same mechanisms.

@@ -30,7 +30,9 @@ import org.lossmeter.recording.observation.ReadObservation;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.recording.observation.StepObservation;
+import org.lossmeter.report.view.TrialView;
 import org.lossmeter.result.Diagnosis;
+import org.lossmeter.result.TrialResult;
 import org.lossmeter.settings.SettingsLoader;
 
 /** One round, in which a fault at 10 s is followed by a promotion at 15 s and a read at 30 s. */
@@ -104,6 +106,7 @@ class DiagnosisTest {
       String node, long lastAckMillis, String timeout, String expected) {
     failOver(lastAckMillis, "first");
     events.add(createEvent(EventKinds.FALLBACK_TO_ASYNC, node, 11_000));
+    events.add(createEvent(EventKinds.FALLBACK_TO_ASYNC, node, 11_100));
 
     assertThat(findMechanisms("replication.fallback_timeout=" + timeout)).isEqualTo(expected);
   }
@@ -134,6 +137,44 @@ class DiagnosisTest {
     addPossibleCause(LossMechanism.BACKLOG_LOST_AT_RESTART);
 
     assertThat(findMechanisms("replication.mode=" + mode)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "receive,database-2,second,unsynced_replica",
+    "fsync,database-2,second,''",
+    "receive,database-2,first,''",
+    "receive,ledger-1,second,''"
+  })
+  void requiresPowerCutOfReplicaThatConfirmsBeforeFsync(
+      String ackPoint, String node, String newProcess, String expected) {
+    failOver(10_000, newProcess);
+    events.add(createEvent(EventKinds.POWER_CUT, node, 10_000, "discarded_bytes", "10"));
+
+    assertThat(findMechanisms("replication.ack_point=" + ackPoint)).isEqualTo(expected);
+  }
+
+  @Test
+  void reportsLocalProgramsOnlyIfAnAgentRecordedThem() {
+    assertThat(diagnoseTrial().localPrograms()).isFalse();
+    events.add(createEvent(EventKinds.LOCAL_PROGRAMS, OLD, -1_000));
+
+    TrialView view = new TrialView(analyzeTrial());
+
+    assertThat(view.formatRerunCommand().orElseThrow()).contains("--local-config FILE");
+    assertThat(view.listCauses().get(0).command()).contains("--local-config FILE");
+  }
+
+  @Test
+  void namesCandidateThatOnlyTheElectionFoundUnreachable() {
+    failOver(13_000, "second");
+    roles.add(RoleObservation.ofRole(10_100, NEW, NodeRole.UNREACHABLE));
+    events.add(createEvent(EventKinds.CANDIDATE_UNREACHABLE, OTHER, 14_900, "term", "2"));
+
+    assertThat(diagnoseTrial("failover.require_quorum=false").explanations().get(0).causes())
+        .extracting(LossCause::observed)
+        .containsExactly(
+            "database-2 had been down or cut off from database-1, and was promoted while database-3 was unreachable.");
   }
 
   @Test
@@ -241,8 +282,12 @@ class DiagnosisTest {
         .collect(Collectors.joining(" "));
   }
 
-  /** {@link #OLD} acknowledged five writes that are lost. */
   private Diagnosis diagnoseTrial(String... overrides) {
+    return analyzeTrial(overrides).diagnosis();
+  }
+
+  /** {@link #OLD} acknowledged five writes that are lost. */
+  private TrialResult analyzeTrial(String... overrides) {
     roles.sort(Comparator.comparingLong(RoleObservation::millis));
     RoundObservation round =
         new RoundObservation(
@@ -264,13 +309,12 @@ class DiagnosisTest {
     Outcomes outcomes = new Outcomes();
     outcomes.add(1, 1, 5, Outcome.ACKNOWLEDGED, OLD);
     return TrialAnalyzer.analyze(
-            new Recording(
-                EvidenceSummaries.addObservations(trial, observations),
-                events,
-                outcomes,
-                List.of(),
-                RowScan.empty(),
-                RowScan.empty()))
-        .diagnosis();
+        new Recording(
+            EvidenceSummaries.addObservations(trial, observations),
+            events,
+            outcomes,
+            List.of(),
+            RowScan.empty(),
+            RowScan.empty()));
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -71,11 +72,10 @@ class RecordedTrialTest {
 
   @Test
   void analyzeReproducesArchivedResultAndOnlyAddsToIt() throws IOException {
-    ObjectNode result =
-        (ObjectNode)
-            Json.getMapper()
-                .readTree(runCommand(3, "analyze", TRIAL, "--format", "json").readStdout());
+    String stdout = runCommand(3, "analyze", TRIAL, "--format", "json").readStdout();
+    ObjectNode result = (ObjectNode) Json.getMapper().readTree(stdout);
 
+    assertThat(Json.toIndentedBytes(result)).asString(StandardCharsets.UTF_8).isEqualTo(stdout);
     assertThat(result.remove("rounds"))
         .map(round -> ((ObjectNode) round).retain("verdict", "reasons", "counts", "loss_bounds"))
         .containsExactly(result.deepCopy().retain("verdict", "reasons", "counts", "loss_bounds"));

@@ -53,5 +53,8 @@ public final class EventKinds {
    */
   public static final String POSSIBLE_CAUSE = "possible_cause";
 
+  /** The node's machine takes programs or adapter jars from its local configuration. */
+  public static final String LOCAL_PROGRAMS = "local_programs";
+
   private EventKinds() {}
 }

@@ -69,6 +69,9 @@ public final class ManagedProcess {
     this.changeListener = changeListener;
     this.eventLog =
         new EventLog("agent", Files.createDirectories(launcher.files().runtimeDirectory()));
+    if (launcher.usesLocalPrograms()) {
+      eventLog.record(EventKinds.LOCAL_PROGRAMS, launcher.process().name(), Map.of());
+    }
     this.failures = new FailureTracker(launcher.process(), launcher.files().getLogFile());
     this.inheritedCount = launcher.readLastIncarnation();
     if (inheritedCount > 0) {

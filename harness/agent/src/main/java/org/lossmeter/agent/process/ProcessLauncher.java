@@ -13,6 +13,8 @@ import org.lossmeter.agent.network.NetworkBackend;
 import org.lossmeter.common.Json;
 import org.lossmeter.process.RoleProcessHandle;
 import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.DatabaseSettings;
+import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.ProcessConfiguration;
 import org.lossmeter.settings.ProcessPlan;
 
@@ -72,6 +74,16 @@ public record ProcessLauncher(
         tree,
         isNative ? null : new RoleProcessHandle(tree.getRoot()),
         () -> network.acceptsConnections(process.address()));
+  }
+
+  /** Returns whether the local configuration may supply the process's program or adapter. */
+  boolean usesLocalPrograms() {
+    if (!process.role().isUnderTest()
+        || plan.settings().database().type().equals(DatabaseSettings.DEFAULT_TYPE)) {
+      return false;
+    }
+    LocalConfiguration local = LocalConfiguration.load(options.localConfigurationFile());
+    return !local.binaryDirectories().isEmpty() || !local.adapterJars().isEmpty();
   }
 
   /** Returns whether every process that must start before this one accepts connections. */

@@ -69,7 +69,9 @@ public final class TrialDiagnosis {
         medians,
         tails,
         commitRates,
-        explainLosses(recording, result, rounds));
+        explainLosses(recording, result, rounds),
+        recording.events().stream()
+            .anyMatch(event -> event.kind().equals(EventKinds.LOCAL_PROGRAMS)));
   }
 
   /** A percentile of all clients lies between the lowest and the highest of the workers' values. */

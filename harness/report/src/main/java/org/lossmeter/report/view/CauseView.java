@@ -28,6 +28,7 @@ public record CauseView(
 
   /** {@code extent} says how much was lost, and where. */
   static CauseView of(
+      Diagnosis diagnosis,
       Diagnosis.Explanation explanation,
       String extent,
       JsonNode settings,
@@ -51,7 +52,7 @@ public record CauseView(
         explanation.formatTitle(),
         paragraphs,
         overrides,
-        RerunCommand.of(settings, seed)
+        RerunCommand.of(settings, seed, diagnosis)
             .map(
                 command ->
                     command

@@ -78,6 +78,7 @@ public record ProfileCause(ProfileView profile, AttemptSummary worst, CauseView 
                         .formatted(worst.explanation().rounds().get(0), worst.trial().fault()));
     CauseView cause =
         CauseView.of(
+            worst.attempt().diagnosis(),
             worst.explanation(),
             extent,
             Objects.requireNonNull(settingsByDigest.get(worst.trial().settingsDigest())),

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.StringJoiner;
 import java.util.regex.Pattern;
 import org.lossmeter.common.Json;
+import org.lossmeter.result.Diagnosis;
 import org.lossmeter.settings.SettingsLoader;
 import org.lossmeter.settings.TrialSettings;
 
@@ -18,20 +19,22 @@ final class RerunCommand {
   private static final Pattern SHELL_SAFE = Pattern.compile("[A-Za-z0-9_.,:=/@%+-]+");
 
   private final TrialSettings settings;
+  private final boolean localPrograms;
   private final Map<String, String> valuesByKey = new LinkedHashMap<>();
 
-  private RerunCommand(TrialSettings settings, Map<String, String> values) {
+  private RerunCommand(TrialSettings settings, boolean localPrograms, Map<String, String> values) {
     this.settings = settings;
+    this.localPrograms = localPrograms;
     valuesByKey.putAll(values);
   }
 
   /** Returns empty if this build cannot decode {@code recordedSettings}. */
-  static Optional<RerunCommand> of(JsonNode recordedSettings, long seed) {
+  static Optional<RerunCommand> of(JsonNode recordedSettings, long seed, Diagnosis diagnosis) {
     try {
       TrialSettings settings =
           Json.fromBytes(Json.toBytes(recordedSettings), TrialSettings.class).withSeed(seed);
       return Optional.of(
-          new RerunCommand(settings, Map.of())
+          new RerunCommand(settings, diagnosis.localPrograms(), Map.of())
               .addOverrides(SettingsLoader.formatOverrides(settings)));
     } catch (UncheckedIOException e) {
       return Optional.empty();
@@ -39,7 +42,7 @@ final class RerunCommand {
   }
 
   RerunCommand addOverrides(List<String> overrides) {
-    RerunCommand copy = new RerunCommand(settings, valuesByKey);
+    RerunCommand copy = new RerunCommand(settings, localPrograms, valuesByKey);
     for (String override : overrides) {
       // The user changes an attached cluster's settings on its servers.
       if (settings.database().cluster() == null || !override.startsWith("database.settings.")) {
@@ -52,7 +55,7 @@ final class RerunCommand {
 
   /** Limits a trial of several rounds to one, under the default length of the load. */
   RerunCommand selectRound(int number) {
-    RerunCommand copy = new RerunCommand(settings, valuesByKey);
+    RerunCommand copy = new RerunCommand(settings, localPrograms, valuesByKey);
     if (settings.fault().count() > 1) {
       copy.valuesByKey.put("fault.replay_round", Integer.toString(number));
       if (settings.harnessFaults().isEmpty()) {
@@ -65,7 +68,8 @@ final class RerunCommand {
   String formatCommand(String outputName) {
     StringJoiner command = new StringJoiner(" ").add("./lossmeter trial");
     valuesByKey.forEach((key, value) -> command.add("--set").add(quoteArgument(key + "=" + value)));
-    if (settings.database().cluster() != null
+    if (localPrograms
+        || settings.database().cluster() != null
         || settings.load().sql() != null
         || settings.fault().steps().stream().anyMatch(step -> step.hook() != null)) {
       // A recording holds no local path, so the user substitutes the file's name.

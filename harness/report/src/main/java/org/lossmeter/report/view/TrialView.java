@@ -86,6 +86,7 @@ public record TrialView(TrialResult result) {
             .map(
                 explanation ->
                     CauseView.of(
+                        result.diagnosis(),
                         explanation,
                         describeExtent(explanation),
                         trial.settings(),
@@ -191,7 +192,7 @@ public record TrialView(TrialResult result) {
 
   private Optional<RerunCommand> createRerunCommand() {
     return Optional.ofNullable(result.trial())
-        .flatMap(trial -> RerunCommand.of(trial.settings(), trial.seed()));
+        .flatMap(trial -> RerunCommand.of(trial.settings(), trial.seed(), result.diagnosis()));
   }
 
   private String formatOutputName() {
