@@ -10,10 +10,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.lossmeter.common.Event;
 import org.lossmeter.common.EventKinds;
 import org.lossmeter.control.BoundStep;
+import org.lossmeter.control.EventTransfer;
+import org.lossmeter.process.EventLog;
 import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.settings.Action;
 import org.lossmeter.settings.FaultStep;
@@ -39,10 +43,24 @@ class SupervisionTest extends AgentFixture {
     assertThat(awaitIncarnation(3).unplannedExits()).isEqualTo(1);
     assertThat(getProcess().cpuNanos()).isPositive();
     assertThat(getProcess().peakResidentBytes()).isPositive();
-    assertThat(api.readEvents(ATTEMPT_ID).join())
+    assertThat(new EventTransfer(api, ATTEMPT_ID).readEvents().join())
         .filteredOn(event -> event.kind().equals(EventKinds.PROCESS_EXIT))
         .extracting(event -> event.details().get("planned"))
         .containsExactly("false", "true");
+  }
+
+  @Test
+  void transfersMoreEventsThanFitInOneReply() throws IOException {
+    startAttempt(LEDGER);
+    EventLog log =
+        new EventLog("worker-1", Files.createDirectories(getRuntimeDirectory("worker-1")));
+    List<String> kinds = IntStream.range(0, 20).mapToObj(index -> "kind-" + index).toList();
+    kinds.forEach(kind -> log.record(kind, "", Map.of("text", "x".repeat(1_000_000))));
+
+    assertThat(new EventTransfer(api, ATTEMPT_ID).readEvents().join())
+        .filteredOn(event -> event.source().equals("worker-1"))
+        .extracting(Event::kind)
+        .isEqualTo(kinds);
   }
 
   @Test

@@ -5,7 +5,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.lossmeter.common.Endpoint;
-import org.lossmeter.common.Event;
+import org.lossmeter.process.Uptime;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.settings.AttemptPlan;
@@ -49,8 +49,14 @@ public interface AgentApi {
   CompletableFuture<List<String>> retainData(
       long generation, String attemptId, Set<String> processes);
 
-  /** Notes that the attempt's run has ended, and that it stays only for its kept data. */
-  CompletableFuture<Void> archiveAttempt(long generation, String attemptId);
+  /**
+   * Durably records whether a campaign's run has ended. The record outlasts the campaign's
+   * attempts, so that it covers those on an agent that missed the clean-up.
+   */
+  CompletableFuture<Void> setCampaignEnded(long generation, String campaignId, boolean ended);
+
+  /** Returns the IDs of the campaigns whose run has ended. */
+  CompletableFuture<List<String>> listEndedCampaigns();
 
   /** Returns the stopped attempts, newest first. */
   CompletableFuture<List<KeptData>> listKeptData();
@@ -112,8 +118,8 @@ public interface AgentApi {
    */
   CompletableFuture<Void> finishWorkers(String attemptId);
 
-  /** Returns the local processes' events, with times relative to the arrival of the request. */
-  CompletableFuture<List<Event>> readEvents(String attemptId);
+  /** Reads the clock with which this machine's processes stamp their events. */
+  CompletableFuture<Uptime> readUptime();
 
   /**
    * Reads a database node's state and log into a file of {@link FileArea#ROWS}, and returns its

@@ -3,14 +3,9 @@ package org.lossmeter.control;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.settings.AttemptPlan;
 
-/**
- * An attempt that an agent holds. {@code plan} is null if it was never started.
- *
- * @param archived see {@link AgentApi#archiveAttempt}
- */
+/** An attempt that an agent holds. {@code plan} is null if it was never started. */
 public record AttemptListing(
     String attemptId,
     @Nullable AttemptPlan plan,
     boolean active,
-    @Nullable String committedDigest,
-    boolean archived) {}
+    @Nullable String committedDigest) {}

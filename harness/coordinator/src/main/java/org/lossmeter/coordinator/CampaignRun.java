@@ -16,6 +16,7 @@ import org.lossmeter.coordinator.campaign.CampaignIdentity;
 import org.lossmeter.coordinator.campaign.CampaignLimits;
 import org.lossmeter.coordinator.campaign.CampaignPlan;
 import org.lossmeter.coordinator.campaign.CampaignScheduler;
+import org.lossmeter.coordinator.campaign.EndedCampaigns;
 import org.lossmeter.coordinator.campaign.OutputLock;
 import org.lossmeter.coordinator.fleet.Fleet;
 import org.lossmeter.coordinator.fleet.Preflight;
@@ -80,7 +81,12 @@ public final class CampaignRun {
         Collection<StoredAttempt> stored = StoredAttempt.listAttempts(fleet).values();
         CampaignIdentity identity =
             resume
-                ? saved.or(() -> CampaignIdentity.findLatest(stored, planDigest)).orElse(fresh)
+                ? saved
+                    .or(
+                        () ->
+                            CampaignIdentity.findLatest(
+                                stored, new EndedCampaigns(fleet).listCampaignIds(), planDigest))
+                    .orElse(fresh)
                 : fresh;
         StoredAttempt.requireInactive(
             stored.stream().filter(attempt -> !identity.ownsAttempt(attempt)));

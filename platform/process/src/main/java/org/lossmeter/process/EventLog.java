@@ -61,19 +61,12 @@ public final class EventLog {
   }
 
   /**
-   * Returns the complete events of {@code file} in order; none if it does not exist. Their times
-   * count from {@code origin}. An event from before a reboot has no time.
+   * Returns the complete events in a file's {@code content} in order. Their times count from {@code
+   * origin}. An event from before a reboot has no time.
    */
-  public static List<Event> read(Path file, Uptime origin) throws IOException {
+  public static List<Event> parseEvents(String content, Uptime origin) {
     List<Event> events = new ArrayList<>();
-    if (!Files.exists(file)) {
-      return events;
-    }
-    for (String line :
-        new String(Files.readAllBytes(file), UTF_8)
-            .lines()
-            .filter(text -> !text.isEmpty())
-            .toList()) {
+    for (String line : content.lines().filter(text -> !text.isEmpty()).toList()) {
       try {
         Entry entry = Json.getMapper().readValue(line, Entry.class);
         Uptime uptime = entry.uptime();
@@ -82,7 +75,7 @@ public final class EventLog {
                 ? entry.event().withMillis(uptime.millis() - origin.millis())
                 : entry.event());
       } catch (IOException e) {
-        LOGGER.warn("Skipping an incomplete event in {}: {}", file, line);
+        LOGGER.warn("Skipping an incomplete event: {}", line);
       }
     }
     return events;

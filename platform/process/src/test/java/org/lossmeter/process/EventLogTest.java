@@ -22,15 +22,15 @@ class EventLogTest {
     Files.writeString(file, "\n{\"source\":\"sou", StandardOpenOption.APPEND);
     new EventLog("source", directory).record("second", "", Map.of());
 
-    assertThat(EventLog.read(file, new Uptime("another boot", 0)))
+    assertThat(EventLog.parseEvents(Files.readString(file), new Uptime("another boot", 0)))
         .containsExactly(
             new Event("source", "first", "database-1", Map.of("detail", "two\nlines")),
             new Event("source", "second", "", Map.of()));
   }
 
   @Test
-  void readsNoEventsFromMissingFile() throws IOException {
-    assertThat(EventLog.read(directory.resolve(EventLog.FILE_NAME), Uptime.readClock())).isEmpty();
+  void parsesNoEventsFromEmptyContent() throws IOException {
+    assertThat(EventLog.parseEvents("", Uptime.readClock())).isEmpty();
   }
 
   @Test
@@ -40,7 +40,9 @@ class EventLogTest {
         .record("kind", "", Map.of(), System.nanoTime() - TimeUnit.MINUTES.toNanos(1));
     long elapsedMillis = Uptime.readClock().millis() - origin.millis();
 
-    Event event = EventLog.read(directory.resolve(EventLog.FILE_NAME), origin).get(0);
+    Event event =
+        EventLog.parseEvents(Files.readString(directory.resolve(EventLog.FILE_NAME)), origin)
+            .get(0);
 
     assertThat(event.readNumber(Event.MILLIS, 0) + 60_000)
         .isBetween(-elapsedMillis - 10, elapsedMillis + 10);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -37,7 +38,9 @@ class FailoverManagerTest {
       manager.requestSwitchover().get(20, TimeUnit.SECONDS);
     }
 
-    assertThat(EventLog.read(directory.resolve(EventLog.FILE_NAME), Uptime.readClock()))
+    assertThat(
+            EventLog.parseEvents(
+                Files.readString(directory.resolve(EventLog.FILE_NAME)), Uptime.readClock()))
         .filteredOn(event -> event.kind().equals(EventKinds.PROMOTION))
         .map(Event::node)
         .containsExactly("database-2", "database-3");

@@ -96,7 +96,9 @@ final class BuiltinCluster implements AutoCloseable {
   }
 
   List<String> readEventKinds(String node) throws IOException {
-    return EventLog.read(getRuntimeDirectory(node).resolve(EventLog.FILE_NAME), Uptime.readClock())
+    Path file = getRuntimeDirectory(node).resolve(EventLog.FILE_NAME);
+    return EventLog.parseEvents(
+            Files.exists(file) ? Files.readString(file) : "", Uptime.readClock())
         .stream()
         .map(Event::kind)
         .toList();

@@ -40,7 +40,6 @@ public final class Attempt {
   private static final String RUNNING_MARKER = "running";
 
   private static final String FAULT_MARKER = "fault-began";
-  private static final String ARCHIVE_MARKER = "archived";
   private static final String ROUND_LOSS_FILE = "round-loss.json";
 
   private final String attemptId;
@@ -171,10 +170,6 @@ public final class Attempt {
     return !retentionDecided && leaseEndNanos - System.nanoTime() > 0;
   }
 
-  public void markArchived() throws IOException {
-    DurableFiles.replace(resolveMarker(ARCHIVE_MARKER), new byte[0]);
-  }
-
   public KeptData measureFiles() {
     AttemptPlan plan = state.plan();
     return files.measureFiles(attemptId, plan == null ? Map.of() : plan.labels());
@@ -238,12 +233,7 @@ public final class Attempt {
   }
 
   public AttemptListing getListing() {
-    return new AttemptListing(
-        attemptId,
-        state.plan(),
-        state.active(),
-        files.getCommittedDigest(),
-        Files.exists(resolveMarker(ARCHIVE_MARKER)));
+    return new AttemptListing(attemptId, state.plan(), state.active(), files.getCommittedDigest());
   }
 
   public AttemptStatus getStatus() {

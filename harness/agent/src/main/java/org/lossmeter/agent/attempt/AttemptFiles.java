@@ -6,7 +6,6 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -14,13 +13,10 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.agent.process.ProcessFiles;
 import org.lossmeter.common.DurableFiles;
-import org.lossmeter.common.Event;
 import org.lossmeter.control.FileArea;
 import org.lossmeter.control.FileTransfer;
 import org.lossmeter.control.FinalRows;
 import org.lossmeter.control.KeptData;
-import org.lossmeter.process.EventLog;
-import org.lossmeter.process.Uptime;
 import org.lossmeter.recording.RecordingWriter;
 
 /**
@@ -97,17 +93,6 @@ public final class AttemptFiles {
       input.skipNBytes(offset);
       return input.readNBytes(FileTransfer.CHUNK_BYTES);
     }
-  }
-
-  public List<Event> readEvents() throws IOException {
-    Uptime now = Uptime.readClock();
-    List<Event> events = new ArrayList<>();
-    for (String name : listArea(FileArea.LOGS)) {
-      if (name.endsWith("/" + EventLog.FILE_NAME)) {
-        events.addAll(EventLog.read(resolveArea(FileArea.LOGS).resolve(name), now));
-      }
-    }
-    return events;
   }
 
   /** Writes {@code rows} to a new file of {@link FileArea#ROWS} and returns its name. */

@@ -21,7 +21,6 @@ import org.lossmeter.agent.attempt.Deployment;
 import org.lossmeter.agent.network.NamespaceBackend;
 import org.lossmeter.common.DurableFiles;
 import org.lossmeter.common.Endpoint;
-import org.lossmeter.common.Event;
 import org.lossmeter.common.Json;
 import org.lossmeter.control.AgentApi;
 import org.lossmeter.control.AttemptListing;
@@ -29,9 +28,11 @@ import org.lossmeter.control.AttemptProgress;
 import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.control.BoundStep;
 import org.lossmeter.control.FileArea;
+import org.lossmeter.control.FileTransfer;
 import org.lossmeter.control.KeptData;
 import org.lossmeter.control.MachineInfo;
 import org.lossmeter.process.BlockingTasks;
+import org.lossmeter.process.Uptime;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.settings.AttachedCluster;
@@ -46,11 +47,13 @@ public final class AgentService implements AgentApi {
   private final AgentOptions options;
   private final AttemptRegistry attempts;
   private final Path generationFile;
+  private final Path endedCampaignsDirectory;
   private volatile long highestGeneration;
 
   public AgentService(AgentOptions options, AttemptRegistry attempts) throws IOException {
     this.options = options;
     this.attempts = attempts;
+    endedCampaignsDirectory = options.dataDirectory().resolve("ended-campaigns");
     generationFile = options.dataDirectory().resolve("generation.json");
     highestGeneration =
         Files.exists(generationFile)
@@ -139,8 +142,25 @@ public final class AgentService implements AgentApi {
   }
 
   @Override
-  public CompletableFuture<Void> archiveAttempt(long generation, String attemptId) {
-    return runAsync(() -> checkGeneration(generation).getAttempt(attemptId).markArchived());
+  public CompletableFuture<Void> setCampaignEnded(
+      long generation, String campaignId, boolean ended) {
+    return runAsync(
+        () -> {
+          checkGeneration(generation);
+          Path marker = FileTransfer.resolveInside(endedCampaignsDirectory, campaignId);
+          DurableFiles.syncParent(Files.createDirectories(endedCampaignsDirectory));
+          if (ended) {
+            Files.write(marker, new byte[0]);
+          } else {
+            Files.deleteIfExists(marker);
+          }
+          DurableFiles.sync(endedCampaignsDirectory);
+        });
+  }
+
+  @Override
+  public CompletableFuture<List<String>> listEndedCampaigns() {
+    return callAsync(() -> FileTransfer.listNames(endedCampaignsDirectory));
   }
 
   @Override
@@ -238,8 +258,8 @@ public final class AgentService implements AgentApi {
   }
 
   @Override
-  public CompletableFuture<List<Event>> readEvents(String attemptId) {
-    return callAsync(() -> getFiles(attemptId).readEvents());
+  public CompletableFuture<Uptime> readUptime() {
+    return callAsync(Uptime::readClock);
   }
 
   @Override

@@ -7,6 +7,7 @@ import org.lossmeter.common.Event;
 import org.lossmeter.control.AgentApi;
 import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.control.BoundStep;
+import org.lossmeter.control.EventTransfer;
 import org.lossmeter.controller.port.AgentPort;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.observation.StepEffect;
@@ -78,6 +79,6 @@ final class RemoteAgent implements AgentPort {
 
   @Override
   public CompletableFuture<List<Event>> readEvents() {
-    return agent.readEvents(attemptId);
+    return new EventTransfer(agent, attemptId).readEvents();
   }
 }

@@ -16,6 +16,7 @@ import org.lossmeter.common.Event;
 import org.lossmeter.control.AgentApi;
 import org.lossmeter.control.AttemptProgress;
 import org.lossmeter.control.AttemptStatus;
+import org.lossmeter.control.EventTransfer;
 import org.lossmeter.control.Phase;
 import org.lossmeter.coordinator.fleet.Fleet;
 import org.lossmeter.coordinator.fleet.Replies;
@@ -126,7 +127,10 @@ public final class AttemptAgents {
   }
 
   List<Event> readEvents() {
-    return runOperation(agents, api -> api.readEvents(attemptId)).values().values().stream()
+    return runOperation(agents, api -> new EventTransfer(api, attemptId).readEvents())
+        .values()
+        .values()
+        .stream()
         .flatMap(List::stream)
         .toList();
   }

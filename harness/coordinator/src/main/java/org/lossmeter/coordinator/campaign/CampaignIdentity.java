@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.lossmeter.coordinator.attempt.AttemptPlans;
 import org.lossmeter.coordinator.attempt.JsonFiles;
 import org.lossmeter.coordinator.fleet.StoredAttempt;
@@ -39,14 +40,15 @@ public record CampaignIdentity(String campaignId, String startedAt, String planD
   }
 
   /**
-   * Returns the latest campaign with {@code planDigest} that has one of {@code attempts}. Data that
-   * an ended run kept does not count, or a nightly job would resume the previous night.
+   * Returns the latest campaign with {@code planDigest} that has one of {@code attempts}. What an
+   * ended run kept or could not delete does not count, or a nightly job would resume the previous
+   * night.
    */
   public static Optional<CampaignIdentity> findLatest(
-      Collection<StoredAttempt> attempts, String planDigest) {
+      Collection<StoredAttempt> attempts, Set<String> endedCampaignIds, String planDigest) {
     return attempts.stream()
-        .filter(attempt -> !attempt.archived())
         .map(attempt -> parseLabels(attempt.plan().labels()))
+        .filter(identity -> !endedCampaignIds.contains(identity.campaignId))
         .filter(identity -> identity.planDigest.equals(planDigest))
         .max(Comparator.comparing(CampaignIdentity::startedAt));
   }

@@ -73,6 +73,7 @@ final class CampaignRecovery {
         }
       }
     }
+    new EndedCampaigns(context.getFleet()).setEnded(context.identity(), false);
     adoptUncollected(stored);
   }
 
@@ -85,13 +86,17 @@ final class CampaignRecovery {
     return running.countAttempts() > 0;
   }
 
-  /** Deletes what the agents hold of collected attempts, and archives those with kept data. */
+  /** Deletes what the agents hold of collected attempts, except those with kept data. */
   void deleteAgentFiles() {
+    if (!new EndedCampaigns(context.getFleet()).setEnded(context.identity(), true)) {
+      context.logLine(
+          "No agent recorded the end of this run, so --resume would adopt it into a new --output. Start the next campaign without --resume.");
+    }
     Map<Endpoint, List<AttemptKey>> keysByAgent = new HashMap<>();
     listStoredAttempts()
         .forEach(
             (key, attempt) -> {
-              if (isCollected(key, attempt)) {
+              if (isCollected(key, attempt) && !isKept(key)) {
                 for (Endpoint agent : attempt.agents()) {
                   keysByAgent.computeIfAbsent(agent, absent -> new ArrayList<>()).add(key);
                 }
@@ -114,12 +119,7 @@ final class CampaignRecovery {
     CompletableFuture<Void> deletion = CompletableFuture.allOf();
     long generation = context.getFleet().getGeneration();
     for (AttemptKey key : keys) {
-      deletion =
-          deletion.thenCompose(
-              previous ->
-                  isKept(key)
-                      ? api.archiveAttempt(generation, key.attemptId())
-                      : api.deleteAttempt(generation, key.attemptId()));
+      deletion = deletion.thenCompose(previous -> api.deleteAttempt(generation, key.attemptId()));
     }
     return deletion;
   }

@@ -19,11 +19,7 @@ import org.lossmeter.settings.AttemptPlan;
  * @param active whether it still runs on any of {@code agents}
  */
 public record StoredAttempt(
-    AttemptPlan plan,
-    List<Endpoint> agents,
-    boolean active,
-    @Nullable String committedDigest,
-    boolean archived) {
+    AttemptPlan plan, List<Endpoint> agents, boolean active, @Nullable String committedDigest) {
   private static final Duration LISTING_TIMEOUT = Duration.ofMinutes(1);
 
   /** Asks every agent, and returns the attempts that were started, by attempt ID. */
@@ -43,8 +39,7 @@ public record StoredAttempt(
                           listing.plan(),
                           List.of(agent),
                           listing.active(),
-                          listing.committedDigest(),
-                          listing.archived()),
+                          listing.committedDigest()),
                       StoredAttempt::mergeWith);
                 }
               }
@@ -71,7 +66,6 @@ public record StoredAttempt(
         plan.controllerGeneration() >= other.plan.controllerGeneration() ? plan : other.plan,
         Stream.concat(agents.stream(), other.agents.stream()).toList(),
         active || other.active,
-        committedDigest != null ? committedDigest : other.committedDigest,
-        archived || other.archived);
+        committedDigest != null ? committedDigest : other.committedDigest);
   }
 }

@@ -141,6 +141,27 @@ class InventoryCampaignTest {
   }
 
   @Test
+  void startsNewNightBesideAttemptThatMissedCleanUp() throws Exception {
+    fixture.writeCampaign(1, 0, LOAD);
+    LossmeterProcess first = fixture.startCampaign("first", "--resume");
+    SimulatedController earlier = fleet.awaitControllers(1).get(0);
+    first.waitUntil(() -> fixture.readStatus("first").contains(": load"));
+    Endpoint unreachable = earlier.getPlan().getProcess("ledger-3").agent();
+    fleet.disconnectAgent(unreachable);
+    earlier.finishAttempt(0);
+    first.awaitExit(0);
+    fleet.stopAttempts();
+    fleet.reconnectAgent(unreachable);
+    assertThat(fleet.countStoredAttempts()).isOne();
+
+    LossmeterProcess second = fixture.startCampaign("second", "--resume");
+    second.awaitStderr("Starting campaign");
+    fleet.awaitControllers(2).get(1).finishAttempt(1);
+
+    second.awaitExit(3);
+  }
+
+  @Test
   void movesControllerWhenItsMachineIsLost() throws Exception {
     fixture.writeCampaign(1, 0, LOAD);
     LossmeterProcess campaign = fixture.startCampaign("out");

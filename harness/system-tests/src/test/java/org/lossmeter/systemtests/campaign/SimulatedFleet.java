@@ -98,12 +98,17 @@ final class SimulatedFleet implements AutoCloseable {
   @Override
   public void close() throws IOException {
     servers.values().forEach(RpcServer::close);
+    stopAttempts();
+    EventLoops.shutDownGroup(group);
+  }
+
+  /** Stops every attempt, as the expiry of its lease does. */
+  void stopAttempts() throws IOException {
     for (AttemptRegistry registry : registries) {
       for (Attempt attempt : registry.listAttempts()) {
         attempt.stopAttempt(/* keepData= */ false);
       }
     }
-    EventLoops.shutDownGroup(group);
   }
 
   private void startServer(AgentApi service, int port) throws IOException {
