@@ -57,3 +57,12 @@ replicas and a link stall to the ledger work. The check fails if the scenario lo
 | `hidden_loss` 6, cancelled wait | `zero_loss` | Nothing, because that release's clients never cancel |
 | `old_disk` 1 and 2 | `loss` | 1,706 and 782 lost under safe settings |
 | Clean rerun; only a control; only a calibration | `zero_loss` | 228, 984 and 71 absent acks |
+
+## Rounds
+
+A hook that holds the restore until the oracle has dumped would change the timing under test, so the oracle
+dumps every new primary continuously. It uses the first dump after the node's first ack for older writes, and
+the last one for the rest. At a load average of 220, with a pause of twice the dump's duration, only 9 of 16
+first dumps ended before lossmeter's read did, and a primary that lasted 1.9 s was missed, which showed as 197
+misclassified writes. Without that pause in a primary's first 2 s, and at a load average of 20 to 40, 132 of 132
+did. The two changes were not measured apart.
