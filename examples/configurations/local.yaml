@@ -8,3 +8,5 @@ configurations:
       database-3: {server: reporting-standby.conf}
   redis:
     server: redis.conf
+  patroni:
+    failover_tool: patroni.yml

@@ -1,11 +1,13 @@
 package org.lossmeter.adapters.postgresql;
 
+import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.lossmeter.adapters.server.ServerDirectory;
 import org.lossmeter.common.Json;
 import org.lossmeter.settings.AttemptPlan;
@@ -28,6 +30,12 @@ final class PatroniConfiguration {
           ServerParameters.READ_ONLY,
           ServerParameters.TERM_RECORD);
 
+  /** Patroni takes these parameters only from etcd. */
+  private static final Pattern CLUSTER_PARAMETER =
+      Pattern.compile(
+          "max_(connections|locks_per_transaction|worker_processes|prepared_transactions|wal_senders|replication_slots)"
+              + "|wal_level|wal_keep_size|track_commit_timestamp");
+
   /** In a node's network namespace, only the node's own processes can connect from 127.0.0.1. */
   private static final String SUPERUSER_RULE = "host all postgres 127.0.0.1/32 trust";
 
@@ -36,13 +44,12 @@ final class PatroniConfiguration {
   static ObjectNode createConfiguration(
       ProcessConfiguration node, ServerDirectory directory, Path serverProgram) {
     ObjectNode root = Json.getMapper().createObjectNode();
-    addFailoverSettings(root.withObject("/bootstrap/dcs"), node.plan().settings());
-    Map<String, Object> parameters = ServerParameters.deriveParameters(node);
-    parameters.keySet().removeAll(EXCLUDED_PARAMETERS);
-    // Patroni takes some parameters only from etcd, while paths must be the node's own.
-    for (String section : List.of("/bootstrap/dcs/postgresql", "/postgresql")) {
-      parameters.forEach(root.withObject(section + "/parameters")::putPOJO);
+    Map<String, Object> values = ServerParameters.deriveParameters(node);
+    values.keySet().removeAll(EXCLUDED_PARAMETERS);
+    if (!PatroniFiles.hasDynamicSection(values)) {
+      addFailoverSettings(root.withObject("/bootstrap/dcs"), node.plan().settings());
     }
+    values.forEach((name, value) -> addValue(root, name, value));
     root.withObject("/postgresql")
         .put("bin_dir", serverProgram.resolveSibling("").toString())
         .put("data_dir", directory.resolveServerPath(PostgresqlSetup.DATA_DIRECTORY))
@@ -51,6 +58,20 @@ final class PatroniConfiguration {
     // A watchdog would reset the whole machine.
     root.putObject("watchdog").put("mode", "off");
     return root;
+  }
+
+  /** Adds a server parameter, or another key of {@link PatroniFiles}. */
+  private static void addValue(ObjectNode root, String name, Object value) {
+    if (name.startsWith(PatroniFiles.ROOT)) {
+      JsonPointer path = JsonPointer.compile("/" + name.substring(PatroniFiles.ROOT.length()));
+      root.withObject(path.head())
+          .putPOJO(path.last().getMatchingProperty(), PatroniFiles.parseScalar(value.toString()));
+    } else {
+      root.withObject(
+              (CLUSTER_PARAMETER.matcher(name).matches() ? "/bootstrap/dcs" : "")
+                  + "/postgresql/parameters")
+          .putPOJO(name, value);
+    }
   }
 
   /** The timeouts keep the proportions of Patroni's defaults. */

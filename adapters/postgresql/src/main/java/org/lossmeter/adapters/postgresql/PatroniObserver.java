@@ -27,8 +27,10 @@ final class PatroniObserver extends PostgresqlClusterAdmin {
             STATUS_TIMEOUT,
             session ->
                 session.queryText(
-                    "SELECT string_agg(name, ', ') FROM pg_settings WHERE source = 'default' AND name = ANY (string_to_array(?, ','))",
-                    String.join(",", plan.settings().database().settings().keySet())));
+                    "SELECT string_agg(name, ', ') FROM pg_settings WHERE source = 'default' AND lower(name) = ANY (string_to_array(?, ','))",
+                    String.join(
+                        ",",
+                        PostgresqlFormat.INSTANCE.normalizeSettings(plan.settings()).keySet())));
     if (!droppedNames.isEmpty()) {
       throw new PermanentSetupException(
           "this version of Patroni ignores database.settings " + droppedNames);

@@ -4,14 +4,17 @@ import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.FailoverTool;
 import org.lossmeter.adapter.ManagerClient;
+import org.lossmeter.adapters.configuration.ServerFiles;
 import org.lossmeter.adapters.server.ServerFaults;
 import org.lossmeter.adapters.server.ServerPrograms;
 import org.lossmeter.common.Durations;
 import org.lossmeter.common.UsageException;
+import org.lossmeter.settings.FailoverSettings;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.Role;
 import org.lossmeter.settings.TrialSettings;
@@ -30,7 +33,8 @@ final class PatroniTool implements FailoverTool {
   static final String API_PORT = "api";
   static final List<String> ETCD_MEMBERS = List.of("etcd-1", "etcd-2", "etcd-3");
 
-  private static final int MIN_TTL_SECONDS = 3;
+  /** With a {@code retry_timeout} of 1 s, Patroni never acquires the leader lock. */
+  private static final int MIN_TTL_SECONDS = 6;
 
   /** Patroni 4 raises a shorter {@code ttl} to this value, with only a warning. */
   private static final int MIN_ENFORCED_TTL_SECONDS = 20;
@@ -69,6 +73,10 @@ final class PatroniTool implements FailoverTool {
 
   @Override
   public void checkMachine(TrialSettings settings, LocalConfiguration localConfiguration) {
+    PostgresqlFormat.INSTANCE.readAllFiles(settings, localConfiguration).stream()
+        .map(ServerFiles::getAppliedValues)
+        .filter(PatroniFiles::hasDynamicSection)
+        .forEach(values -> checkTimeouts(settings.failover(), values));
     ServerPrograms.findTool(ETCD, localConfiguration);
     ServerPrograms.findTool(HAPROXY, localConfiguration);
     String version;
@@ -113,6 +121,29 @@ final class PatroniTool implements FailoverTool {
   @Override
   public ManagerClient createClient(AdapterContext context, EventLoopGroup group) {
     return new PatroniClient(context.plan());
+  }
+
+  @Override
+  public boolean readsConfigurationFile() {
+    return true;
+  }
+
+  /** The presets and the read derive from the trial's timeouts, so those must be the file's. */
+  private static void checkTimeouts(FailoverSettings failover, Map<String, String> values) {
+    String ttl = values.getOrDefault(PatroniFiles.DYNAMIC_SECTION + "ttl", "30");
+    String loopWait = values.getOrDefault(PatroniFiles.DYNAMIC_SECTION + "loop_wait", "10");
+    requireSetting(
+        Stream.of(ttl, loopWait).allMatch(text -> text.matches("\\d{1,6}")),
+        "whole numbers as ttl and loop_wait in patroni.yml");
+    requireSetting(
+        failover.detectionTimeout().toSeconds() == Long.parseLong(ttl),
+        "failover.detection_timeout: " + ttl + "s, the ttl of patroni.yml");
+    long reactionSeconds = Long.parseLong(ttl) + Long.parseLong(loopWait);
+    requireSetting(
+        failover.settleTime().toSeconds() >= reactionSeconds,
+        "a failover.settle_time of at least "
+            + reactionSeconds
+            + "s, the ttl and loop_wait of patroni.yml");
   }
 
   private static void requireSetting(boolean met, String requirement) {

@@ -61,13 +61,18 @@ final class PostgresqlFormat extends ConfigurationFormat {
   }
 
   @Override
+  protected List<Directive> parseToolFiles(List<String> files) {
+    return PatroniFiles.parseFiles(files);
+  }
+
+  @Override
   public String normalizeName(String name) {
     return name.toLowerCase(Locale.ROOT).replace('-', '_');
   }
 
   @Override
   protected boolean isReserved(String name) {
-    return RESERVED_NAME.matcher(name).matches();
+    return RESERVED_NAME.matcher(name).matches() || PatroniFiles.isReserved(name);
   }
 
   /**

@@ -10,6 +10,7 @@ import java.util.regex.Pattern;
 import org.lossmeter.adapters.server.ServerPrograms;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.settings.Action;
+import org.lossmeter.settings.ConfigurationFiles;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.ProcessConfiguration;
 import org.lossmeter.settings.Role;
@@ -31,6 +32,11 @@ public abstract class ConfigurationFormat {
 
   /** Returns the directives of one file in order, with those of its included files. */
   protected abstract List<Directive> parseLines(List<SourceLine> lines);
+
+  /** Returns the directives of the failover tool's {@code files}, which override the server's. */
+  protected List<Directive> parseToolFiles(List<String> files) {
+    return List.of();
+  }
 
   /** Returns the canonical spelling of {@code name}. */
   public abstract String normalizeName(String name);
@@ -121,13 +127,17 @@ public abstract class ConfigurationFormat {
     SortedMap<String, String> overrides = normalizeSettings(settings);
     List<Directive> applied = new ArrayList<>();
     List<Directive> overridden = new ArrayList<>();
-    for (String file : machine.findFiles(settings, node).server()) {
-      for (Directive directive : parseLines(SourceLine.readLines(Path.of(file), 0))) {
-        boolean replaced =
-            overrides.containsKey(directive.name())
-                || isOverridden(directive.name(), directive.value());
-        (replaced ? overridden : applied).add(directive);
-      }
+    ConfigurationFiles paths = machine.findFiles(settings, node);
+    List<Directive> directives = new ArrayList<>();
+    paths
+        .server()
+        .forEach(file -> directives.addAll(parseLines(SourceLine.readLines(Path.of(file), 0))));
+    directives.addAll(parseToolFiles(paths.failoverTool()));
+    for (Directive directive : directives) {
+      boolean replaced =
+          overrides.containsKey(directive.name())
+              || isOverridden(directive.name(), directive.value());
+      (replaced ? overridden : applied).add(directive);
     }
     ServerFiles files =
         new ServerFiles(

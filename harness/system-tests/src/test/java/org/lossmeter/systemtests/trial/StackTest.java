@@ -32,11 +32,13 @@ class StackTest {
       })
   void lostWritesAreCreditedToTheFormerPrimary(String settings, @TempDir Path directory)
       throws IOException {
-    String[] overrides = (settings + " replication.mode=async").split(" ");
+    String[] overrides = (settings + " replication.mode=async database.tls=true").split(" ");
     AdapterContractTest.assumeRunnable(List.of(overrides));
     try (RunningTrial trial = new RunningTrial(directory, overrides)) {
       long lostCount = trial.awaitResult(3).at("/counts/lost").asLong();
 
+      assertThat(trial.readJson("result.json").at("/loss_bounds/upper").asLong())
+          .isEqualTo(lostCount);
       assertThat(trial.process.readStdout())
           .contains(
               String.format(
