@@ -88,4 +88,8 @@ public record TrialRecord(
   public boolean hasCompleteLog() {
     return logReadable && !Objects.equals(logPurged, true);
   }
+
+  public boolean hasExternalManager() {
+    return settings.at("/failover/manager").asText().equals("external");
+  }
 }

@@ -37,7 +37,7 @@ public final class EvidenceSummaries {
         trial.placement(),
         trial.invalidity(),
         trial.seal(),
-        summarizeFault(observed),
+        summarizeFault(trial.hasExternalManager(), observed),
         summarizeFailover(observed),
         summarizeLoad(observed),
         trial.logReadable(),
@@ -45,11 +45,12 @@ public final class EvidenceSummaries {
         observed);
   }
 
-  public static FaultEvidence summarizeFault(Observations observations) {
+  public static FaultEvidence summarizeFault(boolean externalManager, Observations observations) {
     RoleHistory history = new RoleHistory(observations.roles());
     List<FaultEvidence> rounds =
         IntStream.rangeClosed(1, Math.max(1, observations.rounds().size()))
-            .mapToObj(number -> RoundRules.assessFault(observations, history, number))
+            .mapToObj(
+                number -> RoundRules.assessFault(externalManager, observations, history, number))
             .toList();
     return new FaultEvidence(
         rounds.stream().allMatch(FaultEvidence::completed),
@@ -58,7 +59,8 @@ public final class EvidenceSummaries {
             .flatMap(round -> round.unplannedDatabaseFaults().stream())
             .distinct()
             .toList(),
-        new StepRules(history, observations.harnessSteps(), Long.MAX_VALUE).assessSteps());
+        new StepRules(externalManager, history, observations.harnessSteps(), Long.MAX_VALUE)
+            .assessSteps());
   }
 
   /** Describes the first round. Returns null if its old or new primary is unknown. */

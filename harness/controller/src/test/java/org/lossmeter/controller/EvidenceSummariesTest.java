@@ -25,7 +25,7 @@ class EvidenceSummariesTest {
             LoadObservation.ZERO,
             null);
 
-    assertThat(EvidenceSummaries.summarizeFault(observations).unplannedDatabaseFaults())
+    assertThat(EvidenceSummaries.summarizeFault(false, observations).unplannedDatabaseFaults())
         .containsExactly("the version or settings of database-2 changed after set-up");
   }
 

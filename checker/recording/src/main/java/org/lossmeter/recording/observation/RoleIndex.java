@@ -25,6 +25,7 @@ public final class RoleIndex {
   private final List<Entry> entries = new ArrayList<>();
   private final Timeline<Entry> timeline = new Timeline<>(entry -> entry.role().millis());
   private final Timeline<RoleObservation> changes = new Timeline<>(RoleObservation::millis);
+  private final Timeline<RoleObservation> processChanges = new Timeline<>(RoleObservation::millis);
   private final Map<String, RoleObservation> latest = new TreeMap<>();
 
   /** {@code observations} is ordered by time. */
@@ -38,6 +39,9 @@ public final class RoleIndex {
         RoleObservation previous = lastObserved.put(role.node(), role);
         if (previous != null && !previous.hasSameState(role)) {
           changes.add(role);
+        }
+        if (previous != null && !previous.processIdentity().equals(role.processIdentity())) {
+          processChanges.add(role);
         }
       }
       boolean gap = latest.values().stream().anyMatch(last -> last.role() == NodeRole.UNOBSERVED);
@@ -61,6 +65,14 @@ public final class RoleIndex {
   public boolean hasChanged(String node, long afterMillis, long untilMillis) {
     return changes.listBetween(afterMillis, untilMillis).stream()
         .anyMatch(change -> change.node().equals(node));
+  }
+
+  /** Returns the role after each time that {@code node} went silent, returned or restarted. */
+  public List<NodeRole> listProcessChanges(String node, long afterMillis, long untilMillis) {
+    return processChanges.listBetween(afterMillis, untilMillis).stream()
+        .filter(change -> change.node().equals(node))
+        .map(RoleObservation::role)
+        .toList();
   }
 
   /** Returns the whole length of the longest gap that overlaps the interval. */

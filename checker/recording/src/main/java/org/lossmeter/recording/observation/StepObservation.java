@@ -77,6 +77,18 @@ public record StepObservation(
     return effects.contains(StepEffect.ofProcess(process, 0));
   }
 
+  public boolean maySilence(String node) {
+    return mayCauseElection()
+        && targets.contains(node)
+        && Set.of("signal", "power-cut").contains(action);
+  }
+
+  public boolean mayCauseElection() {
+    return injectsFault()
+        && !Set.of("link-delay", "link-limit", "disk-delay", "apply-stall", "load-burst")
+            .contains(action);
+  }
+
   /** Returns false for a step that cannot disturb a running process. */
   public boolean injectsFault() {
     return status != Status.SKIPPED && injectsFault(action);

@@ -18,7 +18,8 @@ import org.lossmeter.result.Reasons;
 public record RoundRules(Rounds rounds, int number, RoundObservation observed) {
 
   void checkEvidence(Reasons reasons) {
-    checkFault(assessFault(rounds.observations, rounds.history, number), reasons);
+    boolean external = rounds.recording.trial().hasExternalManager();
+    checkFault(assessFault(external, rounds.observations, rounds.history, number), reasons);
     if (rounds.observations.rounds().isEmpty()) {
       return;
     }
@@ -40,7 +41,8 @@ public record RoundRules(Rounds rounds, int number, RoundObservation observed) {
     }
   }
 
-  public static FaultEvidence assessFault(Observations observed, RoleHistory history, int number) {
+  public static FaultEvidence assessFault(
+      boolean externalManager, Observations observed, RoleHistory history, int number) {
     RoundObservation round = observed.getRound(number);
     List<String> unplanned = new ArrayList<>();
     observed.unplannedFaults().stream()
@@ -61,7 +63,7 @@ public record RoundRules(Rounds rounds, int number, RoundObservation observed) {
         unplanned.add("the version or settings of " + server.node() + " changed after set-up");
       }
     }
-    StepRules steps = new StepRules(history, round.steps(), round.findEndMillis());
+    StepRules steps = new StepRules(externalManager, history, round.steps(), round.findEndMillis());
     return new FaultEvidence(round.completed(), steps.assessSteps(), unplanned, List.of());
   }
 

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import org.lossmeter.recording.StepEvidence;
+import org.lossmeter.recording.observation.NodeRole;
 import org.lossmeter.recording.observation.ProcessNames;
 import org.lossmeter.recording.observation.StepObservation;
 
@@ -12,7 +13,8 @@ import org.lossmeter.recording.observation.StepObservation;
  *
  * @param endMillis the time after which no change is credited to {@code steps}
  */
-public record StepRules(RoleHistory history, List<StepObservation> steps, long endMillis) {
+public record StepRules(
+    boolean externalManager, RoleHistory history, List<StepObservation> steps, long endMillis) {
   public List<StepEvidence> assessSteps() {
     return steps.stream()
         .filter(step -> step.status() != StepObservation.Status.SKIPPED)
@@ -77,11 +79,18 @@ public record StepRules(RoleHistory history, List<StepObservation> steps, long e
         : isPrimary(step, node) && (client || history.listNodes().contains(process));
   }
 
-  /** The target's state changed before the next step, or it was the primary and got a successor. */
+  /** A change is no hook's effect if an earlier step, or a started tool's reaction, explains it. */
   private boolean hasChanged(StepObservation step, String target) {
+    List<StepObservation> causes = new ArrayList<>(steps.subList(0, steps.indexOf(step)));
+    causes.removeIf(cause -> externalManager || !cause.mayCauseElection());
+    boolean silenced = causes.stream().anyMatch(cause -> cause.maySilence(target));
+    boolean targeted = causes.stream().anyMatch(cause -> cause.targets().contains(target));
+    long untilMillis = findNextStart(step);
     return step.countEffects(target) > 0
-        || history.roles.hasChanged(target, step.startMillis(), findNextStart(step))
-        || (isPrimary(step, target) && countPromotions(step) > 0);
+        || history.roles.listProcessChanges(target, step.startMillis(), untilMillis).stream()
+            .anyMatch(role -> role != NodeRole.UNREACHABLE || !silenced)
+        || (causes.isEmpty() && history.roles.hasChanged(target, step.startMillis(), untilMillis))
+        || (!targeted && isPrimary(step, target) && countPromotions(step) > 0);
   }
 
   private int countPromotions(StepObservation step) {

@@ -51,6 +51,7 @@ class EvidenceRulesTest {
   private long effectsEndMillis = 9_000;
   private RangeSet.Range acksAfterFault = new RangeSet.Range(9_001, 20_000);
   private String readNode = NEW;
+  private String manager = "builtin";
   private boolean intermediateAck;
   private boolean requiresFailover = true;
   private @Nullable LoadInterval externalWindow = createExternalWindow(500);
@@ -172,6 +173,45 @@ class EvidenceRulesTest {
   }
 
   @Test
+  void hookIsNotCreditedWithTheEffectOfAnEarlierStep() {
+    addHook(OLD);
+    assertThat(findReasons()).containsOnlyKeys(Reason.FAULT_MISSED);
+    observeRole(10_000, OLD, NodeRole.REPLICA, 2);
+    assertThat(findReasons()).isEmpty();
+  }
+
+  @Test
+  void hookIsNotCreditedWithARepointByTheFailoverTool() {
+    addHook(OTHER);
+    observeRole(9_100, OTHER, NodeRole.REPLICA, 2);
+    assertThat(findReasons()).containsOnlyKeys(Reason.FAULT_MISSED);
+    observeRole(10_000, OTHER, NodeRole.UNREACHABLE, 0);
+    assertThat(findReasons()).isEmpty();
+  }
+
+  @Test
+  void hookIsCreditedWithAPromotionOnlyUnderAnExternalManager() {
+    addHook(NEW);
+    assertThat(findReasons()).containsOnlyKeys(Reason.FAULT_MISSED);
+    manager = "external";
+    assertThat(findReasons()).isEmpty();
+  }
+
+  private void addHook(String target) {
+    steps.add(
+        new StepObservation(
+            "hook",
+            "external",
+            List.of(target),
+            List.of(),
+            6_050,
+            6_050L,
+            StepObservation.Status.APPLIED,
+            "",
+            List.of()));
+  }
+
+  @Test
   void restartOfThePrimaryIsNoFailoverUnlessTheFaultAllowsRecovery() {
     roles.remove(roles.size() - 1);
     observeRole(9_000, OLD, NodeRole.PRIMARY, 2);
@@ -263,7 +303,9 @@ class EvidenceRulesTest {
   }
 
   private void observeRole(long millis, String node, NodeRole role, long term) {
-    roles.add(new RoleObservation(millis, node, role, term, "1", null, false));
+    roles.add(
+        new RoleObservation(
+            millis, node, role, term, role == NodeRole.UNREACHABLE ? "" : "1", null, false));
   }
 
   private static StepObservation createStep(
@@ -306,7 +348,7 @@ class EvidenceRulesTest {
             .valueToTree(
                 Map.of(
                     "failover",
-                    Map.of("settle_time", "4s"),
+                    Map.of("settle_time", "4s", "manager", manager),
                     "fault",
                     Map.of("requires_failover", requiresFailover)));
     TrialRecord trial =
