@@ -2,6 +2,7 @@ package org.lossmeter.controller;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,6 +21,8 @@ import org.lossmeter.recording.observation.ServerObservation;
 final class FakeCluster implements ClusterPort {
   final Set<String> stalledNodes = new TreeSet<>();
   final Set<String> silentNodes = new TreeSet<>();
+  final List<String> preparedNodes = new ArrayList<>();
+  @Nullable IOException preparationFailure;
   @Nullable IOException replicationFailure;
   @Nullable IOException restoreFailure;
   int confirmationCount;
@@ -114,7 +117,10 @@ final class FakeCluster implements ClusterPort {
 
   @Override
   public CompletableFuture<Void> prepareFinalRead(String node, Duration timeout) {
-    return Futures.createCompleted();
+    preparedNodes.add(node);
+    return preparationFailure == null
+        ? Futures.createCompleted()
+        : CompletableFuture.failedFuture(preparationFailure);
   }
 
   private void setStatus(

@@ -30,6 +30,7 @@ final class FakeWorker implements WorkerApi {
   /** The highest rate that the cluster acknowledges, in writes/s. */
   long capacity = 1_000_000;
 
+  long lastStartMillis;
   long markerDelayMillis;
   @Nullable String setupFailure;
   private final FakeScheduler scheduler;
@@ -46,6 +47,12 @@ final class FakeWorker implements WorkerApi {
     this.scheduler = scheduler;
     this.cluster = cluster;
     this.load = load;
+  }
+
+  /** Forgets the position in the load, as a new process does. */
+  void clearPosition() {
+    state = WorkerStatus.State.READY;
+    elapsedMillis = 0;
   }
 
   @Override
@@ -81,6 +88,7 @@ final class FakeWorker implements WorkerApi {
     if (state == WorkerStatus.State.READY) {
       state = WorkerStatus.State.RUNNING;
       elapsedMillis = startMillis;
+      lastStartMillis = startMillis;
       scheduler.runAt(scheduler.getMillis() + TICK_MILLIS, this::handleTick);
     }
     return Futures.createCompleted();

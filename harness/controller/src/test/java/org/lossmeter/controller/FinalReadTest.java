@@ -2,6 +2,7 @@ package org.lossmeter.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -63,9 +64,19 @@ class FinalReadTest {
   }
 
   @Test
-  void twoWritableNodesOfDifferentTermsAreNotRead() {
+  void primaryThatHasNotAppliedItsLogIsNotRead() {
     trial.electAt(13_000, "database-2", 2);
-    trial.runAt(15_000, () -> trial.cluster.setPrimary("database-1", 1, "second"));
+    trial.cluster.preparationFailure = new IOException("the backlog remains");
+
+    assertOutcomesRecordedWith(trial, Reason.FINAL_READ_FAILED);
+    assertThat(trial.readNodes).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void twoWritableNodesAreNotReadWhateverTheirTerms(long term) {
+    trial.electAt(13_000, "database-2", 2);
+    trial.runAt(15_000, () -> trial.cluster.setPrimary("database-1", term, "second"));
 
     assertOutcomesRecordedWith(trial, Reason.MULTIPLE_PRIMARIES);
     assertThat(trial.readNodes).isEmpty();
@@ -93,6 +104,7 @@ class FinalReadTest {
     trial.runToRecording();
 
     assertThat(trial.readNodes).containsExactly("database-2", "database-3");
+    assertThat(trial.cluster.preparedNodes).isEqualTo(trial.readNodes);
     assertThat(trial.getRead().node()).isEqualTo("database-3");
   }
 
@@ -152,6 +164,20 @@ class FinalReadTest {
 
     assertThat(assertOutcomesRecordedWith(trial, Reason.HARNESS_FAILED).cause())
         .isEqualTo(Invalidity.Cause.AGENT_LOST);
+  }
+
+  @Test
+  void machineThatAnExternalStepTargetedIsNotLost() {
+    FakeTrial external =
+        new FakeTrial("fault.steps=[{action: external, hook: stop, target: primary}]");
+    external.runAt(
+        11_000,
+        () -> {
+          external.agent.reachable = false;
+          List.of("database-1", "database-2", "database-3").forEach(external.cluster::removeNode);
+        });
+
+    assertOutcomesRecordedWith(external, Reason.NO_PRIMARY);
   }
 
   @Test

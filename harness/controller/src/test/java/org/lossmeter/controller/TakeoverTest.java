@@ -101,6 +101,22 @@ class TakeoverTest {
   }
 
   @Test
+  void successorWithoutSurvivingWorkersContinuesAtThePublishedPosition() {
+    FakeTrial trial = new FakeTrial("load.duration=70s", "fault.at=68s");
+    trial.runAt(
+        60_005,
+        () -> {
+          trial.scheduler.replaceController();
+          trial.worker.clearPosition();
+        });
+    trial.runAt(60_105, trial::startController);
+
+    trial.runToRecording();
+
+    assertThat(trial.worker.lastStartMillis).isBetween(59_000L, 60_105L);
+  }
+
+  @Test
   void successorObservesAFullWindowBeforeAnEarlyFault() {
     FakeTrial trial = new FakeTrial("fault.at=2s");
     trial.runAt(1_500, trial::startController);

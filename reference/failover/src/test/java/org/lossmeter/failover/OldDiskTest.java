@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.adapter.Position;
 
@@ -12,17 +13,36 @@ class OldDiskTest {
   private FakeCluster cluster = new FakeCluster();
 
   @ParameterizedTest
-  @ValueSource(strings = {"none", "manager restart", "manager pause", "partition"})
-  void waitsForOldPrimaryAfterReplicaRestartWhateverTheManagerSaw(String observationGap) {
+  @CsvSource({
+    "none, 100",
+    "none, 50",
+    "manager restart, 100",
+    "manager restart, 50",
+    "manager pause, 100",
+    "partition, 100",
+    "one link, 100",
+    "one link after restart, 100"
+  })
+  void waitsForOldPrimaryAfterReplicaRestartWhateverTheManagerSaw(
+      String observationGap, long offset) {
     switch (observationGap) {
       case "manager restart" -> cluster.restartManager();
       case "manager pause" -> cluster.nowNanos += TimeUnit.SECONDS.toNanos(2);
-      case "partition" -> cluster.firstReplica.reachable = false;
+      case "partition" -> cluster.nodes.forEach(node -> node.reachable = false);
+      case "one link" -> writeWhileReplicaIsUnreachable();
+      case "one link after restart" -> {
+        cluster.restartManager();
+        writeWhileReplicaIsUnreachable();
+      }
       default -> {}
     }
     cluster.advanceSeconds(2);
     cluster.oldPrimary.reachable = false;
+    cluster.secondReplica.reachable = true;
+    cluster.commandHook = command -> {};
     restartNode(cluster.firstReplica);
+    cluster.firstReplica.received = new Position(1, offset);
+    cluster.firstReplica.synced = cluster.firstReplica.received;
     assertNoPromotion();
 
     cluster.oldPrimary.received = new Position(1, 200);
@@ -116,6 +136,15 @@ class OldDiskTest {
   private void assertNoPromotion() {
     cluster.advanceSeconds(600);
     assertThat(cluster.commands).noneMatch(NodeCommand.Promote.class::isInstance);
+  }
+
+  private void writeWhileReplicaIsUnreachable() {
+    cluster.firstReplica.reachable = false;
+    cluster.commandHook =
+        command -> {
+          cluster.oldPrimary.received = new Position(1, cluster.oldPrimary.received.offset() + 1);
+          cluster.oldPrimary.synced = cluster.oldPrimary.received;
+        };
   }
 
   private void restartOnlyReplicas() {

@@ -1,6 +1,7 @@
 package org.lossmeter.adapters.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
 
 import io.netty.bootstrap.Bootstrap;
@@ -81,6 +82,19 @@ class SqlWriteConnectionTest {
 
     connection.close();
 
+    assertCalls("closed");
+  }
+
+  @Test
+  void refusesAReplyThatWasInTransitWhenTheCloseBegan() throws Exception {
+    startInsert(this::createDialedSocket);
+
+    connection.close();
+    assertThat(server.getInputStream().read()).isEqualTo(-1);
+
+    await()
+        .untilAsserted(
+            () -> assertThatIOException().isThrownBy(() -> server.getOutputStream().write(1)));
     assertCalls("closed");
   }
 
