@@ -200,7 +200,7 @@ public final class FailoverStateMachine {
     NodeCommand.Promote promote = current.decidePromotion(cluster::isResponsive);
     if (promote == null) {
       for (String node : nodes) {
-        if (findIdleStatus(node) != null && current.findReport(node) == null) {
+        if (findIdleStatus(node) != null && current.mayFence(node, cluster::isResponsive)) {
           sendCommand(current.startFence(node));
         }
       }

@@ -72,6 +72,12 @@ public final class Election {
         || (status.term() == term && !contactedNodes.contains(status.node()));
   }
 
+  /** A switchover stops the primary first, so that healthy replicas report equal positions. */
+  public boolean mayFence(String node, Predicate<String> responsive) {
+    return !reports.containsKey(node)
+        && (oldPrimary == null || node.equals(oldPrimary) || !isAwaited(oldPrimary, responsive));
+  }
+
   public NodeCommand.Fence startFence(String node) {
     contactedNodes.add(node);
     return new NodeCommand.Fence(node, term);
