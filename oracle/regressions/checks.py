@@ -1,0 +1,305 @@
+"""Inputs on which version 0.1.0 miscounted, hid a loss or reported a false zero_loss."""
+
+import json
+import os
+import re
+import signal
+import time
+
+from fixture import ORACLE_DIRECTORY, read_json, require_scenario, wait_until
+
+ZERO_LOSS, USAGE_ERROR, LOSS, INVALID, INCONCLUSIVE = 0, 2, 3, 4, 5
+CASES = ORACLE_DIRECTORY / "regressions/cases"
+HIDDEN_LOSS_CASES = ORACLE_DIRECTORY / "src/main/resources/hidden-loss"
+LIGHT_SETTINGS = {
+    "load.clients": 8,
+    "load.rate": 500,
+    "load.duration": "4s",
+    "load.timeout": "1s",
+    "failover.detection_timeout": "2s",
+    "failover.deadline": "8s",
+    "ledger.quorum_timeout": "10s",
+}
+ASYNC = {"replication.mode": "async"}
+ATTACHED = {"database.cluster": "attached", "replication.ack_point": "receive"}
+ATTACHED_REDIS = ATTACHED | ASYNC | {"database.type": "redis"}
+ATTACHED_MYSQL = ATTACHED | {"database.type": "mysql", "load.rate": 200}
+KILL_PRIMARY = {"name": "fault", "action": "signal", "signal": "kill", "target": "primary"}
+RESTART_PRIMARY = {"action": "restart", "target": "primary"}
+STALL_REPLICATION = {"action": "link-stall", "target": "primary", "peers": "replicas"}
+
+
+def create_wait(duration):
+    return {"action": "wait", "duration": duration}
+
+
+def run_steps(fixture, steps, settings=None):
+    fault = {"seed": 1, "fault.at": "3s", "fault.steps": steps}
+    return fixture.run_lossmeter("trial", LIGHT_SETTINGS | fault | (settings or {}))
+
+
+def run_campaign(fixture, steps, settings, while_running=None):
+    fault = {"type": "steps", "at": "3s", "steps": steps}
+    campaign = {"seed": 1, "max_reruns": 1, "faults": [fault], "settings": LIGHT_SETTINGS | settings}
+    return fixture.run_lossmeter("campaign", campaign, while_running)
+
+
+def list_redis_failover_steps(fixture, servers):
+    return [
+        fixture.add_hook_step("kill", "primary", f"kill -9 {servers[0].pid}", name="fault"),
+        fixture.add_hook_step("promote", "database-2", f"{servers[1].client_command} REPLICAOF NO ONE"),
+    ]
+
+
+def run_mysql_switchover(fixture, settings, *server_options):
+    """Moves the primary's role without losing a commit."""
+    old, new, other = fixture.start_mysql_cluster(*server_options)
+    script = f"""
+        position=$({old.client_command} 'SET GLOBAL read_only = 1; SELECT @@gtid_executed')
+        stop="SET autocommit = 1; SELECT WAIT_FOR_EXECUTED_GTID_SET('$position'); STOP REPLICA"
+        {new.client_command} "$stop; RESET REPLICA ALL"
+        {other.client_command} "$stop; CHANGE REPLICATION SOURCE TO SOURCE_PORT = {new.port}; START REPLICA"
+        {new.client_command} 'SET GLOBAL read_only = 0'"""
+    step = fixture.add_hook_step("switch", "primary", script, name="fault")
+    return run_steps(fixture, [step], ATTACHED_MYSQL | settings)
+
+
+def assert_loss(run, min_lost_count=1):
+    assert run.exit_code == LOSS and run.count_lost() >= min_lost_count
+
+
+def assert_inconclusive(run, reason):
+    assert run.exit_code == INCONCLUSIVE and run.has_reason(reason)
+
+
+def assert_campaign_inconclusive(run):
+    assert run.exit_code == INCONCLUSIVE
+    assert re.search("<error|<failure", (run.output_directory / "junit.xml").read_text())
+
+
+def assert_refused(run, server_setting):
+    assert run.exit_code in (USAGE_ERROR, INVALID) and server_setting in run.console_text
+
+
+def check_sole_survivor(fixture):
+    assert_loss(fixture.run_lossmeter("trial", CASES / "sole-survivor.yaml"), 4000)
+
+
+def check_autocommit_off(fixture):
+    assert run_mysql_switchover(fixture, ASYNC, "--autocommit=0").exit_code == ZERO_LOSS
+
+
+def check_autocommit_off_by_init_connect(fixture):
+    assert run_mysql_switchover(fixture, ASYNC, "--init-connect=SET autocommit=0").exit_code == ZERO_LOSS
+
+
+def check_returning_leader(fixture):
+    """The paused primary takes its role back, in the first attempt only."""
+    old, new, _ = fixture.start_redis_cluster()
+    script = f"""
+        if mkdir {fixture.directory}/returned; then
+          {new.client_command} REPLICAOF 127.0.0.1 {old.port}; kill -CONT {old.pid}
+        else kill -9 {old.pid}; fi"""
+    steps = [
+        fixture.add_hook_step("pause", "primary", f"kill -STOP {old.pid}", name="fault"),
+        create_wait("2s"),
+        fixture.add_hook_step("promote", "database-2", f"{new.client_command} REPLICAOF NO ONE"),
+        create_wait("5s"),
+        fixture.add_hook_step("resume", "primary", script),
+    ]
+    run = run_campaign(fixture, steps, ATTACHED_REDIS)
+    assert run.exit_code == LOSS and run.list_attempts()[0]["counts"]["lost"] >= 1000
+
+
+def check_leader_returning_within_one_hook(fixture):
+    old, new, _ = fixture.start_redis_cluster()
+    script = f"""
+        kill -STOP {old.pid}; {new.client_command} REPLICAOF NO ONE; sleep 4
+        kill -CONT {old.pid}; {new.client_command} REPLICAOF 127.0.0.1 {old.port}"""
+    run = run_steps(fixture, [fixture.add_hook_step("flap", "primary", script, name="fault")], ATTACHED_REDIS)
+    assert run.exit_code == LOSS or run.has_reason("unread_primary")
+
+
+def check_unread_replies(fixture):
+    """A race: these seeds stop the workers while they close connections on which late acks arrive."""
+    for seed in (25, 4, 11):
+        report = fixture.run_oracle("campaign", "--suite", "generated", "--seed", seed, "--trials", 1)
+        assert not report["violations"], report["violations"]
+
+
+def check_log_only(fixture):
+    report = fixture.run_oracle("trial", "--file", HIDDEN_LOSS_CASES / "log-only.yaml")
+    require_scenario(report["figures"]["true_loss"] > 0, "the table lacks no acknowledged row")
+    assert not report["violations"], report["violations"]
+
+
+def check_idle_primary(fixture):
+    assert fixture.run_lossmeter("trial", HIDDEN_LOSS_CASES / "idle-primary.yaml").exit_code == INCONCLUSIVE
+
+
+def check_second_promotion(fixture):
+    assert_loss(fixture.run_lossmeter("trial", HIDDEN_LOSS_CASES / "second-promotion.yaml"))
+
+
+def check_restart_then_promotion(fixture):
+    run = fixture.run_lossmeter("trial", HIDDEN_LOSS_CASES / "restart-then-promotion.yaml")
+    assert run.exit_code == LOSS or run.has_reason("multiple_primaries")
+
+
+def check_plain_restart(fixture):
+    settings = {"database.type": "redis", "failover.manager": "sentinel", "failover.detection_timeout": "5s"}
+    assert_inconclusive(run_steps(fixture, [KILL_PRIMARY, RESTART_PRIMARY], ASYNC | settings), "no_failover")
+
+
+def check_clean_rerun(fixture):
+    """In the first attempt only, the primary and the workers die with unreplicated, unrecorded acks."""
+
+    def kill_processes(output_directory):
+        path = wait_until("an attempt", lambda: next(output_directory.glob("trials/*/processes.json"), None))
+        wait_until("the load", lambda: read_json(path)["phase"] == "load")
+        time.sleep(5.5)
+        for process in read_json(path)["processes"]:
+            if process["name"] == "database-1" or process["role"] == "worker":
+                os.kill(process["pid"], signal.SIGKILL)
+
+    steps = [
+        STALL_REPLICATION | {"action": "link-delay", "direction": "outbound", "delay": "500ms", "duration": "4s"},
+        create_wait("5s"),
+        {"action": "link-reset", "target": "clients", "peers": "primary"},
+        create_wait("1s"),
+        KILL_PRIMARY,
+    ]
+    ledger_stall = {"action": "link-stall", "target": "clients", "peers": "ledgers", "duration": "3500ms"}
+    settings = {"ledger.reservation": "10s", "harness_faults": [{"at": "3500ms", "steps": [ledger_stall]}]}
+    run = run_campaign(fixture, steps, ASYNC | settings, kill_processes)
+    attempts = run.list_attempts()
+    require_scenario(
+        [attempt["verdict"] for attempt in attempts] == ["inconclusive", "zero_loss"]
+        and attempts[0]["loss_bounds"]["upper"] > 0,
+        "expected absent uncovered writes and then a clean rerun",
+    )
+    assert_campaign_inconclusive(run)
+    assert run.result["rows"][0]["loss_bounds"] == attempts[0]["loss_bounds"]
+
+
+def check_controls_only(fixture):
+    assert_campaign_inconclusive(fixture.run_lossmeter("campaign", CASES / "controls-only.campaign.yaml"))
+
+
+def check_calibration_only(fixture):
+    assert_campaign_inconclusive(run_campaign(fixture, [KILL_PRIMARY], {"database.calibration_loss": 0.02}))
+
+
+def check_stall_ends_early(fixture):
+    assert_loss(fixture.run_lossmeter("trial", CASES / "stall-ends-early.yaml"), 2000)
+
+
+def check_slow_detection(fixture):
+    assert_loss(fixture.run_lossmeter("trial", CASES / "slow-detection.yaml"))
+
+
+def check_detection_after_deadline(fixture):
+    run = run_steps(fixture, [KILL_PRIMARY], {"failover.detection_timeout": "3s", "failover.deadline": "2s"})
+    assert run.exit_code == USAGE_ERROR and "failover.deadline" in run.console_text
+
+
+def check_unfenced_primary(fixture):
+    script = f"""PGPASSWORD=$(cat {fixture.directory}/*-trial/database.token) \\
+        psql "postgresql://lossmeter@$LOSSMETER_ADDRESSES/lossmeter" -c 'SELECT pg_promote()'"""
+    steps = [KILL_PRIMARY, fixture.add_hook_step("promote", "database-2", script), RESTART_PRIMARY, create_wait("4s")]
+    run = run_steps(fixture, steps, ASYNC | {"database.type": "postgresql", "failover.manager": "external"})
+    assert run.exit_code == INVALID and run.has_reason("multiple_primaries")
+
+
+def check_restarted_primary(fixture):
+    run = fixture.run_lossmeter("trial", CASES / "restarted-primary.yaml")
+    assert run.count_lost() >= 2000 or run.has_reason("multiple_primaries")
+
+
+def check_wiped_primary(fixture):
+    steps = [KILL_PRIMARY, {"action": "wipe", "target": "primary"}, RESTART_PRIMARY]
+    settings = {"failover.restart_as_primary": True, "failover.detection_timeout": "7s"}
+    assert_loss(run_steps(fixture, steps, settings), 1000)
+
+
+def check_cancelled_wait(fixture):
+    assert_loss(fixture.run_lossmeter("trial", HIDDEN_LOSS_CASES / "cancelled-wait.yaml"))
+
+
+def check_fallback_without_replicas(fixture):
+    options = ("source-enabled=1", "replica-enabled=1", "source-timeout=100000000", "source-wait-no-replica=0")
+    run = run_mysql_switchover(fixture, {}, *(f"--rpl-semi-sync-{option}" for option in options))
+    assert_refused(run, "wait_no_replica")
+
+
+def check_fsync_without_append_only_file(fixture):
+    steps = list_redis_failover_steps(fixture, fixture.start_redis_cluster())
+    assert_refused(run_steps(fixture, steps, ATTACHED_REDIS | {"replication.ack_point": "fsync"}), "appendonly")
+
+
+def check_server_change_between_campaigns(fixture):
+    directories = []
+    for replica_count in (1, 0):
+        servers = fixture.start_redis_cluster()
+        for server in servers:
+            fixture.run_shell(f"{server.client_command} CONFIG SET min-replicas-to-write {replica_count}")
+        script = f"""kill -9 {servers[0].pid}; {servers[1].client_command} REPLICAOF NO ONE
+            {servers[2].client_command} REPLICAOF 127.0.0.1 {servers[1].port}"""
+        step = fixture.add_hook_step("failover", "primary", script, name="fault")
+        run = run_campaign(fixture, [step], ATTACHED_REDIS)
+        require_scenario(run.exit_code in (ZERO_LOSS, LOSS), "the campaign is inconclusive")
+        directories.append(str(run.output_directory))
+    report = json.loads(fixture.run_shell(f"{fixture.launcher} report --format json {' '.join(directories)} || true"))
+    fixture.summaries.append(f"pooled rows: {len(report['rows'])}")
+    assert len(report["rows"]) == 2
+    assert "external" in report["headline"] and "most-received" not in report["headline"], report["headline"]
+
+
+def check_link_step_with_dead_peer(fixture):
+    steps = [
+        {"action": "signal", "signal": "kill", "target": "replica-1"},
+        create_wait("1s"),
+        STALL_REPLICATION | {"action": "link-delay", "delay": "50ms", "duration": "1s"},
+        create_wait("2s"),
+        {"action": "restart", "target": "replica-1"},
+        create_wait("4s"),
+        KILL_PRIMARY,
+    ]
+    assert_inconclusive(run_steps(fixture, steps), "fault_missed")
+
+
+def check_hook_without_effect(fixture):
+    steps = [fixture.add_hook_step("nothing", "replica-1", "true"), create_wait("1s"), KILL_PRIMARY]
+    assert_inconclusive(run_steps(fixture, steps), "fault_missed")
+
+
+def check_hook_without_effect_during_election(fixture):
+    steps = [KILL_PRIMARY, fixture.add_hook_step("nothing", "replicas", "true")]
+    assert_inconclusive(run_steps(fixture, steps), "fault_missed")
+
+
+def check_failback(fixture):
+    run = fixture.run_lossmeter("trial", HIDDEN_LOSS_CASES / "failback.yaml")
+    assert run.count_lost() >= 300 or run.has_reason("unread_primary")
+
+
+def check_dropped_slots(fixture):
+    pause = {"action": "signal", "signal": "stop", "target": "clients", "duration": "3s"}
+    settings = {"load.duration": "12s", "fault.at": "12s", "harness_faults": [{"at": "1s", "steps": [pause]}]}
+    match = re.search(r"([\d,]+)\s+dropped", run_steps(fixture, [KILL_PRIMARY], settings).console_text)
+    assert match, "the summary does not mention the dropped slots"
+    fixture.summaries.append(match[0])
+    assert int(match[1].replace(",", "")) >= 1000
+
+
+def check_controller_killed_during_fault(fixture):
+    kill = [create_wait("1s"), {"action": "signal", "signal": "kill", "target": "controller"}]
+    steps = [STALL_REPLICATION, create_wait("1s"), KILL_PRIMARY, create_wait("5s")]
+    run = run_steps(fixture, steps, ASYNC | {"harness_faults": [{"at": "fault", "steps": kill}]})
+    assert_loss(run)
+    assert "no fault step was injected" not in json.dumps(run.result), run.result["reason_details"]
+
+
+def check_slow_shutdown(fixture):
+    run = fixture.run_lossmeter("trial", CASES / "slow-shutdown.yaml")
+    assert run.exit_code in (ZERO_LOSS, LOSS) and not run.has_reason("fault_missed")
