@@ -37,8 +37,8 @@ def read_json(path):
 @contextlib.contextmanager
 def hold_cluster(output_directory, settings):
     """Yields the nodes' addresses, with the primary first, and the name of the probe table."""
-    settings = settings | {"load.rate": 100, "load.duration": "100ms", "failover.detection_timeout": "1m",
-                           "failover.settle_time": "100ms"}
+    settings = {"load.rate": 100, "load.duration": "100ms", "failover.detection_timeout": "1m",
+                "failover.settle_time": "100ms"} | settings
     with subprocess.Popen(build_command(output_directory, settings, "--hold"),
                           stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as process:
         try:
