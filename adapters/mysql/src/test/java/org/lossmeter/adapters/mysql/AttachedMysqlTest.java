@@ -51,7 +51,8 @@ class AttachedMysqlTest {
   @ValueSource(strings = {"mysql", "mariadb"})
   void attemptUsesOnlyItsOwnTableAndSessions(String type, @TempDir Path directory)
       throws Exception {
-    cluster.startCluster(directory, type, "replication.fallback_timeout=90s");
+    cluster.startCluster(
+        directory, type, "replication.fallback_timeout=90s", "load.writes_per_commit=2");
     RecordingListener otherClient = cluster.sendWrite(NODE_1, "other");
     assertThat(awaitReply(otherClient)).isEqualTo(ACKNOWLEDGED);
     AdapterContext context = cluster.createAttachedContext(getLogin());

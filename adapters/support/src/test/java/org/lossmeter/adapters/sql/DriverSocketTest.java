@@ -20,10 +20,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.lossmeter.network.EventLoops;
+import org.lossmeter.process.Certificates;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class DriverSocketTest {
-  private static final String PASSWORD = "password";
+  private static final String PASSWORD = Certificates.KEY_STORE_PASSWORD;
 
   private final EventLoopGroup group = EventLoops.createGroup(1, "test");
 
@@ -82,21 +83,7 @@ class DriverSocketTest {
   }
 
   private static SSLContext createTlsContext(Path keyFile) throws Exception {
-    String keytool = Path.of(System.getProperty("java.home"), "bin", "keytool").toString();
-    Process process =
-        new ProcessBuilder(
-                keytool,
-                "-genkeypair",
-                "-keyalg",
-                "EC",
-                "-dname",
-                "CN=localhost",
-                "-storepass",
-                PASSWORD,
-                "-keystore",
-                keyFile.toString())
-            .start();
-    assertThat(process.waitFor()).isZero();
+    Certificates.generateKeyStore(keyFile);
     KeyStore store = KeyStore.getInstance(keyFile.toFile(), PASSWORD.toCharArray());
     KeyManagerFactory keys = KeyManagerFactory.getInstance("PKIX");
     keys.init(store, PASSWORD.toCharArray());

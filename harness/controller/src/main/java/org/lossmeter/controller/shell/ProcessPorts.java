@@ -64,7 +64,7 @@ public final class ProcessPorts {
             new RemoteCluster(
                 observer,
                 manager,
-                AdapterContext.of(context).localConfiguration().resolveSql(plan.settings()))),
+                adapterContext.localConfiguration().resolveSql(plan.settings()))),
         agent ->
             thread.confineReplies(
                 AgentPort.class, new RemoteAgent(agents.apply(agent).getApi(), plan.attemptId())),
