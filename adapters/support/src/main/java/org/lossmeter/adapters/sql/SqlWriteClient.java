@@ -24,22 +24,19 @@ import org.lossmeter.common.Endpoint;
 import org.lossmeter.network.Dialer;
 import org.lossmeter.network.EventLoops;
 import org.lossmeter.settings.AttemptPlan;
-import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.Role;
 
 /** Opens load connections through a blocking JDBC driver, with one thread per connection. */
 public final class SqlWriteClient implements WriteClient {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
-  private static final int WRITES_PER_SOCKET_LOOP = 5_000;
-  private static final int MAX_SOCKET_LOOP_COUNT = 4;
 
   private final ThreadFactory threadFactory = new DefaultThreadFactory("sql-writer", true);
 
   /** Starting a thread waits for the scheduler, which would make the worker's event loop late. */
   private final ExecutorService threadStarter = Executors.newSingleThreadExecutor(threadFactory);
 
-  private final EventLoopGroup socketLoops;
+  private final EventLoopGroup socketLoops = EventLoops.createGroup(1, "sql-sockets");
   private final Set<SqlWriteConnection> openConnections = ConcurrentHashMap.newKeySet();
   private final Dialer dialer;
   private final SqlConnector connector;
@@ -54,10 +51,6 @@ public final class SqlWriteClient implements WriteClient {
       Function<AdapterContext, SqlConnector> connectors,
       SqlDialect dialect) {
     AdapterContext routed = context.routeLoad();
-    LoadSettings load = context.plan().settings().load();
-    long loopCount = 1 + load.getPeakRate() / load.workers() / WRITES_PER_SOCKET_LOOP;
-    this.socketLoops =
-        EventLoops.createGroup((int) Math.min(MAX_SOCKET_LOOP_COUNT, loopCount), "sql-sockets");
     this.dialer = routed.dialer();
     this.connector = connectors.apply(routed);
     this.dialect = dialect;
