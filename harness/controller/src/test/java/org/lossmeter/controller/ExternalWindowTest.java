@@ -30,9 +30,26 @@ class ExternalWindowTest {
     assertThat(measureIdleMillis(trial)).isGreaterThanOrEqualTo(4_000);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1000, 0", "100, 4500"})
+  void overstatedDetectionTimeoutHidesNoShortfallBeforeAPartition(
+      int capacity, long expectedMillis) {
+    FakeTrial trial = createTrial(0, "20s");
+    trial.runAt(15_000, () -> trial.worker.capacity = capacity);
+    trial.runAt(28_000, () -> trial.cluster.setReplica("database-2", 2, null));
+
+    assertThat(measureIdleMillis(trial)).isBetween(expectedMillis - 150, expectedMillis + 150);
+  }
+
   private static FakeTrial createTrial(long idleMillis) {
+    return createTrial(idleMillis, "3s");
+  }
+
+  private static FakeTrial createTrial(long idleMillis, String detectionTimeout) {
     FakeTrial trial =
-        new FakeTrial("fault.steps=[{action: external, hook: slow, target: primary}]");
+        new FakeTrial(
+            "failover.detection_timeout=" + detectionTimeout,
+            "fault.steps=[{action: external, hook: slow, target: primary}]");
     trial.runAt(25_000 - idleMillis, () -> trial.worker.capacity = 0);
     trial.electAt(28_500, "database-2", 2);
     trial.runAt(28_500, () -> trial.worker.capacity = 1_000);

@@ -81,7 +81,10 @@ final class ExternalWindow {
     return new LoadInterval(findSample(end.millis() - LoadWindow.LENGTH_MILLIS), end);
   }
 
-  /** A partition changes no target. It shows only in the election that follows its detection. */
+  /**
+   * A partition changes no target. It shows in the election that follows its detection, or in the
+   * end of the acks if that is later, as with an overstated {@code failover.detection_timeout}.
+   */
   private long estimateEffectMillis(StepObservation step) {
     if (change == null) {
       return Objects.requireNonNullElse(step.endMillis(), Long.MAX_VALUE);
@@ -90,8 +93,19 @@ final class ExternalWindow {
       return Objects.requireNonNullElse(samples.ceilingKey(change.millis()), Long.MAX_VALUE);
     }
     return Collections.disjoint(change.nodes(), step.targets())
-        ? unchangedMillis - context.getFailoverSettings().detectionTimeout().toMillis()
+        ? Math.max(
+            unchangedMillis - context.getFailoverSettings().detectionTimeout().toMillis(),
+            findLastAckMillis())
         : unchangedMillis;
+  }
+
+  /** Returns the time of the last sample that an ack followed before the change. */
+  private long findLastAckMillis() {
+    long ackCount = findSample(unchangedMillis).countAcknowledged();
+    return samples.headMap(unchangedMillis).values().stream()
+        .filter(sample -> sample.countAcknowledged() < ackCount)
+        .mapToLong(LoadObservation::millis)
+        .reduce(0, Math::max);
   }
 
   private LoadObservation findSample(long millis) {
