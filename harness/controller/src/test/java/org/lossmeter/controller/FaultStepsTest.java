@@ -6,6 +6,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.recording.Invalidity;
+import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.StepEvidence;
 import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.recording.observation.StepEffect;
@@ -87,6 +89,29 @@ class FaultStepsTest {
     trial.runToRecording();
 
     assertThat(trial.agent.revertedMillis.get("stall")).isBetween(35_000L, 35_200L);
+  }
+
+  @Test
+  void restartLastsUntilTheNodeHasRecovered() {
+    FakeTrial trial = createTrial(KILL, WAIT, RESTART);
+    trial.electAt(13_000, "database-3", 2);
+    trial.runAt(30_000, () -> trial.cluster.setPrimary("database-1", 1, "second"));
+
+    assertThat(trial.runToRecording().invalidity())
+        .extracting(Invalidity::reason)
+        .isEqualTo(Reason.MULTIPLE_PRIMARIES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void restartOfANodeThatNeverRepliesEndsOnlyWithItsExit(boolean exited) {
+    FakeTrial trial = createTrial(KILL, WAIT, RESTART);
+    trial.electAt(13_000, "database-3", 2);
+    if (exited) {
+      trial.runAt(20_000, () -> trial.agent.exitedProcesses.add("database-1"));
+    }
+
+    assertThat(trial.runRound().effectsEndMillis() != null).isEqualTo(exited);
   }
 
   @Test

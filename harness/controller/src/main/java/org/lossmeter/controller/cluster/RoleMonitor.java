@@ -48,6 +48,7 @@ public final class RoleMonitor {
     final String name;
     NodeRole role = NodeRole.UNOBSERVED;
     @Nullable NodeStatus status;
+    long lastReplyMillis;
 
     /** The results of requests with a lower number are out of date. */
     long minRequestNumber;
@@ -130,6 +131,11 @@ public final class RoleMonitor {
   /** Returns the latest reply of each reachable node. */
   public List<NodeStatus> listStatuses() {
     return nodes.stream().map(node -> node.status).filter(Objects::nonNull).toList();
+  }
+
+  public boolean hasRepliedAfter(String node, long millis) {
+    return nodes.stream()
+        .anyMatch(state -> state.name.equals(node) && state.lastReplyMillis > millis);
   }
 
   public boolean isElectionUnderWay() {
@@ -248,6 +254,7 @@ public final class RoleMonitor {
     if (requestNumber >= node.minRequestNumber) {
       node.minRequestNumber = requestNumber;
       node.status = status;
+      node.lastReplyMillis = status == null ? node.lastReplyMillis : lastTaskMillis;
       node.role = status == null ? NodeRole.UNREACHABLE : getRole(status);
       recordChanges();
     }

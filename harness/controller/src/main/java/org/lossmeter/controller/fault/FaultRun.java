@@ -166,6 +166,19 @@ public final class FaultRun {
     return liftEffects(StepRun::isEffectActive);
   }
 
+  /** A restart's effect ends with the node's recovery. Fails unless that is observed. */
+  public CompletableFuture<Void> awaitRecoveries() {
+    return Futures.awaitAll(
+        steps.stream()
+            .filter(step -> step.wasInjected() && step.getStep().action() == Action.RESTART)
+            .flatMap(
+                step ->
+                    step.getBoundStep().targets().stream()
+                        .filter(context.monitor().getHistory().listNodes()::contains)
+                        .map(node -> new RecoveryWatch(context, node, step.getLatestMillis())))
+            .map(RecoveryWatch::awaitRecovery));
+  }
+
   /** A stopped or stalled node can resume its applier only after the other effects have ended. */
   private CompletableFuture<Void> liftEffects(Predicate<StepRun> selected) {
     Predicate<StepRun> applyStall = step -> step.getStep().action() == Action.APPLY_STALL;

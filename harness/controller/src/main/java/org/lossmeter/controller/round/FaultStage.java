@@ -187,7 +187,8 @@ final class FaultStage {
         .thenCompose(
             unused ->
                 CompletableFuture.allOf(lift.get(), harnessFaults.liftFailoverEffects(dueMillis))
-                    .handle((lifted, failure) -> failure == null))
+                    .thenCompose(lifted -> run.awaitRecoveries())
+                    .handle((recovered, failure) -> failure == null))
         .thenCompose(
             confirmed -> {
               effectsLasting = false;

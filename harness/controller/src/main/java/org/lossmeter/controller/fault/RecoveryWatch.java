@@ -1,0 +1,39 @@
+package org.lossmeter.controller.fault;
+
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import org.lossmeter.control.ProcessStatus;
+import org.lossmeter.controller.TrialContext;
+import org.lossmeter.controller.async.Futures;
+
+/**
+ * Waits for a database node that was restarted at {@code restartMillis}. A server opens its port
+ * before its crash recovery, after which it may be writable.
+ */
+record RecoveryWatch(TrialContext context, String node, long restartMillis) {
+  /** Fails unless the node reports its role, or exits, within {@code failover.deadline}. */
+  CompletableFuture<Void> awaitRecovery() {
+    return context
+        .timers()
+        .callWithRetries(
+            "the recovery of " + node,
+            context.getFailoverSettings().deadline(),
+            this::checkRecovery);
+  }
+
+  private CompletableFuture<Void> checkRecovery() {
+    if (context.monitor().hasRepliedAfter(node, restartMillis)) {
+      return Futures.createCompleted();
+    }
+    return context
+        .agents()
+        .listProcesses()
+        .thenCompose(
+            processes -> {
+              ProcessStatus status = processes.get(node);
+              return status != null && !status.running()
+                  ? Futures.createCompleted()
+                  : CompletableFuture.failedFuture(new IOException(node + " reports no role"));
+            });
+  }
+}
