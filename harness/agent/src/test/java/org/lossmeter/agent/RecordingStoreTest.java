@@ -15,6 +15,7 @@ import org.lossmeter.common.Json;
 import org.lossmeter.control.AttemptListing;
 import org.lossmeter.control.FileTransfer;
 import org.lossmeter.recording.Invalidity;
+import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RecordingReader;
@@ -43,7 +44,12 @@ class RecordingStoreTest extends AgentFixture {
 
     assertThat(api.listAttempts().join())
         .containsExactly(
-            new AttemptListing(ATTEMPT_ID, null, false, RecordingWriter.computeDigest(checksums)));
+            new AttemptListing(
+                ATTEMPT_ID,
+                null,
+                false,
+                RecordingWriter.computeDigest(checksums),
+                LossBounds.ZERO));
     Path fetched = directory.resolve("fetched");
     client.fetchRecording(ATTEMPT_ID, fetched).join();
     assertThat(RecordingReader.read(fetched).trial().invalidity().detail()).isEqualTo(detail);

@@ -1,6 +1,7 @@
 package org.lossmeter.control;
 
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.recording.LossBounds;
 import org.lossmeter.settings.AttemptPlan;
 
 /** An attempt that an agent holds. {@code plan} is null if it was never started. */
@@ -8,4 +9,5 @@ public record AttemptListing(
     String attemptId,
     @Nullable AttemptPlan plan,
     boolean active,
-    @Nullable String committedDigest) {}
+    @Nullable String committedDigest,
+    LossBounds roundLoss) {}

@@ -233,7 +233,8 @@ public final class Attempt {
   }
 
   public AttemptListing getListing() {
-    return new AttemptListing(attemptId, state.plan(), state.active(), files.getCommittedDigest());
+    return new AttemptListing(
+        attemptId, state.plan(), state.active(), files.getCommittedDigest(), roundLoss);
   }
 
   public AttemptStatus getStatus() {

@@ -6,7 +6,6 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -22,7 +21,6 @@ import org.lossmeter.coordinator.fleet.Fleet;
 import org.lossmeter.coordinator.fleet.Replies;
 import org.lossmeter.coordinator.placement.Placement;
 import org.lossmeter.recording.Invalidity;
-import org.lossmeter.recording.LossBounds;
 import org.lossmeter.rpc.RpcException;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.TrialSettings;
@@ -89,17 +87,6 @@ public final class AttemptAgents {
   /** Also renews the attempt's leases. */
   Replies<AttemptStatus> pollStatuses() {
     return callApi(agents, STATUS_TIMEOUT, api -> api.getAttempt(attemptId));
-  }
-
-  /** Adds the loss that the controller published for its rounds to {@code invalidity}. */
-  Invalidity addRoundLoss(Invalidity invalidity) {
-    LossBounds loss =
-        pollStatuses().values().values().stream()
-            .map(AttemptStatus::roundLoss)
-            .reduce(
-                Objects.requireNonNullElse(invalidity.roundLoss(), LossBounds.ZERO),
-                LossBounds::mergeMaximum);
-    return loss.upper() == 0 ? invalidity : invalidity.withRoundLoss(loss);
   }
 
   /** Returns the result of {@link AgentApi#awaitChange}, or null if the call failed. */

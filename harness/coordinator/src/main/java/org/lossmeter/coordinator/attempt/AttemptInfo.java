@@ -67,7 +67,7 @@ public record AttemptInfo(
             settings.seed(),
             Json.fromBytes(Json.toBytes(settings), JsonNode.class),
             placement,
-            invalidity,
+            new RoundLossFile(attemptDirectory).addLoss(invalidity),
             /* seal= */ null,
             /* faultEvidence= */ null,
             /* failover= */ null,

@@ -247,10 +247,9 @@ public final class AttemptRunner {
         // A recording that could not be fetched may hold a loss from before the fault.
         boolean beforeFault =
             state.getPhase() != Phase.DONE && !recordingUnfetched && isStoppedBeforeFault();
+        new RoundLossFile(directory).recordStatuses(agents.pollStatuses().values().values());
         info.writeInvalidRecording(
-            directory,
-            beforeFault ? invalidity.markBeforeFault() : agents.addRoundLoss(invalidity),
-            events);
+            directory, beforeFault ? invalidity.markBeforeFault() : invalidity, events);
       }
       logFailures(agents.fetchLogs(directory.resolve(TrialFiles.LOGS)), "Fetching logs");
       Path recordingDirectory = directory.resolve(TrialFiles.RECORDING);

@@ -37,6 +37,7 @@ final class AttemptState {
 
   void recordStatuses(Map<Endpoint, AttemptStatus> replies, Endpoint controllerAgent)
       throws IOException {
+    new RoundLossFile(directory).recordStatuses(replies.values());
     Phase previousPhase = getPhase();
     replies.forEach(
         (agent, status) -> {

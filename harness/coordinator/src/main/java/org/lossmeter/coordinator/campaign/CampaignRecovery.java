@@ -78,8 +78,9 @@ final class CampaignRecovery {
   }
 
   /**
-   * Adopts attempts from machines that were unreachable earlier. A committed recording replaces the
-   * invalid one that was written in its absence. Returns whether there were any.
+   * Adopts attempts from machines that were unreachable earlier. A committed recording, or a
+   * round's loss, replaces the invalid recording that was written in its absence. Returns whether
+   * there were any.
    */
   boolean adoptLateAttempts() {
     adoptUncollected(listStoredAttempts());
@@ -167,9 +168,7 @@ final class CampaignRecovery {
 
   private boolean isCollected(AttemptKey key, StoredAttempt attempt) {
     AttemptSummary summary = queue.findResult(key);
-    return summary != null
-        && (attempt.committedDigest() == null
-            || attempt.committedDigest().equals(summary.recordingDigest()));
+    return summary != null && !attempt.hasEvidenceBeyond(summary);
   }
 
   private boolean isKept(AttemptKey key) {

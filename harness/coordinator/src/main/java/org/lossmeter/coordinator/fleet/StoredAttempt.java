@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.control.AttemptListing;
+import org.lossmeter.recording.LossBounds;
+import org.lossmeter.result.AttemptSummary;
+import org.lossmeter.rules.campaign.AttemptRules;
 import org.lossmeter.settings.AttemptPlan;
 
 /**
@@ -19,7 +22,11 @@ import org.lossmeter.settings.AttemptPlan;
  * @param active whether it still runs on any of {@code agents}
  */
 public record StoredAttempt(
-    AttemptPlan plan, List<Endpoint> agents, boolean active, @Nullable String committedDigest) {
+    AttemptPlan plan,
+    List<Endpoint> agents,
+    boolean active,
+    @Nullable String committedDigest,
+    LossBounds roundLoss) {
   private static final Duration LISTING_TIMEOUT = Duration.ofMinutes(1);
 
   /** Asks every agent, and returns the attempts that were started, by attempt ID. */
@@ -39,7 +46,8 @@ public record StoredAttempt(
                           listing.plan(),
                           List.of(agent),
                           listing.active(),
-                          listing.committedDigest()),
+                          listing.committedDigest(),
+                          listing.roundLoss()),
                       StoredAttempt::mergeWith);
                 }
               }
@@ -61,11 +69,24 @@ public record StoredAttempt(
     }
   }
 
+  /**
+   * Returns whether the agents hold a recording that {@code summary} lacks, or a loss that its
+   * rerun would hide.
+   */
+  public boolean hasEvidenceBeyond(AttemptSummary summary) {
+    return committedDigest != null
+        ? !committedDigest.equals(summary.recordingDigest())
+        : (roundLoss.upper() > 0
+            && summary.counts() == null
+            && AttemptRules.isReplaceable(summary));
+  }
+
   private StoredAttempt mergeWith(StoredAttempt other) {
     return new StoredAttempt(
         plan.controllerGeneration() >= other.plan.controllerGeneration() ? plan : other.plan,
         Stream.concat(agents.stream(), other.agents.stream()).toList(),
         active || other.active,
-        committedDigest != null ? committedDigest : other.committedDigest);
+        committedDigest != null ? committedDigest : other.committedDigest,
+        roundLoss.mergeMaximum(other.roundLoss));
   }
 }
