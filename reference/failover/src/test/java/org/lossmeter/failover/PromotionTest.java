@@ -145,16 +145,27 @@ class PromotionTest {
         .isEqualTo(requireQuorum ? List.of() : List.of("database-1"));
   }
 
-  @Test
-  void doesNotWaitForNodeOutsideReplicaSet() {
-    FakeCluster cluster = new FakeCluster("replication.ack_point=receive");
+  @ParameterizedTest
+  @CsvSource({"1, false", "1, true", "2, false", "2, true"})
+  void waitsForNodeOutsideReplicaSetOnlyIfItWasSeenFollowing(
+      int roundCount, boolean seenFollowing) {
+    FakeCluster cluster =
+        new FakeCluster("replication.ack_point=receive", "fault.count=" + roundCount);
     cluster.oldPrimary.replicaSet = List.of("database-2");
     cluster.secondReplica.reachable = false;
+    if (!seenFollowing) {
+      cluster.restartManager();
+    }
     cluster.advanceSeconds(1);
     cluster.firstReplica.received = new Position(1, 200);
     cluster.oldPrimary.restartProcess();
 
     cluster.advanceSeconds(4);
+    if (seenFollowing) {
+      assertThat(cluster.nodes).noneMatch(node -> node.primary);
+      cluster.secondReplica.reachable = true;
+      cluster.advanceSeconds(4);
+    }
 
     assertOnlyPrimary(cluster, "database-2");
   }

@@ -21,7 +21,6 @@ public final class ClusterView {
   private final Duration syncTimeout;
   private final Duration contactTimeout;
   private final ActiveClock clock;
-  private final boolean replicaSetsGrow;
   private final Map<String, Long> lastReplyNanos = new HashMap<>();
   private final Set<String> nodesWithVerifiedTerm = new HashSet<>();
   private @Nullable PrimaryMonitor primary;
@@ -32,7 +31,6 @@ public final class ClusterView {
 
   public ClusterView(TrialSettings settings, ActiveClock clock) {
     this.clock = clock;
-    replicaSetsGrow = settings.fault().count() > 1;
     detectionTimeout = settings.failover().detectionTimeout();
     contactTimeout = detectionTimeout.dividedBy(3);
     ReplicationSettings replication = settings.replication();
@@ -90,12 +88,9 @@ public final class ClusterView {
     }
   }
 
-  /**
-   * Records that {@code node} may replicate from the primary, if a restore can add it to the
-   * replica set.
-   */
+  /** Records that {@code node} may replicate from the primary, and so may join its replica set. */
   public void recordFollower(String node) {
-    if (replicaSetsGrow && primary != null) {
+    if (primary != null) {
       primary.recordFollower(node);
     }
   }
