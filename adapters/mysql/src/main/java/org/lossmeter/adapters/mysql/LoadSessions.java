@@ -14,8 +14,11 @@ import org.lossmeter.common.Polling;
  * Identifies an attempt's load sessions by named locks, so that no other session is ever killed.
  */
 final class LoadSessions {
-  /** How long a killed commit may wait for a replica before the read goes on without it. */
-  private static final Duration REPLICA_TIMEOUT = Duration.ofSeconds(2);
+  /** How long no killed commit may end before the read goes on, with a connected replica. */
+  private static final Duration SLOW_REPLICA_TIMEOUT = Duration.ofSeconds(15);
+
+  /** The same without one. */
+  private static final Duration MISSING_REPLICA_TIMEOUT = Duration.ofSeconds(2);
 
   private LoadSessions() {}
 
@@ -38,13 +41,23 @@ final class LoadSessions {
         "the end of the load sessions",
         timeout,
         SQLTimeoutException::new,
-        () ->
-            Polling.waitUntil(
-                    REPLICA_TIMEOUT,
-                    () ->
-                        killSessions(session, "IS_USED_LOCK(CONCAT(?, '.', id)) = id", table.name())
-                            == 0)
-                || SemiSyncStatus.queryStatus(session).waitingSessionCount() > 0);
+        () -> {
+          int sessionCount = killLoadSessions(session, table);
+          if (sessionCount == 0) {
+            return true;
+          }
+          Duration progressTimeout =
+              SemiSyncStatus.queryStatus(session).replicaCount() > 0
+                  ? SLOW_REPLICA_TIMEOUT
+                  : MISSING_REPLICA_TIMEOUT;
+          return !Polling.waitUntil(
+                  progressTimeout, () -> killLoadSessions(session, table) < sessionCount)
+              && SemiSyncStatus.queryStatus(session).waitingSessionCount() > 0;
+        });
+  }
+
+  private static int killLoadSessions(SqlSession session, ProbeTable table) throws SQLException {
+    return killSessions(session, "IS_USED_LOCK(CONCAT(?, '.', id)) = id", table.name());
   }
 
   /** Closes every connection of a started server's load account, registered or not. */

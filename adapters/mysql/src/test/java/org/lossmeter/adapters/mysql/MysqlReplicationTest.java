@@ -19,6 +19,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,6 +47,9 @@ class MysqlReplicationTest {
     checkPromotionWaitsForAStalledApplier();
     assertThat(cluster.getAdmin().describeServer(NODE_2)).isEqualTo(asReplica);
     checkPromotionDiscardsBacklog();
+    if (type.equals("mysql")) {
+      checkReadWaitsForASlowReplica();
+    }
     checkIncompleteLogReadFails();
     checkDemotionNeverAcknowledgesWaitingCommit();
     checkRestartAfterFencePreventsPromotion();
@@ -90,6 +94,23 @@ class MysqlReplicationTest {
     assertThat(cluster.readValues(NODE_1)).as("a repoint keeps a stall").doesNotContain("later");
     cluster.getAdmin().setApplyStalled(NODE_1, false);
     await().atMost(TIMEOUT).until(() -> cluster.readValues(NODE_1).contains("later"));
+  }
+
+  /** The commit waits for a third replica until the count is lowered. */
+  private void checkReadWaitsForASlowReplica() throws IOException {
+    String assignment = "SET GLOBAL rpl_semi_sync_source_wait_for_replica_count = ";
+    MysqlStatements.executeStatements(cluster, NODE_3, assignment + 3);
+    startWaitingCommit(NODE_3, "slow");
+    FutureTask<List<String>> read = new FutureTask<>(() -> cluster.readValues(NODE_3));
+    new Thread(read).start();
+
+    assertThatThrownBy(() -> read.get(4, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+    MysqlStatements.executeStatements(cluster, NODE_3, assignment + 1);
+
+    assertThat(read)
+        .succeedsWithin(TIMEOUT)
+        .asInstanceOf(InstanceOfAssertFactories.LIST)
+        .contains("slow");
   }
 
   private void checkReadNeedsNoReplica() throws IOException {
