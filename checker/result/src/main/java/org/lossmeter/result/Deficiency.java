@@ -43,6 +43,9 @@ public enum Deficiency {
   NO_READ(Reason.UNREAD_PRIMARY, "no read of the primary covered the writes around the fault"),
   UNREAD_SUCCESSOR(
       Reason.UNREAD_PRIMARY, "a primary was replaced before it was read; the primaries were %s"),
+  UNOBSERVED_PRIMARY(
+      Reason.UNREAD_PRIMARY,
+      "%s acknowledged writes, but was not observed as a primary during the fault"),
   HIDDEN_PRIMARY(
       Reason.UNREAD_PRIMARY,
       "another primary may have come and gone while no controller observed the cluster");

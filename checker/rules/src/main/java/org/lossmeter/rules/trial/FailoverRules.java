@@ -5,7 +5,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.TrialRecord;
@@ -27,7 +26,7 @@ record FailoverRules(RoundRules round, RoleHistory history, Reasons reasons) {
     }
     TrialRecord trial = round.rounds().recording.trial();
     checkPromotion(read, trial.settings().at("/fault/requires_failover").asBoolean(true));
-    if (!hasSettled(read, trial.findMillis("/failover/settle_time").orElse(null))) {
+    if (!hasSettled(read, trial.findMillis("/failover/settle_time").orElse(Long.MAX_VALUE))) {
       reasons.add(Deficiency.UNSETTLED, read.node());
     }
     checkReads(read, faultMillis);
@@ -65,9 +64,9 @@ record FailoverRules(RoundRules round, RoleHistory history, Reasons reasons) {
         .anyMatch(marker -> acks.getRanges(marker.getKey()).getMaximum() > marker.getValue());
   }
 
-  private boolean hasSettled(ReadObservation read, @Nullable Long settleMillis) {
+  private boolean hasSettled(ReadObservation read, long settleMillis) {
     Long fromMillis = round.observed().effectsEndMillis();
-    if (fromMillis == null || settleMillis == null) {
+    if (fromMillis == null) {
       return false;
     }
     Optional<RoleObservation> settled =
@@ -88,6 +87,11 @@ record FailoverRules(RoundRules round, RoleHistory history, Reasons reasons) {
     long referenceMillis = round.observed().findReferenceStep().orElseThrow().startMillis();
     int referenceIndex = history.listSuccession(faultMillis, referenceMillis).size() - 1;
     List<String> succession = history.listSuccession(faultMillis, last.endMillis());
+    for (String node : history.listNodes()) {
+      if (!succession.contains(node) && hasAck(node, round.observed().steps().subList(0, 1))) {
+        reasons.add(Deficiency.UNOBSERVED_PRIMARY, node);
+      }
+    }
     List<Integer> readIndexes = reads.stream().map(Rounds.Read::successionIndex).toList();
     for (int index = 1; index < succession.size() - 1; index++) {
       List<String> later = succession.subList(index + 1, succession.size());

@@ -302,6 +302,17 @@ class EvidenceRulesTest {
     assertThat(findReasons()).containsOnlyKeys(Reason.UNREAD_PRIMARY);
   }
 
+  @Test
+  void acksRevealAPrimaryThatTheControllerDidNotReach() {
+    roles.remove(roles.size() - 1);
+    observeRole(6_200, NEW, NodeRole.UNREACHABLE, 0);
+    observeRole(11_000, OTHER, NodeRole.PRIMARY, 3);
+    readNode = OTHER;
+    assertThat(findReasons()).isEmpty();
+    intermediateAck = true;
+    assertThat(findReasons()).containsOnlyKeys(Reason.UNREAD_PRIMARY);
+  }
+
   private void observeRole(long millis, String node, NodeRole role, long term) {
     roles.add(
         new RoleObservation(
