@@ -72,19 +72,4 @@ public record NodeStatus(
     return statuses.stream()
         .anyMatch(status -> status.upstream == null && status.term > primaryTerm);
   }
-
-  public NodeStatus withTerm(long newTerm) {
-    return new NodeStatus(
-        node,
-        processIdentity,
-        primary,
-        newTerm,
-        upstream,
-        replicaSet,
-        received,
-        synced,
-        applied,
-        diskUnverified,
-        diskIncomplete);
-  }
 }

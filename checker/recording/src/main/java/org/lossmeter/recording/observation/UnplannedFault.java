@@ -2,14 +2,9 @@ package org.lossmeter.recording.observation;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
-/**
- * A failure of {@code process} that no step caused. {@code detail} may be empty.
- *
- * @param round the number of the only round that it affects, from 1; null if it may affect any
- */
-public record UnplannedFault(Kind kind, String process, String detail, @Nullable Integer round) {
+/** A failure of {@code process} that no step caused. {@code detail} may be empty. */
+public record UnplannedFault(Kind kind, String process, String detail) {
   public enum Kind {
     @JsonProperty("replication_down")
     REPLICATION_DOWN("did not replicate as configured before the fault"),
@@ -30,14 +25,6 @@ public record UnplannedFault(Kind kind, String process, String detail, @Nullable
   public UnplannedFault {
     Objects.requireNonNull(kind, "kind");
     Objects.requireNonNull(detail, "detail");
-  }
-
-  public UnplannedFault(Kind kind, String process, String detail) {
-    this(kind, process, detail, null);
-  }
-
-  public UnplannedFault withRound(int roundNumber) {
-    return new UnplannedFault(kind, process, detail, roundNumber);
   }
 
   public String describeFault() {

@@ -86,13 +86,6 @@ public final class AttemptRules {
     return attempt.counts() == null && attempt.evidence().faultBegan();
   }
 
-  /** Returns whether the fault was withheld because the load or the cluster was unhealthy. */
-  public static boolean isDegradedBeforeFault(AttemptSummary attempt) {
-    return attempt.verdict() == Verdict.INCONCLUSIVE
-        && !attempt.evidence().faultBegan()
-        && isReplaceable(attempt);
-  }
-
   /** Returns whether a query of a new primary failed to return an acknowledged write. */
   public static boolean hasMissingAck(AttemptSummary attempt) {
     Counts counts = attempt.counts();

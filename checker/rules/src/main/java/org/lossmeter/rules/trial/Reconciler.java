@@ -42,27 +42,17 @@ public final class Reconciler {
       reasons.add(Deficiency.ROUNDS_UNFINISHED, results.size(), plannedCount, detail);
     }
     List<Counts> clients = classes.countWrites(recording.outcomes()::countByClient);
-    Counts counts = clients.stream().reduce(Counts.ZERO, Counts::add);
-    Verdict verdict = VerdictRules.decideVerdict(counts, reasons.listReasons());
-    LossBounds bounds = VerdictRules.computeLossBounds(counts);
+    Counts total = clients.stream().reduce(Counts.ZERO, Counts::add);
+    Verdict verdict = VerdictRules.decideVerdict(total, reasons.listReasons());
+    LossBounds bounds = VerdictRules.computeLossBounds(total);
     List<IdentitySet> lost = rounds.splitByRound(classes.getIdentities(WriteClass.LOST));
     List<Anomaly> found = finder.anomalies;
     return TrialResult.createValid(
-        recording,
-        verdict,
-        reasons,
-        counts,
-        bounds,
-        results,
-        found,
-        lost,
-        rounds::getAcks,
-        clients);
+        recording, verdict, reasons, total, bounds, results, found, lost, rounds::getAcks, clients);
   }
 
   private static List<Round> decideRounds(
       Rounds rounds, Classification classes, AnomalyFinder finder) {
-
     List<Round> results = new ArrayList<>();
     for (Counts counts : classes.countWrites(rounds::countByRound)) {
       int number = results.size() + 1;

@@ -45,9 +45,7 @@ public record RoundRules(Rounds rounds, int number, RoundObservation observed) {
       boolean externalManager, Observations observed, RoleHistory history, int number) {
     RoundObservation round = observed.getRound(number);
     List<String> unplanned = new ArrayList<>();
-    observed.unplannedFaults().stream()
-        .filter(fault -> fault.round() == null || fault.round() == number)
-        .forEach(fault -> unplanned.add(fault.describeFault()));
+    observed.unplannedFaults().forEach(fault -> unplanned.add(fault.describeFault()));
     // The primary must be the initial one, or the one that the previous round read.
     long faultMillis =
         round.findFirstInjection().map(StepObservation::startMillis).orElse(round.findEndMillis());

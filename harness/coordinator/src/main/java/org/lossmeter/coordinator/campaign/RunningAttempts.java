@@ -36,7 +36,7 @@ final class RunningAttempts implements AutoCloseable {
   record Completion(AttemptKey key, AttemptSummary summary) {
     /** Returns whether the attempt shows the symptoms of overloaded machines. */
     boolean isDegraded() {
-      return AttemptRules.isDegradedBeforeFault(summary)
+      return TrialQueue.isDegradedBeforeFault(summary)
           || (summary.reasons().contains(Reason.UNDER_LOAD)
               && (summary.evidence().rounds().planned() == 1 || !AttemptRules.isComplete(summary)));
     }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.lossmeter.report.CampaignBuilder;
 import org.lossmeter.report.CampaignResult;
 import org.lossmeter.result.AttemptSummary;
+import org.lossmeter.result.Verdict;
 import org.lossmeter.rules.campaign.AttemptRules;
 
 /**
@@ -116,6 +117,13 @@ final class TrialQueue {
     return builder.build();
   }
 
+  /** Returns whether the fault was withheld because the load or the cluster was unhealthy. */
+  static boolean isDegradedBeforeFault(AttemptSummary attempt) {
+    return attempt.verdict() == Verdict.INCONCLUSIVE
+        && !attempt.evidence().faultBegan()
+        && AttemptRules.isReplaceable(attempt);
+  }
+
   private static boolean isQueued(Entry entry) {
     return entry.needsAttempt && entry.running.isEmpty();
   }
@@ -123,7 +131,7 @@ final class TrialQueue {
   private boolean needsAttempt(Collection<AttemptSummary> attempts) {
     long endedCount =
         attempts.stream().filter(attempt -> !attempt.evidence().interrupted()).count();
-    long degradedCount = attempts.stream().filter(AttemptRules::isDegradedBeforeFault).count();
+    long degradedCount = attempts.stream().filter(TrialQueue::isDegradedBeforeFault).count();
     return attempts.stream().noneMatch(AttemptRules::isComplete)
         && endedCount - Math.min(degradedCount, MAX_REQUEUE_COUNT) <= maxReruns;
   }

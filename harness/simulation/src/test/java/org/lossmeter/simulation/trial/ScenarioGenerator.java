@@ -5,24 +5,12 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.lossmeter.settings.reader.FaultReader;
 import org.lossmeter.simulation.kernel.Simulator;
 
 /** Draws a trial's settings, its fault, and the faults of its harness. */
 final class ScenarioGenerator {
-  static final List<String> PRESETS =
-      List.of(
-          "kill-9",
-          "power-cut",
-          "pause",
-          "one-way-partition",
-          "full-partition",
-          "split-brain",
-          "replica-lag",
-          "apply-lag",
-          "disk-stall",
-          "crash-restart",
-          "double-failure",
-          "cluster-power-cut");
+  static final List<String> PRESETS = FaultReader.PRESETS;
   private static final List<String> UNSAFE_SETTINGS =
       List.of(
           "replication.fallback_timeout=400ms",
