@@ -254,6 +254,18 @@ class DiagnosisTest {
     assertThat(findMechanisms("replication.mode=async")).isEqualTo("replaced_disk");
   }
 
+  @Test
+  void blamesAPrimaryThatOutlastsItsSuccessor() {
+    roles.clear();
+    addRole(0, NEW, NodeRole.PRIMARY, 0, "first");
+    roles.add(RoleObservation.ofRole(10_100, NEW, NodeRole.UNREACHABLE));
+    addRole(15_000, OLD, NodeRole.PRIMARY, 0, "first");
+    addRole(20_000, NEW, NodeRole.PRIMARY, 0, "first");
+    addRole(21_000, OLD, NodeRole.REPLICA, 0, "second");
+
+    assertThat(findMechanisms()).isEqualTo("returned_primary");
+  }
+
   private void failOver(long lastAckMillis, String newProcess) {
     addAcks(OLD, 0, lastAckMillis);
     roles.add(RoleObservation.ofRole(lastAckMillis + 100, OLD, NodeRole.UNREACHABLE));

@@ -50,9 +50,15 @@ class NamespaceTrialTest {
     }
   }
 
-  @Test
-  void noProcessAndSoNoNamespaceOutlivesAKilledAgent() throws Exception {
-    try (RunningTrial trial = new RunningTrial(directory, NETWORK)) {
+  @ParameterizedTest
+  @CsvSource({
+    NETWORK,
+    "database.type=postgresql failover.manager=patroni failover.detection_timeout=6s replication.mode=async"
+  })
+  void noProcessAndSoNoNamespaceOutlivesAKilledAgent(String settings) throws Exception {
+    String[] overrides = settings.split(" ");
+    AdapterContractTest.assumeRunnable(List.of(overrides));
+    try (RunningTrial trial = new RunningTrial(directory, overrides)) {
       ProcessHandle node = trial.awaitLoad().get("database-1");
       ProcessHandle agent = node.parent().orElseThrow();
       List<ProcessHandle> descendants = agent.descendants().toList();
