@@ -54,6 +54,7 @@ final class GroundTruth {
   private final Set<String> stalledNodes = new HashSet<>();
   private final List<RoundEnd> roundEnds = new ArrayList<>();
   private final TreeSet<Long> restoreNanos = new TreeSet<>();
+  private final Map<String, Set<Integer>> stateByRead = new TreeMap<>();
   private Set<Integer> missingAtFinalRead = Set.of();
   private boolean roundOpen;
   private long loadStartNanos = Long.MAX_VALUE;
@@ -113,6 +114,20 @@ final class GroundTruth {
    */
   void recordFinalRead(List<SimulatedNode> primaries) {
     missingAtFinalRead = observeEnd(primaries).missingWriteIds();
+  }
+
+  /** Keeps the writes that were in the node's state at every attempt of the read {@code name}. */
+  void recordRead(String name, DatabaseNode database) {
+    try {
+      Set<Integer> state = WriteIds.readStateIds(database);
+      stateByRead.computeIfAbsent(name, unused -> new HashSet<>(state)).retainAll(state);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  Set<Integer> getStateAtRead(String name) {
+    return stateByRead.get(name);
   }
 
   Set<Integer> getMissingAtFinalRead() {

@@ -54,12 +54,13 @@ record RoundChecker(
     GroundTruth.Promotion last = end.primaries().get(0);
     TrialInvariant.ZERO_LOSS_NEEDS_FAILOVER.check(
         !settings.fault().requiresFailover()
-            || truth.listElections().stream()
-                .anyMatch(
-                    promotion ->
-                        isInRound(promotion.startNanos())
-                            && !promotion.node().equals(previous.primaries().get(0).node())),
-        "the first primary was never replaced");
+            || countAcks(
+                    ack ->
+                        ack.primary().startNanos() > faultNanos
+                            && isInRound(ack.primary().startNanos())
+                            && !ack.primary().node().equals(previous.primaries().get(0).node()))
+                > 0,
+        "no other node was promoted after the fault and acknowledged a write");
     TrialInvariant.ZERO_LOSS_NEEDS_FAILOVER.check(
         countAcks(ack -> ack.primary().equals(last) && ack.sendNanos() > faultNanos) > 0,
         last + " acknowledged no write after the fault");

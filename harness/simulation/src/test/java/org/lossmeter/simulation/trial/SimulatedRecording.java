@@ -82,6 +82,7 @@ final class SimulatedRecording implements RecordingPort {
       environment.getSimulator().scheduleTask(POLL_INTERVAL_NANOS, () -> delay.complete(null));
       return delay.thenCompose(unused -> storeNewRows(request));
     }
+    environment.truth().recordRead(request.name(), database);
     boolean complete = request.cursor().isEmpty() || environment.getSimulator().drawBoolean(0.1);
     int skippedCount = complete ? 0 : Integer.parseInt(request.cursor());
     return scanNode(

@@ -53,9 +53,12 @@ final class TrialChecker {
       GroundTruth.RoundEnd trialEnd = truth.observeEnd(primaries);
       List<GroundTruth.RoundEnd> ends =
           Stream.concat(truth.getRoundEnds().stream(), Stream.of(trialEnd)).toList();
-      checkBounds(
-          result.lossBounds(), trialEnd.missingWriteIds().size(), recording.reads().isEmpty());
-      checkIdentities(new Classification(new Rounds(recording)), ends);
+      Classification classes = new Classification(new Rounds(recording));
+      Set<Integer> missingIds = new HashSet<>();
+      ends.forEach(end -> missingIds.addAll(end.missingWriteIds()));
+      checkLostWrites(classes, missingIds);
+      checkBounds(result.lossBounds(), classes.getIdentities(WriteClass.LOST), recording);
+      checkPresentWrites(classes, missingIds);
       GroundTruth.RoundEnd previous =
           new GroundTruth.RoundEnd(0, truth.listPromotions().subList(0, 1), Set.of());
       for (TrialResult.Round round : result.rounds()) {
@@ -75,24 +78,40 @@ final class TrialChecker {
         result.verdict());
   }
 
-  /** A read under load can find a loss that a failback undoes. */
-  private void checkBounds(LossBounds bounds, int missingCount, boolean finalReadOnly) {
+  /** A lost write may be on a remaining primary only if a node lacked it at a read under load. */
+  private void checkBounds(LossBounds bounds, IdentitySet lost, Recording recording) {
+    IdentitySet missingAtReads = new IdentitySet();
+    for (String read : recording.reads().keySet()) {
+      missingAtReads =
+          missingAtReads.union(
+              lost.subtract(Identities.createScan(truth.getStateAtRead(read)).valid()));
+    }
     TrialInvariant.LOSS_IS_WITHIN_BOUNDS.check(
-        missingCount <= bounds.upper()
-            && (bounds.lower() <= missingCount || !finalReadOnly || primaries.isEmpty()),
-        "the primary lacks " + missingCount + " acks");
+        bounds.lower() == lost.getCardinality(), lost.getCardinality() + " writes are lost");
+    for (SimulatedNode primary : primaries) {
+      long missingCount =
+          Identities.createScan(truth.observeEnd(List.of(primary)).missingWriteIds())
+              .valid()
+              .union(missingAtReads)
+              .getCardinality();
+      TrialInvariant.LOSS_IS_WITHIN_BOUNDS.check(
+          bounds.lower() <= missingCount && missingCount <= bounds.upper(),
+          primary.getName() + " or a node that was read lacks " + missingCount + " acks");
+    }
     TrialInvariant.UNDISTURBED_COUNT_IS_EXACT.check(
         scenario.isHarnessDisturbed() || bounds.lower() == bounds.upper(), bounds);
   }
 
-  private void checkIdentities(Classification classes, List<GroundTruth.RoundEnd> ends) {
-    Set<Integer> missingIds = new HashSet<>();
-    ends.forEach(end -> missingIds.addAll(end.missingWriteIds()));
+  private void checkPresentWrites(Classification classes, Set<Integer> missingIds) {
     IdentitySet overlooked =
         classes
             .getIdentities(WriteClass.PRESENT)
             .intersect(Identities.createScan(missingIds).valid());
     TrialInvariant.ROUND_COUNTS_ITS_LOSS.check(overlooked.isEmpty(), overlooked);
+  }
+
+  private void checkLostWrites(Classification classes, Set<Integer> missingAtRoundEnds) {
+    Set<Integer> missingIds = new HashSet<>(missingAtRoundEnds);
     truth
         .listElections()
         .forEach(promotion -> missingIds.addAll(truth.listMissingIds(promotion, 0)));

@@ -120,6 +120,8 @@ class FaultTimingTest {
 
       assertThat(result.at("/counts/lost").asLong()).isGreaterThanOrEqualTo(300);
       assertThat(result.at("/trial/observations/rounds/0/intermediate_reads")).isNotEmpty();
+      assertThat(result.at("/rounds/0/new_primary").asText()).isEqualTo("database-1");
+      assertThat(result.get("anomalies").findValuesAsText("kind")).contains("reappeared");
     }
   }
 
