@@ -7,7 +7,7 @@ import java.util.stream.IntStream;
 
 /**
  * Compares the reported torn transfers with the primary's own accounts, by the rule in
- * docs/load.md.
+ * docs/workloads.md.
  */
 final class BalanceCheck {
   private static final long MODULUS = 2_147_483_647;
