@@ -47,7 +47,7 @@ profiles:
   slow-shutdown:
     settings:
       database: {type: mysql}
-      load: {clients: 8, rate: 1000, duration: 15s, timeout: 20s}
+      load: {clients: 8, rate: 1000, duration: 15s, timeout: 20s, writes_per_commit: 10000, client_skew: 0.8}
     faults:
       - type: shutdown-while-waiting
         at: 5s
@@ -60,7 +60,7 @@ profiles:
     settings:
       database: {type: mariadb, settings: {innodb_flush_log_at_trx_commit: 0, sync_binlog: 0}}
       replication: {ack_point: receive}
-      load: {clients: 8, rate: 1000, duration: 15s}
+      load: {clients: 8, rate: 1000, duration: 15s, writes_per_commit: 10000, client_skew: 0.8}
     faults:
       - type: all-crash
         at: 5s
@@ -72,7 +72,7 @@ profiles:
       database: {type: mariadb}
       replication: {mode: async}
       failover: {promotion: first-reachable}
-      load: {rate: 200, clients: 4, duration: 10s}
+      load: {rate: 200, clients: 4, duration: 10s, writes_per_commit: 10000, client_skew: 0.8}
     faults:
       - type: failback
         at: 6s
@@ -102,7 +102,7 @@ profiles:
     settings:
       database: {type: mysql}
       failover: {apply_backlog: false}
-      load: {clients: 8, rate: 1000, duration: 15s}
+      load: {clients: 8, rate: 1000, duration: 15s, writes_per_commit: 10000, client_skew: 0.8}
     faults:
       - type: halted-appliers
         at: 5s
@@ -120,7 +120,7 @@ profiles:
     settings:
       database: {type: mysql}
       failover: {require_quorum: false}
-      load: {clients: 8, rate: 400, duration: 8s}
+      load: {clients: 8, rate: 400, duration: 8s, writes_per_commit: 10000, client_skew: 0.8}
     faults:
       - {type: double-failure, at: 3s}
   many-ranges:

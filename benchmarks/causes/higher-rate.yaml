@@ -7,7 +7,7 @@ settings:
   ledger.quorum_timeout: 10s
 faults: [double-failure, cluster-power-cut]
 profiles:
-  mariadb: {settings: {database.type: mariadb, load.rate: 1000}}
+  mariadb: {settings: {database.type: mariadb, load.rate: 1000, load.writes_per_commit: 10000, load.client_skew: 0.8}}
   postgresql-local:
     faults: [apply-lag, double-failure, cluster-power-cut]
     settings: {database: {type: postgresql, settings: {synchronous_commit: local}}}

@@ -23,10 +23,16 @@ enum GeneratedDatabase {
   Map<String, Object> getSettings() {
     return switch (this) {
       case SENTINEL -> Map.of("database.type", "redis", "failover.manager", "sentinel");
-      // With an fsync for each relay log event, these servers fall behind on a shared disk.
+      // With an fsync for each relay log event or a commit for each write, these servers fall
+      // behind on a shared disk.
       case MYSQL, MARIADB ->
           Map.of(
-              "database.type", name().toLowerCase(Locale.ROOT), "replication.ack_point", "receive");
+              "database.type",
+              name().toLowerCase(Locale.ROOT),
+              "replication.ack_point",
+              "receive",
+              "load.writes_per_commit",
+              10_000);
       default -> Map.of("database.type", name().toLowerCase(Locale.ROOT));
     };
   }
