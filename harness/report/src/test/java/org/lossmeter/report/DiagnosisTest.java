@@ -255,6 +255,19 @@ class DiagnosisTest {
   }
 
   @Test
+  void acksAfterCancelAreNoEvidenceThatTheWaitEnded() {
+    failOver(10_000, "first");
+    Stream.of(NEW, OTHER)
+        .forEach(node -> roles.add(RoleObservation.ofRole(10_050, node, NodeRole.UNREACHABLE)));
+    addPossibleCause(LossMechanism.NO_REPLICA_WAIT);
+    addAcks(OLD, 12_000, 12_010, "after_cancel", "5");
+    assertThat(findMechanisms("replication.fallback_timeout=10s")).isEqualTo("no_replica_wait");
+
+    addPossibleCause(LossMechanism.CANCELLED_COMMIT);
+    assertThat(findMechanisms("replication.fallback_timeout=10s")).isEqualTo("cancelled_commit");
+  }
+
+  @Test
   void blamesAPrimaryThatOutlastsItsSuccessor() {
     roles.clear();
     addRole(0, NEW, NodeRole.PRIMARY, 0, "first");

@@ -91,7 +91,13 @@ final class CauseFinder {
     UnreplicatedAcks acks = new UnreplicatedAcks(round, node, successor);
     DiscardedCopies copies = new DiscardedCopies(round, node, successor);
     List<LossCause> found = new ArrayList<>(copies.listElectionCauses());
-    Optional<LossCause> unreplicated = acks.findCause();
+    // An ack after a cancel does not show that the node had stopped waiting for replicas.
+    Optional<LossCause> unreplicated =
+        acks.findCause()
+            .filter(
+                cause ->
+                    cause.mechanism() != LossMechanism.NO_REPLICA_WAIT
+                        || acks.listClientCauses(lostCount).isEmpty());
     // A deposed primary accepts no new write if it waits for a replica or is shutting down.
     Optional<LossCause> twoPrimaries =
         unreplicated
