@@ -4,9 +4,10 @@ import json
 import os
 import re
 import signal
+import sys
 import time
 
-from fixture import ORACLE_DIRECTORY, read_json, require_scenario, wait_until
+from fixture import COMMAND_TIMEOUT_SECONDS, ORACLE_DIRECTORY, read_json, require_scenario, wait_until
 
 ZERO_LOSS, USAGE_ERROR, LOSS, INVALID, INCONCLUSIVE = 0, 2, 3, 4, 5
 CASES = ORACLE_DIRECTORY / "regressions/cases"
@@ -121,14 +122,22 @@ def check_leader_returning_within_one_hook(fixture):
 
 
 def check_unread_replies(fixture):
-    """A race: these seeds stop the workers while they close connections on which late acks arrive."""
-    for seed in (25, 4, 11):
-        report = fixture.run_oracle("campaign", "--suite", "generated", "--seed", seed, "--trials", 1)
-        assert not report["violations"], report["violations"]
+    """The workers are stopped while they close connections on which late acks arrive."""
+    capture = [sys.executable, ORACLE_DIRECTORY.parent / "benchmarks/checks/capture_acks.py", 400]
+    for pause_millis in (5000, 5050, 5100, 4900):
+        pause = KILL_PRIMARY | {"signal": "stop", "duration": f"{pause_millis}ms"}
+        steps = "fault.steps=" + json.dumps([pause, create_wait("6s")])
+        arguments = [fixture.launcher, CASES / "unread-replies.yaml", "--set", steps]
+        process, log_path = fixture.start_process(capture + arguments)
+        process.wait(COMMAND_TIMEOUT_SECONDS)
+        match = re.search(r"missing_count=(-?\d+) .* stopped_count=2 dropped_count=0", log_path.read_text())
+        require_scenario(match, log_path.read_text())
+        fixture.summaries.append(f"{match[1]} unrecorded acks")
+        assert match[1] == "0"
 
 
 def check_log_only(fixture):
-    report = fixture.run_oracle("trial", "--file", HIDDEN_LOSS_CASES / "log-only.yaml")
+    report = fixture.run_oracle(CASES / "log-only.yaml")
     require_scenario(report["figures"]["true_loss"] > 0, "the table lacks no acknowledged row")
     assert not report["violations"], report["violations"]
 
@@ -279,7 +288,7 @@ def check_hook_without_effect_during_election(fixture):
 
 
 def check_failback(fixture):
-    run = fixture.run_lossmeter("trial", HIDDEN_LOSS_CASES / "failback.yaml")
+    run = fixture.run_lossmeter("trial", CASES / "failback.yaml")
     assert run.count_lost() >= 300 or run.has_reason("unread_primary")
 
 

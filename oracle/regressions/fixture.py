@@ -123,15 +123,14 @@ class Fixture(contextlib.ExitStack):
         self.summaries.append(run.format_summary())
         return run
 
-    def run_oracle(self, *arguments):
-        """Returns check.json of the one trial that `arguments` describe."""
+    def run_oracle(self, settings_file):
+        """Returns the trial's check.json."""
         output_directory = self.create_path("oracle")
-        command = [ORACLE_DIRECTORY / "run", *arguments, "--output", output_directory, self.launcher]
-        self.start_process(command)[0].wait(COMMAND_TIMEOUT_SECONDS)
-        (report_file,) = output_directory.rglob("check.json")
-        report = read_json(report_file)
+        command = [ORACLE_DIRECTORY / "run", "trial", "--file", settings_file, "--output", output_directory]
+        self.start_process([*command, self.launcher])[0].wait(COMMAND_TIMEOUT_SECONDS)
+        report = read_json(output_directory / "check.json")
         require_scenario("true_loss" in report["figures"], f"the oracle has no count: {report}")
-        bounds = read_json(report_file.parent / "trial/result.json")["loss_bounds"]
+        bounds = read_json(output_directory / "trial/result.json")["loss_bounds"]
         summary = "{verdict} {lower}..{upper}, oracle {true_loss} with {misclassified} misclassified"
         self.summaries.append(summary.format_map(report | report["figures"] | bounds))
         return report
