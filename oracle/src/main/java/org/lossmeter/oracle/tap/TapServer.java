@@ -98,14 +98,17 @@ public final class TapServer implements AutoCloseable {
     }
   }
 
-  /** A task that the loop itself schedules runs only after the loop's next poll. */
+  /**
+   * A task that the loop itself schedules runs only after the loop's next poll. It must be due at
+   * once: Netty skips the poll for a task that becomes due just before it would block.
+   */
   private static void completeAfterPolls(
       EventExecutor loop, int pollCount, CompletableFuture<Void> completion) {
     if (pollCount == 0) {
       completion.complete(null);
     } else {
       loop.schedule(
-          () -> completeAfterPolls(loop, pollCount - 1, completion), 1, TimeUnit.MICROSECONDS);
+          () -> completeAfterPolls(loop, pollCount - 1, completion), 0, TimeUnit.MICROSECONDS);
     }
   }
 
