@@ -57,7 +57,12 @@ class Trial(NamedTuple):
 
 
 def read_records(directory):
-    return [json.loads(line) for file in sorted(directory.glob("*.jsonl")) for line in file.read_text().splitlines()]
+    """Returns one record per trial, also if two machines ran it."""
+    records = {}
+    for file in sorted(directory.glob("*.jsonl")):
+        for record in map(json.loads, file.read_text().splitlines()):
+            records.setdefault((record["bug"], record["schedule"], record["batch"], record["index"]), record)
+    return list(records.values())
 
 
 def plan_trials(bugs, failover_caps, seed):
