@@ -9,7 +9,7 @@ pointed at fixed costs: wake-ups and fsyncs.
 
 ## The baseline
 
-Tag `baseline` is commit `e9c19b65ae0ef5641ea16f229ba329b16eaff15a`. The figures below are from a
+The baseline is commit `e9c19b65ae0ef5641ea16f229ba329b16eaff15a`. The figures below are from a
 build a few minutes older, before the system tests were added. 400 clients, 60,000 writes/s, 60 s,
 `replica-lag`, the three trials at once on a busy 32-core machine:
 
@@ -117,3 +117,20 @@ Zero-filled files were expected to halve the cost of an fsync. A C program that 
 
 That extrapolates to at most 0.4 µs per write, before the cost of writing the zeros. The power-cut
 emulation depends on file lengths, so it was not built.
+
+## Against the first working version
+
+Each cell has the minimum, median and maximum of three runs on 8 cores.
+Alternating trials of commits `e9c19b6` and `2ba574d`, with `--set load.duration=60s --set fault.at=60s`.
+
+| Figure | `e9c19b6` | `2ba574d` |
+|---|---|---|
+| CPU per write during the load, all processes (µs) | 42.6, 45.8, 49.9 | 24.6, 24.6, 28.8 |
+| Database nodes' share | 20.2, 21.5, 23.3 | 9.3, 9.4, 10.9 |
+| Workers' share | 14.8, 15.7, 17.1 | 10.6, 10.7, 12.5 |
+| Ledger nodes' share | 3.9, 4.7, 5.3 | 2.6, 2.7, 3.3 |
+| Set-up (s) | 2.5, 2.5, 2.7 | 1.8, 1.8, 2.5 |
+| Write latency, p50 (ms) | 4.3, 4.7, 5.4 | 18.3, 18.8, 20.2 |
+| Ack to commit, p99 (ms) | 13.4, 13.5, 17.8 | 18.2, 18.2, 20.1 |
+
+Longer group commits and ledger batches save CPU at the cost of latency.

@@ -24,3 +24,10 @@ An agent's limit deletes only data directories. A recording on an agent may be t
 no two nights matched. With an unchanged file, one attempt that kept its data would have made every later night resume that
 campaign, with its ID and seed. A run now archives such attempts when it ends, and archived attempts identify no campaign.
 A machine that is unreachable during that clean-up can still cause such a resume. The report then flags the repeated seeds.
+
+## An agent that misses the clean-up
+
+A marker on each kept attempt did not reach an agent that was unreachable at the end, so its attempts made the next night's
+`--resume` adopt the old campaign. Retrying the clean-up cannot outlast an outage, and an age limit would refuse a legitimate late
+resume. Every reachable agent now stores one empty file per ended campaign before any deletion, and one copy suffices. That
+replaced the markers. If no agent is reachable at the end, the coordinator says to start the next campaign without `--resume`.

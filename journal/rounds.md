@@ -60,3 +60,11 @@ Ending the window at the confirmation would fail every operator who confirms aft
 counters every 100 ms, each before a probe of all nodes, and ends the window at the last sample before a target changed.
 A partition changes no target; its instant is taken as one detection timeout before the election. Idle time can therefore
 still go unseen if `failover.detection_timeout` overstates the tool's real one, by up to the difference.
+
+## How many rounds fit
+
+`fault.count` accepted 10,000, but the rounds end at 7 MiB of decisions, hours into such a trial. `ledger dump` after one
+three-node `kill-9` trial showed about 12.4 KB for a round of 7 steps and 11.1 KB for one of 6. A step is stored up to four
+times: at its start, at its end, with the fault and with the result. One fixed limit would be too low for plain rounds or too high for
+long step lists, so the settings estimate 1.2 KB per step and 1.5 KB per node. Only three nodes and two workers were measured, and a
+link step also grows with its peers, so the controller keeps its own check.
