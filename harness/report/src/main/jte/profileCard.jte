@@ -2,14 +2,15 @@
 @import org.lossmeter.report.html.CampaignPage
 @import org.lossmeter.report.view.Phrases
 @import org.lossmeter.report.view.ProfileView
+@import org.lossmeter.result.Answer
 @param CampaignPage page
 @param ProfileView profile
 !{String worstUrl = page.findWorstUrl(profile);}
 <div class="card ${CampaignPage.getStyle(profile)}">
   <h3>${profile.getName()}: <span class="answer">${profile.formatAnswer()}</span></h3>
   <p>${profile.explainAnswer()}
-    @if(profile.getProfile().totals().unresolvedAttempts() > 0)
-      <a href="#findings">Findings</a>
+    @if(profile.findAnswer().orElse(null) == Answer.NOT_YET && profile.getProfile().totals().unresolvedAttempts() > 0)
+      <a href="#findings">Show them</a>
     @endif
   </p>
   <p><span class="result">${Phrases.describeLoss(profile.getProfile().totals())}</span>
