@@ -31,6 +31,10 @@ final class PresetVariables {
   private static final long ASSUMED_RATE = 5_000;
 
   private static final int PROBE_HEADER_BYTES = 16;
+
+  /** The built-in database's log packs the header and the key. */
+  private static final int PACKED_HEADER_BYTES = 10;
+
   private static final long MIN_BYTE_RATE = 2_000;
 
   private final Map<String, String> values = new HashMap<>();
@@ -120,10 +124,14 @@ final class PresetVariables {
         database.resolveType().sustainsDefaultRate() && !load.autoRate()
             ? load.getPeakRate()
             : ASSUMED_RATE;
+    int headerBytes =
+        database.type().equals(DatabaseSettings.DEFAULT_TYPE)
+            ? PACKED_HEADER_BYTES
+            : PROBE_HEADER_BYTES;
     long byteRate =
         Math.min(
             Integer.MAX_VALUE / 2,
-            Math.max(MIN_BYTE_RATE, rate * (PROBE_HEADER_BYTES + load.computeMaxPayloadBytes())));
+            Math.max(MIN_BYTE_RATE, rate * (headerBytes + load.computeMaxPayloadBytes())));
     values.put("congested_bandwidth", byteRate / 10 + ".." + byteRate / 2);
     values.put("log_tail_bytes", byteRate / 4 + ".." + 2 * byteRate);
   }

@@ -8,7 +8,7 @@ import org.lossmeter.common.Words;
  */
 final class PackedInts {
   /** Equal elements take no space, so the size of the input does not bound their count. */
-  private static final int MAX_COUNT = 1 << 18;
+  static final int MAX_COUNT = 1 << 18;
 
   private final int minimum;
   private final int bitWidth;

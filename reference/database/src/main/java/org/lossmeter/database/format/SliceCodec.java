@@ -3,57 +3,69 @@ package org.lossmeter.database.format;
 import org.lossmeter.common.Words;
 
 /**
- * A columnar encoding of byte strings that omits the high bits common to their leading fields.
+ * A columnar encoding of byte strings that omits the bits common to them.
  *
- * <p>A column is the 4-byte big-endian integer at one offset of every string. The prefix is up to
- * {@link #MAX_PREFIX_BYTES} of leading columns; it ends before the first that needs all 32 bits.
- * The encoding is the lengths, the prefix size, the suffixes unchanged, and the prefix's columns.
- * Lengths and columns are {@link PackedInts}. The string count is omitted. Not thread-safe.
+ * <p>The encoding is the lengths, a format (the prefix size and flags), the suffixes and the
+ * prefixes. The string count is omitted.
+ *
+ * <p>If all strings are short, the prefix is the bytes with which all begin. It is stored once, and
+ * the bytes of the suffixes are {@link PackedInts}.
+ *
+ * <p>Otherwise the suffixes are unchanged, and the prefix is up to {@link #MAX_PREFIX_BYTES} of
+ * columns. A column is the 4-byte big-endian integer at one offset of every string, stored as the
+ * smaller of {@link PackedInts} and {@link GroupedDeltas}. The prefix ends before the first column
+ * that needs all 32 bits. Not thread-safe.
  */
 public final class SliceCodec {
   private static final int MAX_PREFIX_BYTES = 32;
+  private static final int MAX_SHORT_STRING_BYTES = 15;
+  private static final int PREFIX_SIZE_MASK = 63;
+  private static final int SHORT_STRINGS_FLAG = 64;
+
+  /** Shifted left by the index of each column that is stored as {@link GroupedDeltas}. */
+  private static final int GROUPED_COLUMN_FLAG = 128;
 
   private final IntColumn column = new IntColumn();
+  private final GroupedDeltas groupedDeltas = new GroupedDeltas();
   private final ByteWriter encodedColumns = new ByteWriter();
+  private final ByteWriter packedColumn = new ByteWriter();
+  private final ByteWriter groupedColumn = new ByteWriter();
+  private final ByteWriter shortSuffixes = new ByteWriter();
 
   public void encodeSlices(ByteSlices slices, ByteWriter output) {
     int count = slices.getCount();
-    int[] elements = column.resize(count);
-    int maxPrefixBytes = gatherLengths(slices, elements);
-    column.writeTo(output);
-    encodedColumns.clear();
-    int prefixBytes = 0;
-    int encodedPrefixBytes = 0;
-    while (prefixBytes + Integer.BYTES <= maxPrefixBytes) {
-      gatherColumn(slices, prefixBytes, elements);
-      if (PackedInts.encodeInts(elements, count, encodedColumns) == Integer.SIZE) {
-        break;
-      }
-      prefixBytes += Integer.BYTES;
-      encodedPrefixBytes = encodedColumns.getLength();
+    int[] offsets = slices.getOffsets();
+    int[] lengths = column.resize(count);
+    int minLength = slices.getByteCount();
+    int maxLength = 0;
+    for (int index = 0; index < count; index++) {
+      lengths[index] = offsets[index + 1] - offsets[index];
+      minLength = Math.min(minLength, lengths[index]);
+      maxLength = Math.max(maxLength, lengths[index]);
     }
-    output.writeVarint(prefixBytes);
-    if (prefixBytes == 0) {
-      output.writeBytes(slices.getArray(), 0, slices.getByteCount());
+    column.writeTo(output);
+    if (maxLength <= MAX_SHORT_STRING_BYTES && slices.getByteCount() <= PackedInts.MAX_COUNT) {
+      encodeShortStrings(slices, countCommonBytes(slices, minLength), output);
     } else {
-      int offset = output.reserveBytes(slices.getByteCount() - count * prefixBytes);
-      gatherSuffixes(slices, prefixBytes, output.getArray(), offset);
-      output.writeBytes(encodedColumns.getArray(), 0, encodedPrefixBytes);
+      encodeColumns(slices, Math.min(MAX_PREFIX_BYTES, minLength), output);
     }
   }
 
   /** Replaces the content of {@code slices} with the next {@code count} strings of the input. */
-  public static void decodeSlices(ByteReader input, int count, ByteSlices slices) {
+  public void decodeSlices(ByteReader input, int count, ByteSlices slices) {
     PackedInts lengths = new PackedInts(input, count);
-    int prefixBytes = input.readSize();
+    int format = input.readSize();
+    int prefixBytes = format & PREFIX_SIZE_MASK;
+    boolean shortStrings = (format & SHORT_STRINGS_FLAG) != 0;
     if (prefixBytes > Math.min(MAX_PREFIX_BYTES, lengths.getMinimum())
-        || prefixBytes % Integer.BYTES != 0) {
+        || (!shortStrings && prefixBytes % Integer.BYTES != 0)) {
       throw new MalformedDataException(
           "prefix of " + prefixBytes + " bytes is invalid for strings of " + lengths.getMinimum());
     }
-    long suffixBytes =
-        lengths.unpackTotals(slices.resetOffsets(count), count) - (long) count * prefixBytes;
-    ByteReader suffixes = input.readPaddedSlice((int) Math.min(suffixBytes, Integer.MAX_VALUE));
+    long totalBytes = lengths.unpackTotals(slices.resetOffsets(count), count);
+    int suffixBytes = (int) Math.min(totalBytes - (long) count * prefixBytes, Integer.MAX_VALUE);
+    ByteReader suffixes =
+        shortStrings ? unpackSuffixes(input, suffixBytes) : input.readPaddedSlice(suffixBytes);
     slices.reserveSlices(count);
     if (prefixBytes == 0) {
       System.arraycopy(
@@ -61,20 +73,100 @@ public final class SliceCodec {
     } else {
       scatterSuffixes(suffixes.getArray(), suffixes.getOffset(), slices, prefixBytes);
     }
+    if (shortStrings) {
+      scatterPrefix(input.readSlice(prefixBytes), slices);
+      return;
+    }
     for (int columnOffset = 0; columnOffset < prefixBytes; columnOffset += Integer.BYTES) {
-      new PackedInts(input, count).unpackInto(slices, columnOffset);
+      if ((format & computeGroupedFlag(columnOffset)) != 0) {
+        groupedDeltas.decodeColumn(input, slices, columnOffset);
+      } else {
+        new PackedInts(input, count).unpackInto(slices, columnOffset);
+      }
     }
   }
 
-  /** Fills {@code lengths} and returns the size of the longest possible prefix. */
-  private static int gatherLengths(ByteSlices slices, int[] lengths) {
-    int[] offsets = slices.getOffsets();
-    int minimum = Math.min(MAX_PREFIX_BYTES, slices.getByteCount());
-    for (int index = 0, count = slices.getCount(); index < count; index++) {
-      lengths[index] = offsets[index + 1] - offsets[index];
-      minimum = Math.min(minimum, lengths[index]);
+  private void encodeColumns(ByteSlices slices, int maxPrefixBytes, ByteWriter output) {
+    int count = slices.getCount();
+    int[] elements = column.resize(count);
+    encodedColumns.clear();
+    int flags = 0;
+    int prefixBytes = 0;
+    for (; prefixBytes + Integer.BYTES <= maxPrefixBytes; prefixBytes += Integer.BYTES) {
+      gatherColumn(slices, prefixBytes, elements);
+      packedColumn.clear();
+      int bitWidth = PackedInts.encodeInts(elements, count, packedColumn);
+      if (bitWidth == Integer.SIZE) {
+        break;
+      }
+      ByteWriter smallest = packedColumn;
+      if (prefixBytes > 0 && bitWidth > Byte.SIZE) {
+        groupedColumn.clear();
+        groupedDeltas.encodeColumn(slices, elements, groupedColumn);
+        if (groupedColumn.getLength() < packedColumn.getLength()) {
+          smallest = groupedColumn;
+          flags |= computeGroupedFlag(prefixBytes);
+        }
+      }
+      encodedColumns.writeBytes(smallest.getArray(), 0, smallest.getLength());
     }
-    return minimum;
+    output.writeVarint(flags | prefixBytes);
+    gatherSuffixes(slices, prefixBytes, output);
+    output.writeBytes(encodedColumns.getArray(), 0, encodedColumns.getLength());
+  }
+
+  private void encodeShortStrings(ByteSlices slices, int prefixBytes, ByteWriter output) {
+    shortSuffixes.clear();
+    gatherSuffixes(slices, prefixBytes, shortSuffixes);
+    byte[] bytes = shortSuffixes.getArray();
+    int[] elements = column.resize(shortSuffixes.getLength());
+    for (int index = 0, count = column.getCount(); index < count; index++) {
+      elements[index] = Byte.toUnsignedInt(bytes[index]);
+    }
+    output.writeVarint(SHORT_STRINGS_FLAG | prefixBytes);
+    column.writeTo(output);
+    output.writeBytes(slices.getArray(), 0, prefixBytes);
+  }
+
+  private ByteReader unpackSuffixes(ByteReader input, int byteCount) {
+    column.readFrom(input, byteCount);
+    int[] elements = column.resize(byteCount);
+    shortSuffixes.clear();
+    shortSuffixes.reserveBytes(byteCount);
+    byte[] bytes = shortSuffixes.getArray();
+    for (int index = 0; index < byteCount; index++) {
+      bytes[index] = (byte) elements[index];
+    }
+    return shortSuffixes.asReader();
+  }
+
+  private static int computeGroupedFlag(int columnOffset) {
+    return GROUPED_COLUMN_FLAG << (columnOffset / Integer.BYTES);
+  }
+
+  /** Returns the length of the longest prefix that all of {@code slices} share. */
+  private static int countCommonBytes(ByteSlices slices, int minLength) {
+    byte[] array = slices.getArray();
+    int[] offsets = slices.getOffsets();
+    for (int offset = 0; offset < minLength; offset++) {
+      for (int index = 1, count = slices.getCount(); index < count; index++) {
+        if (array[offsets[index] + offset] != array[offset]) {
+          return offset;
+        }
+      }
+    }
+    return minLength;
+  }
+
+  private static void scatterPrefix(ByteReader prefix, ByteSlices slices) {
+    byte[] destination = slices.getArray();
+    int[] offsets = slices.getOffsets();
+    for (int offset = 0; offset < prefix.getRemaining(); offset++) {
+      byte value = prefix.getArray()[prefix.getOffset() + offset];
+      for (int index = 0, count = slices.getCount(); index < count; index++) {
+        destination[offsets[index] + offset] = value;
+      }
+    }
   }
 
   private static void gatherColumn(ByteSlices slices, int columnOffset, int[] column) {
@@ -85,11 +177,11 @@ public final class SliceCodec {
     }
   }
 
-  private static void gatherSuffixes(
-      ByteSlices slices, int prefixBytes, byte[] destination, int startOffset) {
+  private static void gatherSuffixes(ByteSlices slices, int prefixBytes, ByteWriter output) {
     byte[] source = slices.getArray();
     int[] offsets = slices.getOffsets();
-    int offset = startOffset;
+    int offset = output.reserveBytes(slices.getByteCount() - slices.getCount() * prefixBytes);
+    byte[] destination = output.getArray();
     for (int index = 0, count = slices.getCount(); index < count; index++) {
       int start = offsets[index] + prefixBytes;
       int length = offsets[index + 1] - start;

@@ -32,8 +32,8 @@ public final class LogRecords {
   /** Replaces the content with the records of {@code batch}. */
   public void decodeBatch(LogBatch batch) {
     ByteReader input = batch.records().duplicate();
-    SliceCodec.decodeSlices(input, batch.recordCount(), keys);
-    SliceCodec.decodeSlices(input, batch.recordCount(), values);
+    codec.decodeSlices(input, batch.recordCount(), keys);
+    codec.decodeSlices(input, batch.recordCount(), values);
   }
 
   /** Passes every record to {@code sink}, in log order. */

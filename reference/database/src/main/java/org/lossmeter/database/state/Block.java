@@ -76,7 +76,7 @@ final class Block {
     for (IntColumn column : runColumns) {
       column.readFrom(body, runCount);
     }
-    SliceCodec.decodeSlices(body, sumRowCounts(), values);
+    codec.decodeSlices(body, sumRowCounts(), values);
   }
 
   private int sumRowCounts() {
