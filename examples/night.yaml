@@ -1,5 +1,6 @@
 # A full night: 12 faults x 25 repeats of 200 million writes and 120 rounds each, plus a control and a calibration.
-# A trial takes 56 minutes. To see the machines that this needs:
+# A trial takes 56 minutes, or up to about 75 if its fault kills the primary, because it makes up for the writes that each
+# outage skips. To see the machines and the hours that this needs:
 #   lossmeter campaign examples/night.yaml --dry-run
 faults: all
 repeats: 25

@@ -108,6 +108,11 @@ public record LoadSettings(
     return Math.round(computeSlotsThrough(computeDuration().toNanos()));
   }
 
+  public double computeMeanPayloadBytes() {
+    return payloadBytes.stream().mapToDouble(size -> size.bytes() * size.weight()).sum()
+        / payloadBytes.stream().mapToDouble(PayloadSize::weight).sum();
+  }
+
   public int computeMaxPayloadBytes() {
     return payloadBytes.stream().mapToInt(PayloadSize::bytes).max().orElseThrow();
   }

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.lossmeter.recording.Marker;
 
 /** When the rounds of a trial are due, as offsets from the start of its load. */
 public record RoundSchedule(TrialSettings settings) {
@@ -55,10 +56,15 @@ public record RoundSchedule(TrialSettings settings) {
   /** Returns how long the load probably runs. It does not depend on the seed. */
   public Duration estimateLoadDuration() {
     Duration configured = settings.load().computeDuration();
-    int count = settings.fault().count();
-    return count == 1
-        ? configured
-        : Collections.max(List.of(configured, estimateRoundDuration().multipliedBy(count)));
+    Duration outages = estimateOutage().multipliedBy(settings.fault().count());
+    // load.writes makes up for the slots that outages skip.
+    return coverRounds(settings.load().writes() == null ? configured : configured.plus(outages));
+  }
+
+  /** Returns how many writes the load probably issues at most. It does not depend on the seed. */
+  public long estimateWriteCount() {
+    LoadSettings load = settings.load();
+    return Math.round(load.computeSlotsThrough(coverRounds(load.computeDuration()).toNanos()));
   }
 
   /** Returns how many rounds probably fit into the ledger. It does not depend on the seed. */
@@ -68,19 +74,55 @@ public record RoundSchedule(TrialSettings settings) {
         / (stepBytes + (long) DECISION_BYTES_PER_NODE * settings.database().nodes());
   }
 
-  private Stream<FaultStep> streamSampleSteps() {
+  private Duration coverRounds(Duration loadDuration) {
+    int count = settings.fault().count();
+    return count == 1
+        ? loadDuration
+        : Collections.max(List.of(loadDuration, estimateRoundDuration().multipliedBy(count)));
+  }
+
+  private Stream<List<FaultStep>> streamSampleRounds() {
     return IntStream.rangeClosed(1, ESTIMATE_DRAW_COUNT)
-        .boxed()
-        .flatMap(round -> RoundDraw.drawRound(settings.withSeed(0), round).steps().stream());
+        .mapToObj(round -> RoundDraw.drawRound(settings.withSeed(0), round).steps());
+  }
+
+  private Stream<FaultStep> streamSampleSteps() {
+    return streamSampleRounds().flatMap(List::stream);
+  }
+
+  private Duration estimateOutage() {
+    return streamSampleRounds()
+        .map(this::estimateDisconnectedTime)
+        .reduce(Duration.ZERO, Duration::plus)
+        .dividedBy(ESTIMATE_DRAW_COUNT);
+  }
+
+  /** Clients keep sending to a primary that is paused or cut off, but not to one that has died. */
+  private Duration estimateDisconnectedTime(List<FaultStep> steps) {
+    List<FaultStep> remainder =
+        steps.stream().dropWhile(step -> !step.name().equals(Marker.REFERENCE_STEP)).toList();
+    return remainder.isEmpty() || !endsProcess(remainder.get(0))
+        ? Duration.ZERO
+        : Collections.max(
+            List.of(settings.failover().detectionTimeout(), sumWaits(remainder.stream())));
+  }
+
+  private static boolean endsProcess(FaultStep step) {
+    return step.action() == Action.POWER_CUT
+        || step.signal() == Signal.KILL
+        || step.signal() == Signal.TERM;
+  }
+
+  private static Duration sumWaits(Stream<FaultStep> steps) {
+    return steps
+        .filter(step -> step.action() == Action.WAIT)
+        .map(step -> Objects.requireNonNullElse(step.duration(), Duration.ZERO))
+        .reduce(Duration.ZERO, Duration::plus);
   }
 
   private Duration estimateRoundDuration() {
     FailoverSettings failover = settings.failover();
-    Duration waits =
-        streamSampleSteps()
-            .filter(step -> step.action() == Action.WAIT && step.until() == null)
-            .map(step -> Objects.requireNonNullElse(step.duration(), Duration.ZERO))
-            .reduce(Duration.ZERO, Duration::plus);
+    Duration waits = sumWaits(streamSampleSteps().filter(step -> step.until() == null));
     return computeSteadyTime()
         .plus(waits.dividedBy(ESTIMATE_DRAW_COUNT))
         .plus(failover.detectionTimeout())

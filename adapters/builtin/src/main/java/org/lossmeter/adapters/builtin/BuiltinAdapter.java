@@ -14,10 +14,8 @@ import org.lossmeter.adapters.resp.RespDialect;
 import org.lossmeter.adapters.resp.RespWriteClient;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.database.state.StateStore;
-import org.lossmeter.recording.ProbeCodec;
 import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.LocalConfiguration;
-import org.lossmeter.settings.PayloadSize;
 import org.lossmeter.settings.TimeoutAction;
 import org.lossmeter.settings.TrialSettings;
 
@@ -33,9 +31,6 @@ public final class BuiltinAdapter implements DatabaseAdapter {
 
   /** The mean over one primary and two replicas. */
   private static final double CORE_SECONDS_PER_WRITE = 7e-6;
-
-  /** The key in the log, length prefixes, frame headers and run headers. */
-  private static final int DISK_OVERHEAD_BYTES_PER_WRITE = 14;
 
   @Override
   public String getType() {
@@ -87,16 +82,10 @@ public final class BuiltinAdapter implements DatabaseAdapter {
   @Override
   public ResourceEstimate estimateNodeResources(TrialSettings settings) {
     LoadSettings load = settings.load();
-    double meanPayloadBytes =
-        load.payloadBytes().stream().mapToDouble(size -> size.bytes() * size.weight()).sum()
-            / load.payloadBytes().stream().mapToDouble(PayloadSize::weight).sum();
-    double bytesPerWrite =
-        2 * (ProbeCodec.HEADER_BYTES + meanPayloadBytes) + DISK_OVERHEAD_BYTES_PER_WRITE;
-    double writeCount = load.computeSlotsThrough(load.computeDuration().toNanos());
     return new ResourceEstimate(
         IDLE_CORES + load.getPeakRate() * CORE_SECONDS_PER_WRITE,
         RESIDENT_BYTES,
-        (long) (writeCount * bytesPerWrite));
+        DiskModel.estimateNodeBytes(settings));
   }
 
   @Override

@@ -42,12 +42,12 @@ final class AttemptDeadline {
         Collections.max(List.of(settings.load().computeDuration(), settings.computeFaultOffset()));
   }
 
-  /** With a measured rate, {@code load.writes} takes as long as the load is seen to need. */
+  /**
+   * Outages and a measured rate prolong {@code load.writes}, so the deadline follows its progress.
+   */
   void recordProgress(long newSentCount, Duration elapsed) {
     Long writeCount = settings.load().writes();
-    if (settings.load().autoRate()
-        && writeCount != null
-        && sentCount < Math.min(newSentCount, writeCount)) {
+    if (writeCount != null && sentCount < Math.min(newSentCount, writeCount)) {
       loadDuration = Collections.max(List.of(loadDuration, elapsed));
     }
     sentCount = newSentCount;

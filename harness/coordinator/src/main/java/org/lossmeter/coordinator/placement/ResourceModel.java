@@ -26,7 +26,9 @@ public final class ResourceModel {
   private static final long PROCESS_MEMORY_BYTES = 192L << 20;
   private static final long PROCESS_DISK_BYTES = 8L << 20;
   private static final double WORKER_MICROS_PER_WRITE = 9;
-  private static final long LEDGER_BYTES_PER_WRITE = 8;
+  private static final int MAX_LEDGER_BYTES_PER_WRITE = 8;
+  private static final double LEDGER_RECORD_BYTES = 3;
+  private static final double LEDGER_ENTRY_HEADER_BYTES = 64;
 
   /** The share of a database node's estimated CPU that goes into serving clients. */
   private static final double PRIMARY_SHARE = 0.8;
@@ -45,9 +47,7 @@ public final class ResourceModel {
         settings.database().cluster() != null
             ? new ResourceEstimate(0, 0, 0)
             : Adapters.find(settings.database().type()).estimateNodeResources(settings);
-    long writeCount =
-        (long)
-            load.computeSlotsThrough(new RoundSchedule(settings).estimateLoadDuration().toNanos());
+    long writeCount = new RoundSchedule(settings).estimateWriteCount();
     // Rounds may prolong the load beyond the length for which the adapter estimates.
     long nodeDiskBytes =
         Math.round(
@@ -68,7 +68,8 @@ public final class ResourceModel {
       Resources forWrites =
           switch (role) {
             case DATABASE -> new Resources(Math.round(node.cores() * 1e3), 0, nodeDiskBytes);
-            case LEDGER -> new Resources(0, 0, writeCount * LEDGER_BYTES_PER_WRITE);
+            case LEDGER ->
+                new Resources(0, 0, Math.round(writeCount * estimateLedgerBytesPerWrite(settings)));
             case WORKER -> new Resources(workerMillicores, 0, 0);
             case FAILOVER_MANAGER, CONTROLLER -> Resources.NONE;
           };
@@ -100,6 +101,18 @@ public final class ResourceModel {
       total = total.plus(process.resources());
     }
     return total;
+  }
+
+  /** In each batch, a worker appends one entry with a record for each client that got replies. */
+  private static double estimateLedgerBytesPerWrite(TrialSettings settings) {
+    LoadSettings load = settings.load();
+    double batchCount =
+        (double) load.computeDuration().toNanos() / settings.ledger().batchInterval().toNanos();
+    double batchBytes =
+        LEDGER_RECORD_BYTES * load.clients() + LEDGER_ENTRY_HEADER_BYTES * load.workers();
+    return Math.min(
+        MAX_LEDGER_BYTES_PER_WRITE,
+        batchCount * batchBytes / Math.max(1, load.computeWriteCount()));
   }
 
   /** An external step may hit a whole machine, and must then hit only its targets. */

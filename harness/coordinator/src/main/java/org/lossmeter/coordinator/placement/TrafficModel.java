@@ -4,7 +4,6 @@ import java.time.Duration;
 import org.lossmeter.load.worker.TickInterval;
 import org.lossmeter.recording.ProbeCodec;
 import org.lossmeter.settings.LoadSettings;
-import org.lossmeter.settings.PayloadSize;
 import org.lossmeter.settings.Role;
 import org.lossmeter.settings.TrialSettings;
 
@@ -35,10 +34,7 @@ final class TrafficModel {
         Math.min(
             requestRate,
             connectionCount * computeFrequency(settings.database().groupCommitInterval()));
-    double valueBytes =
-        ProbeCodec.HEADER_BYTES
-            + load.payloadBytes().stream().mapToDouble(size -> size.bytes() * size.weight()).sum()
-                / load.payloadBytes().stream().mapToDouble(PayloadSize::weight).sum();
+    double valueBytes = ProbeCodec.HEADER_BYTES + load.computeMeanPayloadBytes();
     return new TrialTraffic(
         createTraffic(
             requestRate * REQUEST_PACKETS_PER_WRITE + replyRate,

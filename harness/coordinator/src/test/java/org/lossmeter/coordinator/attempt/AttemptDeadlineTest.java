@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.settings.SettingsLoader;
 
 class AttemptDeadlineTest {
@@ -14,9 +16,10 @@ class AttemptDeadlineTest {
         .isGreaterThan(Duration.ofMinutes(50 + 50 + 40));
   }
 
-  @Test
-  void followsAMeasuredRateUntilAllWritesAreSent() {
-    AttemptDeadline deadline = createDeadline("load.rate=auto", "load.writes=1000000");
+  @ParameterizedTest
+  @ValueSource(strings = {"auto", "1000"})
+  void followsTheLoadUntilAllWritesAreSent(String rate) {
+    AttemptDeadline deadline = createDeadline("load.rate=" + rate, "load.writes=1000000");
 
     deadline.recordProgress(1_000_000, Duration.ofHours(2));
     Duration timeout = deadline.computeTimeout();

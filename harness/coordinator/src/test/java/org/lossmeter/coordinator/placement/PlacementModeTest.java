@@ -56,7 +56,7 @@ class PlacementModeTest {
         "placement=spread",
         "fault.steps=[{action: external, target: primary}]",
         "load.rate=400000",
-        "load.duration=3000s"
+        "load.duration=6000s"
       })
   void spreadsTrialOnRequestForExternalStepsOrIfItOutgrowsOneMachine(String setting) {
     Placement placement =
@@ -68,7 +68,7 @@ class PlacementModeTest {
 
   @Test
   void refusesExplicitCompactTrialThatOutgrowsOneDisk() {
-    TrialDemand trial = createTrial("placement=compact", "load.duration=3000s");
+    TrialDemand trial = createTrial("placement=compact", "load.duration=6000s");
 
     assertThatThrownBy(() -> Placer.requirePlacement(trial, createMachines(16, 8, NETWORK)))
         .isInstanceOf(UsageException.class)

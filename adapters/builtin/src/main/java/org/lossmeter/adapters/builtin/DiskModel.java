@@ -1,0 +1,82 @@
+package org.lossmeter.adapters.builtin;
+
+import org.lossmeter.database.format.SliceCodec;
+import org.lossmeter.database.state.StateStore;
+import org.lossmeter.settings.Action;
+import org.lossmeter.settings.LoadSettings;
+import org.lossmeter.settings.TrialSettings;
+
+/** Estimates the size of a node's log and state, as {@link SliceCodec} encodes them. */
+final class DiskModel {
+  private static final int CHECKSUM_BYTES = 4;
+  private static final int FRAME_HEADER_BYTES = 64;
+  private static final int RUN_HEADER_BYTES = 7;
+  private static final int MAX_BATCH_BYTES = 128 << 10;
+  private static final int BLOCK_BYTES = 8 << 10;
+  private static final int MAX_GROUPED_CLIENTS = 1 << 10;
+
+  /** A row's size in memory, without its payload. */
+  private static final int UNENCODED_ROW_BYTES = 24;
+
+  private DiskModel() {}
+
+  static long estimateNodeBytes(TrialSettings settings) {
+    LoadSettings load = settings.load();
+    double writeCount = (double) load.computeWriteCount();
+    double payloadBytes = load.computeMeanPayloadBytes();
+    double rowBytes = UNENCODED_ROW_BYTES + payloadBytes;
+    double commitCount =
+        (double) load.computeDuration().toNanos()
+            / Math.max(1, settings.database().groupCommitInterval().toNanos());
+    double batchesPerWrite =
+        Math.min(1, Math.max(commitCount / Math.max(1, writeCount), rowBytes / MAX_BATCH_BYTES));
+    double valueBytes =
+        CHECKSUM_BYTES
+            + payloadBytes
+            + computePackedBytes(load.clients())
+            + (load.payloadBytes().size() > 1
+                ? computePackedBytes(load.computeMaxPayloadBytes())
+                : 0);
+    double sequenceBytes =
+        computePackedBytes(writeCount / sumZipfWeights(load.clients(), load.clientSkew()));
+    // A batch stores only the first sequence number of each client.
+    double logSequenceShare =
+        load.clients() > MAX_GROUPED_CLIENTS ? 1 : Math.min(1, load.clients() * batchesPerWrite);
+    double logBytes =
+        valueBytes
+            + estimateKeyBytes(load)
+            + sequenceBytes * logSequenceShare
+            + FRAME_HEADER_BYTES * batchesPerWrite;
+    double stateBytes =
+        valueBytes
+            + sequenceBytes
+            + RUN_HEADER_BYTES
+                * Math.min(1, load.keys() * rowBytes / StateStore.DEFAULT_MEMTABLE_BYTES)
+            + FRAME_HEADER_BYTES * Math.min(1, rowBytes / BLOCK_BYTES);
+    int copyCount =
+        settings.fault().steps().stream().anyMatch(step -> step.action() == Action.SNAPSHOT)
+            ? 2
+            : 1;
+    return (long) (copyCount * writeCount * (logBytes + stateBytes));
+  }
+
+  /** A key takes half a byte for its length and for each digit of its rank. */
+  private static double estimateKeyBytes(LoadSettings load) {
+    double totalWeight = sumZipfWeights(load.keys(), load.keySkew());
+    double meanDigitCount = 1;
+    for (long rank = 10; rank <= load.keys(); rank *= 10) {
+      meanDigitCount += 1 - sumZipfWeights(rank - 1, load.keySkew()) / totalWeight;
+    }
+    return (1 + meanDigitCount) / 2;
+  }
+
+  private static double computePackedBytes(double maxValue) {
+    return (Long.SIZE - Long.numberOfLeadingZeros((long) maxValue)) / (double) Byte.SIZE;
+  }
+
+  /** Approximates the weights after the first by an integral. */
+  private static double sumZipfWeights(long rankCount, double skew) {
+    double exponent = Math.abs(1 - skew) < 1e-6 ? 1e-6 : 1 - skew;
+    return 1 + (Math.pow(rankCount + 0.5, exponent) - Math.pow(1.5, exponent)) / exponent;
+  }
+}

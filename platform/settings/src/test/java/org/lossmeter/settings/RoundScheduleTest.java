@@ -1,0 +1,27 @@
+package org.lossmeter.settings;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.lossmeter.settings.SettingsFixtures.loadOverrides;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RoundScheduleTest {
+  @ParameterizedTest
+  @CsvSource({
+    "load.writes=180000000, split-brain, 50, 50",
+    "load.writes=180000000, pause, 50, 50",
+    "load.writes=180000000, kill-9, 55, 58",
+    "load.writes=180000000, double-failure, 62, 75",
+    "load.duration=50m, double-failure, 50, 50"
+  })
+  void outagesProlongOnlyALoadOfAFixedWriteCount(
+      String length, String preset, long minMinutes, long maxMinutes) {
+    RoundSchedule schedule =
+        new RoundSchedule(
+            loadOverrides(length, "load.rate=60000", "fault.type=" + preset, "fault.count=120"));
+
+    assertThat(schedule.estimateLoadDuration().toMinutes()).isBetween(minMinutes, maxMinutes);
+    assertThat(schedule.estimateWriteCount()).isEqualTo(180_000_000);
+  }
+}
