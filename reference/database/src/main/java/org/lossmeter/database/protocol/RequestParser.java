@@ -14,6 +14,9 @@ public final class RequestParser {
 
   public static final int MAX_ARGUMENT_COUNT = 4096;
 
+  /** Covers a write with the default payload. */
+  private static final int LOOKAHEAD_BYTES = 128;
+
   private enum State {
     TYPE,
     DIGITS,
@@ -24,6 +27,12 @@ public final class RequestParser {
   }
 
   private final ByteSlices request = new ByteSlices();
+
+  /** A copy of the input's next bytes. The quick compiler does not inline a buffer's accessors. */
+  private final byte[] window = new byte[1024];
+
+  private int windowOffset;
+  private int windowLength;
   private State state = State.TYPE;
   private int missingArgumentCount;
   private int availableBytes;
@@ -42,21 +51,34 @@ public final class RequestParser {
    * @throws MalformedDataException if the request is invalid or exceeds {@code maxRequestBytes}
    */
   public boolean parseRequest(ByteBuf input, int maxRequestBytes) {
-    while (input.isReadable()) {
+    boolean complete = false;
+    while (!complete && input.isReadable()) {
+      int expectedBytes = LOOKAHEAD_BYTES + (state == State.CONTENT ? number : 0);
+      windowLength = Math.min(input.readableBytes(), Math.min(expectedBytes, window.length));
+      windowOffset = 0;
+      input.getBytes(input.readerIndex(), window, 0, windowLength);
+      complete = parseWindow(maxRequestBytes);
+      input.skipBytes(windowOffset);
+    }
+    return complete;
+  }
+
+  private boolean parseWindow(int maxRequestBytes) {
+    while (windowOffset < windowLength) {
       switch (state) {
         case TYPE -> {
-          expectByte(input, missingArgumentCount == 0 ? '*' : '$', State.DIGITS);
+          expectByte(missingArgumentCount == 0 ? '*' : '$', State.DIGITS);
           number = -1;
         }
-        case DIGITS -> parseDigit(input.readByte());
+        case DIGITS -> parseDigit(window[windowOffset++]);
         case LENGTH_LINE_FEED -> {
-          expectByte(input, '\n', missingArgumentCount == 0 ? State.TYPE : State.CONTENT);
+          expectByte('\n', missingArgumentCount == 0 ? State.TYPE : State.CONTENT);
           acceptLength(maxRequestBytes);
         }
-        case CONTENT -> copyContent(input);
-        case CONTENT_CARRIAGE_RETURN -> expectByte(input, '\r', State.CONTENT_LINE_FEED);
+        case CONTENT -> copyContent();
+        case CONTENT_CARRIAGE_RETURN -> expectByte('\r', State.CONTENT_LINE_FEED);
         case CONTENT_LINE_FEED -> {
-          expectByte(input, '\n', State.TYPE);
+          expectByte('\n', State.TYPE);
           if (--missingArgumentCount == 0) {
             return true;
           }
@@ -98,9 +120,10 @@ public final class RequestParser {
     }
   }
 
-  private void copyContent(ByteBuf input) {
-    int byteCount = Math.min(number, input.readableBytes());
-    input.readBytes(request.getArray(), contentOffset, byteCount);
+  private void copyContent() {
+    int byteCount = Math.min(number, windowLength - windowOffset);
+    System.arraycopy(window, windowOffset, request.getArray(), contentOffset, byteCount);
+    windowOffset += byteCount;
     contentOffset += byteCount;
     number -= byteCount;
     if (number == 0) {
@@ -108,8 +131,8 @@ public final class RequestParser {
     }
   }
 
-  private void expectByte(ByteBuf input, char expected, State nextState) {
-    int actual = input.readUnsignedByte();
+  private void expectByte(char expected, State nextState) {
+    int actual = Byte.toUnsignedInt(window[windowOffset++]);
     if (actual != expected) {
       throw new MalformedDataException("expected byte " + (int) expected + ", found " + actual);
     }

@@ -72,6 +72,20 @@ class RequestParserTest {
     assertThat(ByteBufUtil.getBytes(encoded)).isEqualTo(Arrays.copyOf(bytes, input.readerIndex()));
   }
 
+  @Property(tries = 3001, seed = "3")
+  void shouldStopAtTheEndOfEachPipelinedRequest(@ForAll @IntRange(max = 3000) int valueLength) {
+    String value = "0123456".repeat(valueLength).substring(0, valueLength);
+    byte[] request = Resp.encodeRequest(List.of("RPUSH", "key", value));
+    ByteBuf input = Unpooled.copiedBuffer(request, request);
+    RequestParser parser = new RequestParser();
+
+    for (int count = 1; count <= 2; count++) {
+      assertThat(parser.parseRequest(input, RequestParser.MAX_REQUEST_BYTES)).isTrue();
+      assertThat(parser.getRequest().getText(2)).isEqualTo(value);
+      assertThat(input.readerIndex()).isEqualTo(count * request.length);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
