@@ -51,7 +51,11 @@ public final class ClassArchive {
 
   static List<String> getJvmOptions() {
     if (Files.exists(ARCHIVE_FILE)) {
-      return List.of("-XX:SharedArchiveFile=" + ARCHIVE_FILE);
+      // Relocation would give each process a private copy of the archive.
+      return List.of(
+          "-XX:SharedArchiveFile=" + ARCHIVE_FILE,
+          "-XX:+UnlockDiagnosticVMOptions",
+          "-XX:ArchiveRelocationMode=0");
     }
     boolean training =
         !Files.exists(CLASS_LIST_FILE)

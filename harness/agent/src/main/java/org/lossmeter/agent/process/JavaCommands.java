@@ -20,6 +20,10 @@ public final class JavaCommands {
           "-XX:-UseParallelGC",
           "-XX:-UseZGC",
           "-Xms24m",
+          // By default the heap grows to 2.5 times its live data; see journal/memory.md.
+          "-XX:NewSize=8m",
+          "-XX:NewRatio=8",
+          "-XX:MinHeapFreeRatio=20",
           // A process that wakes up after milliseconds has lost its TLB entries.
           "-XX:+UseTransparentHugePages",
           "-XX:CICompilerCount=2",
