@@ -44,6 +44,13 @@ class DerivedSettingsTest {
     assertThat(failover.settleTime()).hasMillis(settleMillis);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1s, 4500", "3s, 4500", "3100ms, 3100"})
+  void settleTimeNeverFallsWithinTheDetectionTimeout(String given, long expectedMillis) {
+    assertThat(loadOverrides("failover.settle_time=" + given).failover().settleTime())
+        .hasMillis(expectedMillis);
+  }
+
   @Test
   void refusesDeadlineWithinDetectionTimeout() {
     assertRefused(

@@ -3,6 +3,7 @@ package org.lossmeter.recording.observation;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,19 @@ public record StepObservation(
     targets = List.copyOf(targets);
     peers = List.copyOf(peers);
     effects = List.copyOf(effects);
+  }
+
+  public boolean wasSkipped() {
+    return status == Status.SKIPPED;
+  }
+
+  /** Returns the start of the first injected step after this one in {@code steps}. */
+  public OptionalLong findNextInjectionMillis(List<StepObservation> steps) {
+    return steps.stream()
+        .skip(steps.indexOf(this) + 1L)
+        .filter(StepObservation::injectsFault)
+        .mapToLong(StepObservation::startMillis)
+        .findFirst();
   }
 
   public boolean hasProcess(String process) {

@@ -16,10 +16,7 @@ import org.lossmeter.recording.observation.StepObservation;
 public record StepRules(
     boolean externalManager, RoleHistory history, List<StepObservation> steps, long endMillis) {
   public List<StepEvidence> assessSteps() {
-    return steps.stream()
-        .filter(step -> step.status() != StepObservation.Status.SKIPPED)
-        .map(this::assessStep)
-        .toList();
+    return steps.stream().filter(step -> !step.wasSkipped()).map(this::assessStep).toList();
   }
 
   private StepEvidence assessStep(StepObservation step) {
@@ -79,14 +76,21 @@ public record StepRules(
         : isPrimary(step, node) && (client || history.listNodes().contains(process));
   }
 
-  /** A change is no hook's effect if an earlier step, or a started tool's reaction, explains it. */
+  /** A change is no hook's effect if an earlier step, or the tool's reaction, explains it. */
   private boolean hasChanged(StepObservation step, String target) {
     List<StepObservation> causes = new ArrayList<>(steps.subList(0, steps.indexOf(step)));
-    causes.removeIf(cause -> externalManager || !cause.mayCauseElection());
     boolean silenced = causes.stream().anyMatch(cause -> cause.maySilence(target));
+    causes.removeIf(
+        cause -> !cause.mayCauseElection() || (externalManager && countPromotions(cause) > 0));
     boolean targeted = causes.stream().anyMatch(cause -> cause.targets().contains(target));
     long untilMillis = findNextStart(step);
+    // A hook that is the failover tool promotes before it returns, give or take one probe.
+    long returnMillis = step.endMillis() == null ? 0 : step.endMillis() + 1_000;
+    boolean promoted =
+        history.listPromotions(step.startMillis(), Math.min(untilMillis, returnMillis)).stream()
+            .anyMatch(promotion -> promotion.node().equals(target) || isPrimary(step, target));
     return step.countEffects(target) > 0
+        || (externalManager && promoted)
         || history.roles.listProcessChanges(target, step.startMillis(), untilMillis).stream()
             .anyMatch(role -> role != NodeRole.UNREACHABLE || !silenced)
         || (causes.isEmpty() && history.roles.hasChanged(target, step.startMillis(), untilMillis))
@@ -98,12 +102,7 @@ public record StepRules(
   }
 
   private long findNextStart(StepObservation step) {
-    return steps.stream()
-        .skip(steps.indexOf(step) + 1L)
-        .filter(StepObservation::injectsFault)
-        .mapToLong(StepObservation::startMillis)
-        .findFirst()
-        .orElse(endMillis);
+    return step.findNextInjectionMillis(steps).orElse(endMillis);
   }
 
   private boolean isPrimary(StepObservation step, String node) {

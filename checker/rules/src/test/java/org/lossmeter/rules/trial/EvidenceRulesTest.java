@@ -52,6 +52,7 @@ class EvidenceRulesTest {
   private RangeSet.Range acksAfterFault = new RangeSet.Range(9_001, 20_000);
   private String readNode = NEW;
   private String manager = "builtin";
+  private long hookEndMillis = 6_050;
   private boolean intermediateAck;
   private boolean requiresFailover = true;
   private @Nullable LoadInterval externalWindow = createExternalWindow(500);
@@ -190,7 +191,18 @@ class EvidenceRulesTest {
   }
 
   @Test
+  void hookThatReturnedLongBeforeAnExternalToolsPromotionHadNoEffect() {
+    manager = "external";
+    for (String target : List.of(OLD, NEW, OTHER)) {
+      addHook(target);
+      assertThat(findReasons()).as(target).containsOnlyKeys(Reason.FAULT_MISSED);
+      steps.remove(1);
+    }
+  }
+
+  @Test
   void hookIsCreditedWithAPromotionOnlyUnderAnExternalManager() {
+    hookEndMillis = 8_900;
     addHook(NEW);
     assertThat(findReasons()).containsOnlyKeys(Reason.FAULT_MISSED);
     manager = "external";
@@ -205,7 +217,7 @@ class EvidenceRulesTest {
             List.of(target),
             List.of(),
             6_050,
-            6_050L,
+            hookEndMillis,
             StepObservation.Status.APPLIED,
             "",
             List.of()));

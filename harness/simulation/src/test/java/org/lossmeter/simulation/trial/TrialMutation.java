@@ -55,7 +55,9 @@ enum TrialMutation {
     switch (this) {
       case READ_BEFORE_REACTION -> {
         overrides.replaceAll(TrialMutation::appendHeal);
-        overrides.add("failover.settle_time=100ms");
+        ObjectNode settings = Json.getMapper().valueToTree(Scenario.loadSettings(overrides));
+        settings.withObject("/failover").put("settle_time", "100ms");
+        return Json.getMapper().convertValue(settings, TrialSettings.class);
       }
       case ACCEPT_RECOVERY_AS_FAILOVER -> overrides.add("fault.requires_failover=false");
       case LIFT_EFFECTS_AFTER_LAST_STEP -> overrides.replaceAll(TrialMutation::appendHeal);

@@ -227,6 +227,8 @@ public final class TrialReader {
           .createMismatch(
               "more than failover.detection_timeout, which is " + Durations.format(detection));
     }
+    boolean hasFault =
+        section.findValue("fault.type").filter(type -> type.isWord("none")).isEmpty();
     return new FailoverSettings(
         manager.name(),
         section.getChoice("failover.promotion", PromotionPolicy.MOST_RECEIVED),
@@ -237,6 +239,8 @@ public final class TrialReader {
         deadline,
         section
             .findDuration("failover.settle_time", "100ms", "1h")
+            // A shorter time would let the read precede a further failover.
+            .filter(settleTime -> !hasFault || settleTime.compareTo(detection) > 0)
             .orElse(
                 detection.plus(ObjectUtils.max(Duration.ofSeconds(1), detection.dividedBy(2)))));
   }
