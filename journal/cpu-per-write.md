@@ -134,3 +134,9 @@ Alternating trials of commits `e9c19b6` and `2ba574d`, with `--set load.duration
 | Ack to commit, p99 (ms) | 13.4, 13.5, 17.8 | 18.2, 18.2, 20.1 |
 
 Longer group commits and ledger batches save CPU at the cost of latency.
+
+## After rounds and observations
+
+Three alternating 90 s trials put `a792730` at 1.05 times the CPU per write of 0.1.0, inside that version's range. The part outside
+workers and primary was 1.12 times, outside it. The controller accounts for half of that difference (0.82 against 0.37 µs).
+Its role polling is the likely reason; it was not profiled.

@@ -24,3 +24,5 @@ nine trials in `cases.yaml` were written after their first explanations had been
   and still lost 2, 2 and 38 writes. With the remedy for cancelled commits added to such fixes, all 6 ended as `zero_loss`.
 - At 100 writes/s, six of the faults that had lost writes at higher rates lost none. Five did at 1,000 to 2,000 writes/s.
 - `unsynced_replica` occurred in no trial.
+- Two later Redis trials under Sentinel needed no new rule. A switchover lost 12,181 writes as `two_primaries` with
+  `async_replication`, and a primary that restarted empty before detection lost 5,485 as `replaced_disk`.
