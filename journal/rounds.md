@@ -53,6 +53,28 @@ I had budgeted for the reads, but agent and controller add only 1.7 together. Th
 everything again. Nodes of a trial with frequent rounds now use the quick compiler, up to the measured 60,000 writes/s.
 The run of `cluster-power-cut` in that mode was stopped before its end to relieve the machine.
 
+A later profile at the night's rate found no single cost. We estimate 2 core-seconds for each restarted JVM, and 2.5 per
+round for running without the optimizing compiler. Variants ran side by side on 8-core virtual machines, once each unless
+three values are given. Figures are the three nodes' CPU.
+
+| Change | Unit | Before | After | Kept |
+|---|---|---|---|---|
+| Parse requests from an array instead of Netty's buffer | µs per write | 14.65, 14.53, 14.46 | 14.04, 14.10, 13.99 | yes |
+| No reference count checks in Netty | µs per write | 13.51 | 13.15 | no: the parser avoids most, and keeps the check |
+| No object recycling in Netty | µs per write | 13.51 | 13.67 | no |
+| Larger inlining limits for the quick compiler | µs per write | 13.07 | 13.77 | no |
+| `-XX:C1InlineStackLimit=20` | core-seconds in 3 rounds | 56.6 | 57.1 | no |
+| Optimizing compiler with little inlining, `kill-9` | the same | 54.3 | 56.9 | no |
+| The same, `cluster-power-cut` | the same | 67.1 | 79.0 | no |
+| Compile thresholds times 5, at 2,000 writes/s | core-seconds in 4 rounds | 30.2 | 29.5 | no: within the noise |
+
+`Words` had 15% of the user samples, and we blamed `VarHandle` under the quick compiler. An access takes 2.5 ns, and 4.9
+through `Unsafe`, so those samples are probably the flush's cache misses.
+
+The [denser log](disk-use.md) used up the parser's gain, so a round costs what it did. Trials of 40 rounds on separate
+machines, scaled by their workers' CPU, had suggested 7 to 15 core-seconds. [Twelve rounds on one machine](../docs/rounds.md#cost)
+gave 2.6 to 9.9, partly because their baseline is still warming up.
+
 ## External steps
 
 The load window ended at the prompt. The real instant is unknown, and acks stop both at a fault and on an idle primary.
