@@ -40,3 +40,10 @@ for 41 ms between two probes (31 hidden). The highest term and skipped terms now
 `failover.settle_time` must exceed the tool's detection time, which lossmeter cannot ask an external tool for. The
 3 s default would end a Patroni trial long before its 30 s lease. The default for `failover.manager: external` is
 therefore 30 s, at the price of 45 s of settling per trial for users who state nothing.
+
+A shorter `failover.settle_time` than the detection timeout reopened the late promotion. Refusing it would reject a
+file that only wants to be quick, so it is raised to the default, which the recording shows.
+
+Under an external manager a hook may be the failover tool itself, so at first any later change counted as its effect.
+That credited a hook that did nothing with the tool's reaction to an earlier kill. A promotion now counts only if it
+precedes the hook's return. The first fix still credited a repoint after the promotion, which a second reader found.

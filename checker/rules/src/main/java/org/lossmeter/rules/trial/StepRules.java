@@ -80,9 +80,10 @@ public record StepRules(
   private boolean hasChanged(StepObservation step, String target) {
     List<StepObservation> causes = new ArrayList<>(steps.subList(0, steps.indexOf(step)));
     boolean silenced = causes.stream().anyMatch(cause -> cause.maySilence(target));
-    causes.removeIf(
-        cause -> !cause.mayCauseElection() || (externalManager && countPromotions(cause) > 0));
+    causes.removeIf(cause -> !cause.mayCauseElection());
     boolean targeted = causes.stream().anyMatch(cause -> cause.targets().contains(target));
+    // An earlier target that changes after the tool's promotion was released by this hook.
+    causes.removeIf(cause -> externalManager && targeted && countPromotions(cause) > 0);
     long untilMillis = findNextStart(step);
     // A hook that is the failover tool promotes before it returns, give or take one probe.
     long returnMillis = step.endMillis() == null ? 0 : step.endMillis() + 1_000;

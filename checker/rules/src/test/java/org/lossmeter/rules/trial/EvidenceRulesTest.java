@@ -201,6 +201,24 @@ class EvidenceRulesTest {
   }
 
   @Test
+  void hookAfterThePromotionIsNotCreditedWithAnExternalToolsRepoint() {
+    manager = "external";
+    steps.add(
+        new StepObservation(
+            "hook",
+            "external",
+            List.of(OTHER),
+            List.of(),
+            9_050,
+            9_060L,
+            StepObservation.Status.APPLIED,
+            "",
+            List.of()));
+    observeRole(12_000, OTHER, NodeRole.REPLICA, 2);
+    assertThat(findReasons()).containsOnlyKeys(Reason.FAULT_MISSED);
+  }
+
+  @Test
   void hookIsCreditedWithAPromotionOnlyUnderAnExternalManager() {
     hookEndMillis = 8_900;
     addHook(NEW);
