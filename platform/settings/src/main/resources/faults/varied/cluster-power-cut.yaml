@@ -1,5 +1,6 @@
-- *slow-disks
-- *lag
+- one_of:
+    - {weight: 2, steps: [*slow-disks, *lag]}
+    - {name: all-disks-slow, requires: [builtin-database, fsync-before-ack], steps: *all-disks-slow}
 - {<<: *on-ack, name: fault, action: power-cut, target: databases}
 - {action: heal}
 - one_of:

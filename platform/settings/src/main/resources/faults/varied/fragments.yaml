@@ -23,7 +23,7 @@
     - weight: 3
     - name: burst
       steps:
-        - {action: load-burst, factor: 2..4, duration: 400ms..800ms}
+        - &load-burst {action: load-burst, factor: 2..4, duration: 400ms..800ms}
         - {action: wait, duration: 20ms..300ms}
 
 # Lengthens the time between a write and its fsync.
@@ -41,6 +41,15 @@
       steps:
         - {action: disk-delay, target: primary, delay: "${detection:0.01..0.06}"}
         - {action: wait, duration: "${past_commit}"}
+
+# Prolongs background disk work on every node at once. The burst makes such work more likely to start.
+- &all-disks-slow
+  - one_of:
+      - steps: {action: disk-delay, target: databases, delay: "${shortest_timeout:0.01..0.1}"}
+      - {weight: 2, steps: {action: disk-delay, target: databases, delay: "${shortest_timeout:0.1..0.3}"}}
+  - *load-burst
+  - {action: wait, duration: "${past_commit}"}
+  - {action: wait, duration: "${shortest_timeout:0.2..0.8}"}
 
 - &slow-link {action: link-delay, target: primary, peers: replicas, direction: outbound, delay: 60ms..600ms}
 - &congested-link {action: link-limit, target: primary, peers: replicas, direction: outbound, bandwidth: "${congested_bandwidth}"}
@@ -108,6 +117,14 @@
         - {<<: *slow-link, target: current-primary, trigger: promotion}
         - {<<: *slow-link, target: current-primary, peers: former-primary, delay: 1h}
         - {action: wait, duration: 300ms..800ms}
+    # The fault awaits an ack, so it hits during this partition only if the new primary commits alone.
+    - name: replicas-partitioned
+      steps:
+        - {action: link-stall, target: primary, peers: replicas}
+        - {action: wait, duration: "${past_commit}..1200ms"}
+        - {action: link-stall, target: "${each_replica}", peers: replicas, duration: 1500ms..3s}
+        - {action: switchover}
+        - {action: wait, duration: 1ms..300ms, trigger: promotion}
 
 # The weights and requirements of the three ways to a fault on the primary.
 - &after-lag {weight: 5}

@@ -107,6 +107,27 @@ class RoundDrawTest {
         .contains(true, false);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "kill-9, replicas-partitioned, database.nodes=3, true",
+    "kill-9, replicas-partitioned, database.nodes=7, true",
+    "kill-9, replicas-partitioned, database.nodes=2, false",
+    "kill-9, replicas-partitioned, failover.manager=external, false",
+    "split-brain, replicas-partitioned, database.nodes=7, true",
+    "cluster-power-cut, all-disks-slow, database.nodes=2, true",
+    "cluster-power-cut, all-disks-slow, database.nodes=7, true",
+    "cluster-power-cut, all-disks-slow, replication.ack_point=receive, false"
+  })
+  void drawsAVariantOnlyWhereItApplies(
+      String preset, String variant, String setting, boolean expectedDrawn) {
+    TrialSettings settings =
+        loadOverrides("seed=1", "fault.type=" + preset, "fault.count=120", setting);
+
+    assertThat(
+            drawRounds(settings, 600).stream().anyMatch(draw -> draw.variants().contains(variant)))
+        .isEqualTo(expectedDrawn);
+  }
+
   @Test
   void drawsRangesAndWeightedVariantsOfCustomSteps() {
     TrialSettings settings =

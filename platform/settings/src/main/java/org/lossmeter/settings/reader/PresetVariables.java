@@ -57,6 +57,7 @@ final class PresetVariables {
     addDetectionValues(database, failover.detectionTimeout());
     addFallbackValues(replication.fallbackTimeout());
     addLoadValues(database, load);
+    timeouts.put("shortest_timeout", ObjectUtils.min(failover.detectionTimeout(), load.timeout()));
   }
 
   List<String> getReplicas() {
