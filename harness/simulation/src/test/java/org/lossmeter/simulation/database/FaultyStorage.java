@@ -17,10 +17,15 @@ final class FaultyStorage implements Storage {
   private final InjectedBug bug;
   private long remainingWriteCount = Long.MAX_VALUE;
   private int termWriteCount;
+  private long syncCount;
 
   FaultyStorage(Storage disk, InjectedBug bug) {
     this.disk = disk;
     this.bug = bug;
+  }
+
+  long getSyncCount() {
+    return syncCount;
   }
 
   void cutPowerAfter(long writeCount) {
@@ -50,6 +55,7 @@ final class FaultyStorage implements Storage {
       @Override
       public void sync() throws IOException {
         countWrite();
+        syncCount++;
         if (bug != InjectedBug.ACK_BEFORE_FSYNC) {
           file.sync();
         }
@@ -82,6 +88,7 @@ final class FaultyStorage implements Storage {
   @Override
   public void replaceFile(String name, byte[] content) throws IOException {
     countWrite();
+    syncCount++;
     if (bug != InjectedBug.TERM_NOT_DURABLE || !name.equals("term") || ++termWriteCount <= 2) {
       disk.replaceFile(name, content);
     }

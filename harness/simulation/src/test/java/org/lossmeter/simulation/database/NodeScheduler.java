@@ -3,6 +3,7 @@ package org.lossmeter.simulation.database;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
+import java.util.function.LongSupplier;
 import org.lossmeter.database.runtime.BackgroundWorker;
 import org.lossmeter.database.runtime.IoTask;
 import org.lossmeter.database.runtime.Scheduler;
@@ -13,11 +14,17 @@ import org.lossmeter.simulation.kernel.SimulatedProcess;
 public final class NodeScheduler implements Scheduler {
   private final SimulatedProcess process;
   private final IoPath diskQueue;
+  private final LongSupplier syncCount;
   private final Runnable powerCutHandler;
 
-  NodeScheduler(SimulatedProcess process, IoPath diskQueue, Runnable powerCutHandler) {
+  NodeScheduler(
+      SimulatedProcess process,
+      IoPath diskQueue,
+      LongSupplier syncCount,
+      Runnable powerCutHandler) {
     this.process = process;
     this.diskQueue = diskQueue;
+    this.syncCount = syncCount;
     this.powerCutHandler = powerCutHandler;
   }
 
@@ -79,8 +86,11 @@ public final class NodeScheduler implements Scheduler {
       steps.add(completion);
       diskQueue.startOperation(
           () -> {
+            long earlierSyncCount = syncCount.getAsLong();
             runTask(this::runNextStep);
-            diskQueue.startOperation(() -> runTask(this::runNextStep));
+            // A slow disk delays each fsync of the task. A suspended process has not run it yet.
+            long delayCount = steps.size() > 1 ? 1 : syncCount.getAsLong() - earlierSyncCount;
+            diskQueue.startOperation(delayCount, () -> runTask(this::runNextStep));
           });
     }
 

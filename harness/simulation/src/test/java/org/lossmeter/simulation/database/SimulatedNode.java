@@ -84,9 +84,13 @@ public final class SimulatedNode {
     SimulatedCluster.Options options = cluster.getOptions();
     TrialSettings settings = options.settings();
     powered = true;
-    scheduler =
-        new NodeScheduler(new SimulatedProcess(simulator), diskQueue, () -> crashAndRestart(true));
     storage = new FaultyStorage(disk, options.bug());
+    scheduler =
+        new NodeScheduler(
+            new SimulatedProcess(simulator),
+            diskQueue,
+            storage::getSyncCount,
+            () -> crashAndRestart(true));
     NodeOptions nodeOptions =
         new NodeOptions(
             name,

@@ -50,7 +50,11 @@ public final class IoPath {
   /** Returns the time that faults add to an operation that starts now. */
   public long computeFaultDelayNanos() {
     countOperation(FaultKind.DELAY);
-    long delayNanos = Math.max(0, stallEndNanos - simulator.getNowNanos());
+    return Math.max(0, stallEndNanos - simulator.getNowNanos()) + sumDelayNanos();
+  }
+
+  private long sumDelayNanos() {
+    long delayNanos = 0;
     for (Fault fault : faults) {
       delayNanos += fault.delayNanos;
     }
@@ -59,7 +63,13 @@ public final class IoPath {
 
   /** Starts an operation that later ones may overtake. */
   public void startOperation(Runnable completion) {
-    simulator.scheduleTask(drawDelayNanos(), () -> runAfterStall(completion));
+    startOperation(1, completion);
+  }
+
+  /** Each fault of kind {@link FaultKind#DELAY} delays the operation {@code delayCount} times. */
+  public void startOperation(long delayCount, Runnable completion) {
+    simulator.scheduleTask(
+        drawDelayNanos() + (delayCount - 1) * sumDelayNanos(), () -> runAfterStall(completion));
   }
 
   /** Returns an executor whose operations complete in order. */

@@ -11,10 +11,11 @@ import org.lossmeter.result.Verdict;
 
 /**
  * Runs each preset's varied rounds back to back under the night's settings, for {@code
- * -Dnight.seeds} seeds.
+ * -Dnight.seeds} seeds and {@code -Dnight.nodes} database nodes.
  */
 class NightSimulationTest {
   private static final long SEED_COUNT = Long.getLong("night.seeds", 1);
+  private static final int NODE_COUNT = Integer.getInteger("night.nodes", 3);
   private static final int ROUND_COUNT = 20;
 
   @ParameterizedTest
@@ -51,6 +52,7 @@ class NightSimulationTest {
     List<String> overrides =
         List.of(
             "seed=" + seed,
+            "database.nodes=" + NODE_COUNT,
             "replication.mode=semi-sync",
             "load.workers=2",
             "load.clients=2",
