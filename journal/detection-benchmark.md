@@ -39,6 +39,34 @@ simulation does not prove a miss in a real night.
   ratios (below 0.04, 0.09, 0.12 and 0.56) are bounds that the caps set.
 - Two bugs leave the log intact and damage the state. They rule out `zero_loss` in 9 of 12 trials, but give no count. I did
   not count that as a catch. I foresaw the failed read for `checkpoint-records-log-end` and kept it as an example.
-- Two gaps in the schedules remain: a partition between the replicas before a promotion, and slow disks on all nodes
+- Two gaps in the schedules remained: a partition between the replicas before a promotion, and slow disks on all nodes
   before a power cut. Steps written for each lost writes in their first trial. I did not add them to the presets, because
   the presets' 300-round measurements would have needed repeating, and the budget was spent.
+
+## Adding the two missing variants
+
+Commit e9c4b8d added `replicas-partitioned` and `all-disks-slow`, after both bugs were seen and with their patches at hand.
+The unbiased result stays 11 of 15. Everything above (1350b58) and every figure in docs/faults.md (8172e60 and 0.1.0)
+predates them. docs/detection.md has the new catches.
+
+- The step file kills the new primary during the partition. The former primary then wins, and a correct database gets
+  `unread_primary`. In the variant the partition ends by itself and the fault awaits an ack. A correct primary acknowledges
+  only once a replica has a record of its term, so the round stays conclusive.
+- A disk delay above the detection timeout causes a failover, and one above `load.timeout` stops the acks. The delay is
+  therefore at most 0.3 of the shorter one. A burst fills the memtable sooner; its gain alone was not measured.
+- I expected the simulation to catch the checkpoint bug at once. It missed it in 340 rounds of `cluster-power-cut`, while a
+  real trial caught it twice in 10. A simulated checkpoint took as long as one fsync, and a real one delays three. After
+  660fc24 corrected that model, the catch came after 1,632 failovers. That change also followed the bug.
+
+Without a bug, `NightSimulationTest` gave:
+
+| Nodes | Presets | `zero_loss` rounds | Seconds per round |
+|---|---|--:|--:|
+| 3, earlier disk model | All twelve | 960 of 960 | 13.6 to 22.3 |
+| 3 | All twelve | 240 of 240 | 13.9 to 21.9 |
+| 4 to 7 | `kill-9`, `split-brain`, `crash-restart`, `cluster-power-cut` | 638 of 640 | 13.8 to 19.7 |
+| 2 | `cluster-power-cut` | 40 of 40 | 18.7 |
+
+The other two rounds were `unread_primary`; I did not trace their variants. With two nodes only `cluster-power-cut` draws
+anything new. There, `kill-9`, `power-cut` and `pause` had no conclusive round, because the quorum needs both nodes.
+With `require_quorum: false`, `kill-9` and `cluster-power-cut` had none either (`no_failover`, 40 rounds each).
