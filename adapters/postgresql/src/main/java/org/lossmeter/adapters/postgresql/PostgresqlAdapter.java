@@ -28,7 +28,9 @@ import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.PayloadSize;
 import org.lossmeter.settings.ReplicationMode;
+import org.lossmeter.settings.Role;
 import org.lossmeter.settings.TrialSettings;
+import org.lossmeter.settings.topology.Topology;
 
 /**
  * The adapter for {@code database.type: postgresql}: streaming replication, version 15 or later.
@@ -67,6 +69,28 @@ public final class PostgresqlAdapter implements DatabaseAdapter {
   @Override
   public boolean hasTransactions() {
     return true;
+  }
+
+  /**
+   * A standby is a copy of the first node, so it is not launched if that node dies at its start.
+   */
+  @Override
+  public Topology describeTopology(TrialSettings settings) {
+    Topology topology = DatabaseAdapter.super.describeTopology(settings);
+    if (PatroniTool.isSelected(settings)) {
+      return topology;
+    }
+    List<String> firstNode = List.of(Role.DATABASE.formatName(1));
+    return new Topology(
+        topology.processes().stream()
+            .map(
+                process ->
+                    process.role() == Role.DATABASE && process.number() > 1
+                        ? process.withStartsAfter(firstNode)
+                        : process)
+            .toList(),
+        topology.clientEndpoints(),
+        topology.discoversPeers());
   }
 
   @Override

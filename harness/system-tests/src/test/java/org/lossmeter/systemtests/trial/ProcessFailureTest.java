@@ -24,13 +24,15 @@ class ProcessFailureTest {
 
   @Test
   void serverThatDiesAtStartEndsTheTrialWithItsMessage() throws IOException {
-    AdapterContractTest.assumeInstalled("redis");
+    AdapterContractTest.assumeInstalled("postgresql");
     try (RunningTrial trial =
-        new RunningTrial(directory, "database.type=redis", "database.settings.hz=often")) {
+        new RunningTrial(
+            directory, "database.type=postgresql", "database.settings.wal_level=minimal")) {
       trial.awaitResult(4);
 
       assertThat(trial.process.readStdout())
-          .contains("exited with code 1", "parsed into an integer");
+          .contains("exited with code 1", "requires \"wal_level\"");
+      assertThat(trial.process.readStderr()).doesNotContain("timed out");
       assertThat(readInvalidity(trial).beforeFault()).isTrue();
     }
   }
