@@ -63,3 +63,8 @@ In A, B, C with B unread, a write that only B lacked went unseen. Requiring a re
 write cut the conclusive rounds of the simulated night to 689 of 720, because some draws switch over and hit the new
 primary within milliseconds. There, B is the old primary of the measured failover. The requirement therefore applies to
 nodes promoted after the step `fault`.
+
+That rule had its condition the wrong way round, as seed 32697 of the simulation with rounds showed: B acknowledged
+nothing, lacked 24 acks, and was replaced by a node that had never followed it. B's acks on C are the evidence that C
+took over B's history. Now every unread primary counts, except one before the step `fault` that has such acks. The
+simulated night kept 720 of 720 rounds conclusive.

@@ -75,7 +75,7 @@ record FailoverRules(RoundRules round, RoleHistory history, Reasons reasons) {
         && settled.equals(history.findSettledPrimary(fromMillis, read.endMillis(), settleMillis));
   }
 
-  /** The last primary needs a read, and so does a successor that served or preceded a return. */
+  /** Each primary needs a read, unless the fault hit it and its acks tie the next one to it. */
   private void checkReads(ReadObservation last, long faultMillis) {
     List<Rounds.Read> reads =
         round.rounds().reads.stream().filter(read -> read.round() == round.number()).toList();
@@ -95,9 +95,9 @@ record FailoverRules(RoundRules round, RoleHistory history, Reasons reasons) {
     List<Integer> readIndexes = reads.stream().map(Rounds.Read::successionIndex).toList();
     for (int index = 1; index < succession.size() - 1; index++) {
       List<String> later = succession.subList(index + 1, succession.size());
-      boolean served = index > referenceIndex && !round.getAcks(succession.get(index)).isEmpty();
+      boolean unproven = index > referenceIndex || round.getAcks(succession.get(index)).isEmpty();
       if (!readIndexes.contains(index)
-          && (served || succession.stream().limit(index).anyMatch(later::contains))) {
+          && (unproven || succession.stream().limit(index).anyMatch(later::contains))) {
         reasons.add(Deficiency.UNREAD_SUCCESSOR, String.join(", ", succession));
       }
     }

@@ -323,12 +323,18 @@ class EvidenceRulesTest {
   }
 
   @Test
-  void intermediatePrimaryThatAcknowledgedWritesMustBeRead() {
+  void intermediatePrimaryMustBeReadUnlessItServedBeforeTheReferenceStep() {
     observeRole(10_000, NEW, NodeRole.UNREACHABLE, 0);
     observeRole(11_000, OTHER, NodeRole.PRIMARY, 3);
     readNode = OTHER;
-    assertThat(findReasons()).isEmpty();
+    assertThat(findReasons()).containsOnlyKeys(Reason.UNREAD_PRIMARY);
     intermediateAck = true;
+    assertThat(findReasons()).containsOnlyKeys(Reason.UNREAD_PRIMARY);
+
+    steps.set(0, createStep("first", "switchover", 6_000, List.of()));
+    steps.add(createStep("fault", "signal", 9_500, List.of(), StepEffect.ofProcess(OLD, 1)));
+    assertThat(findReasons()).isEmpty();
+    intermediateAck = false;
     assertThat(findReasons()).containsOnlyKeys(Reason.UNREAD_PRIMARY);
   }
 
