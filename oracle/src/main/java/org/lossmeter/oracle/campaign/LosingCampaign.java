@@ -102,6 +102,8 @@ public enum LosingCampaign {
         switch (this) {
           case CLEAN_RERUN -> {
             settings.putAll(Map.of("replication.mode", "async", "ledger.reservation", "10s"));
+            // Replication must lag at the kill even if a load shortfall postpones the steps.
+            settings.put("conditions.link_latency", "200ms");
             settings.put(
                 "harness_faults",
                 Map.of(
