@@ -58,3 +58,10 @@ key. A restart of the primary does: `examples/retries.yaml` lost 7 and 8 writes 
 The oracle first reported a false `zero_loss` for one write in a MySQL trial with retries. Its tap showed no reply from the
 old primary and an ack from the new one, which held the row. The oracle had assumed that a write sent before a promotion must
 be in the new primary's first dump. It now dates a write by its last attempt.
+
+## Fixed rates on MySQL
+
+With one write per commit, MySQL's replicas under `sync_relay_log=1` confirmed about 300 of the 1,000 writes/s that
+released settings files ask for, so those trials could only end as `loss` or `insufficient_acks`. Pinning batches in the
+tests hid that from everything but the users' own files. Plain appends at a fixed rate above 200/s therefore keep
+batches by default on that configuration. The recorded settings and the report's "Tested" line name them.

@@ -23,9 +23,11 @@ import org.lossmeter.common.UsageException;
 import org.lossmeter.recording.cause.LossCause;
 import org.lossmeter.recording.cause.LossMechanism;
 import org.lossmeter.recording.observation.ServerObservation;
+import org.lossmeter.settings.AckPoint;
 import org.lossmeter.settings.Action;
 import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.LocalConfiguration;
+import org.lossmeter.settings.ReplicationSettings;
 import org.lossmeter.settings.TrialSettings;
 
 /** What the adapters for MySQL and MariaDB share. */
@@ -39,6 +41,9 @@ abstract class MysqlFamilyAdapter implements DatabaseAdapter {
   private static final int DISK_OVERHEAD_BYTES_PER_WRITE = 800;
 
   private static final int PAYLOAD_COPIES = 3;
+
+  /** A replica that syncs each relay log event confirms few more commits per second. */
+  private static final long MAX_SYNCED_COMMIT_RATE = 200;
 
   private final Flavor flavor;
 
@@ -63,6 +68,11 @@ abstract class MysqlFamilyAdapter implements DatabaseAdapter {
   @Override
   public boolean hasTransactions() {
     return true;
+  }
+
+  @Override
+  public long getMaxUnbatchedRate(ReplicationSettings replication) {
+    return replication.ackPoint() == AckPoint.FSYNC ? MAX_SYNCED_COMMIT_RATE : Long.MAX_VALUE;
   }
 
   @Override

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assumptions.assumeThatCode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -52,11 +51,6 @@ class AdapterContractTest {
 
   private static AdapterContract createContract(String type) {
     assumeInstalled(type);
-    // These replicas sync each relay log event, and confirm fewer commits than the kit's 400/s.
-    List<String> options =
-        Set.of("mysql", "mariadb").contains(type)
-            ? List.of("--set=load.writes_per_commit=10000")
-            : List.of();
-    return new AdapterContract(LossmeterProcess.buildLauncher(), type, options);
+    return new AdapterContract(LossmeterProcess.buildLauncher(), type, List.of());
   }
 }

@@ -33,6 +33,7 @@ import org.lossmeter.settings.yaml.Value;
 public final class TrialReader {
   private static final int MAX_LIST_SIZE = 1_000;
   private static final int FULL_LOAD_CORES = 8;
+  private static final int MAX_WRITES_PER_COMMIT = 10_000;
   private static final int MAX_RATE = 10_000_000;
   private static final int MAX_PAYLOAD_BYTES = 16_384;
 
@@ -44,8 +45,8 @@ public final class TrialReader {
 
     DatabaseSettings database = readDatabase(section);
     checkServerSettings(section, database);
-    LoadSettings load = readLoad(section, cores, database);
     ReplicationSettings replication = readReplication(section);
+    LoadSettings load = readLoad(section, cores, database, replication);
     FailoverSettings failover = readFailover(section, database);
     FaultReader faultReader = new FaultReader(database, replication, failover, load);
     TrialSettings proxied =
@@ -257,7 +258,8 @@ public final class TrialReader {
         section.getDuration("ledger.reservation", "1s", "200ms", "1m"));
   }
 
-  private static LoadSettings readLoad(Section section, int cores, DatabaseSettings database) {
+  private static LoadSettings readLoad(
+      Section section, int cores, DatabaseSettings database, ReplicationSettings replication) {
     List<Value> lengths =
         SettingsLayer.LOAD_LENGTHS.stream()
             .sorted()
@@ -301,8 +303,19 @@ public final class TrialReader {
     if (workload != WorkloadType.TRANSFER) {
       refuseValues(section, "needs load.workload: transfer", "load.accounts");
     }
-    int writesPerCommit = section.getInt("load.writes_per_commit", 1, 1, 10_000);
     int retries = section.getInt("load.retries", 0, 0, 100);
+    boolean needsBatches =
+        !autoRate
+            && peakRate > database.resolveType().getMaxUnbatchedRate(replication)
+            && workload == WorkloadType.APPEND
+            && retries == 0
+            && section.findValue("load.sql").isEmpty();
+    int writesPerCommit =
+        section.getInt(
+            "load.writes_per_commit",
+            needsBatches ? MAX_WRITES_PER_COMMIT : 1,
+            1,
+            MAX_WRITES_PER_COMMIT);
     if (writesPerCommit > 1 && retries > 0) {
       refuseValues(section, "needs load.writes_per_commit: 1", "load.retries");
     }

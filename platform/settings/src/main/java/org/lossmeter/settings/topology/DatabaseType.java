@@ -3,6 +3,7 @@ package org.lossmeter.settings.topology;
 import java.util.List;
 import java.util.Optional;
 import java.util.ServiceLoader;
+import org.lossmeter.settings.ReplicationSettings;
 import org.lossmeter.settings.TrialSettings;
 
 /** The part of a database's adapter on which defaults, presets and selectors depend. */
@@ -41,6 +42,11 @@ public interface DatabaseType {
   /** Returns true if writes are transactions, of which a connection runs one at a time. */
   default boolean hasTransactions() {
     return false;
+  }
+
+  /** Returns the fixed {@code load.rate} above which appends are batched by default. */
+  default long getMaxUnbatchedRate(ReplicationSettings replication) {
+    return Long.MAX_VALUE;
   }
 
   /**
