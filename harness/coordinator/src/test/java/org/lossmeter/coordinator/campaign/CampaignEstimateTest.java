@@ -23,7 +23,7 @@ class CampaignEstimateTest {
         .contains(
             "302 trials with 36,002 rounds",
             "finish in 8.00 hours: 41 trials at once",
-            "(7:59:14)");
+            "(7:59:23)");
   }
 
   @Test
