@@ -3,7 +3,8 @@ package org.lossmeter.coordinator.placement;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import org.lossmeter.common.Endpoint;
+import org.lossmeter.settings.PlacementMode;
+import org.lossmeter.settings.Role;
 
 /**
  * Assigns one trial's groups of processes to machines, greedily and in order.
@@ -11,31 +12,35 @@ import org.lossmeter.common.Endpoint;
  * <p>Among the machines with the lowest failure-domain penalty, a group takes the fullest one that
  * stays within the target utilization, and otherwise the emptiest. A light campaign thus spreads
  * out, and a heavy one leaves whole machines free for its largest processes.
+ *
+ * <p>A compact trial instead takes the emptiest machine, and its ledger nodes gather on machines
+ * without workers and database nodes. Losing such a machine then costs no round.
  */
 final class BinPacker {
   private record Candidate(
-      Endpoint agent, Assignment assignment, long penalty, double utilization) {}
+      MachineLoad machine, Assignment assignment, long penalty, double utilization) {}
 
   private final List<MachineLoad> machines;
   private final boolean undersized;
-  private final Comparator<Candidate> preference;
+  private final double targetUtilization;
 
   /** With {@code undersized}, the trial may exceed the cores and the network of idle machines. */
   BinPacker(List<MachineLoad> machines, double targetUtilization, boolean undersized) {
     this.machines = machines;
     this.undersized = undersized;
-    this.preference =
-        Comparator.comparingLong(Candidate::penalty)
-            .thenComparingDouble(
-                candidate ->
-                    candidate.utilization <= targetUtilization
-                        ? -candidate.utilization
-                        : candidate.utilization);
+    this.targetUtilization = targetUtilization;
   }
 
   Optional<Placement> packTrial(TrialDemand trial) {
     PlacementBuilder placement = new PlacementBuilder(trial.traffic());
     for (List<ProcessDemand> group : trial.groupProcesses(machines.size())) {
+      Comparator<Candidate> preference =
+          Comparator.comparingLong(Candidate::penalty)
+              .thenComparingDouble(
+                  candidate ->
+                      shouldFill(candidate, trial, group)
+                          ? -candidate.utilization
+                          : candidate.utilization);
       Candidate best = null;
       for (MachineLoad machine : machines) {
         Assignment current = placement.getAssignment(machine.agent());
@@ -43,10 +48,7 @@ final class BinPacker {
         MachineLoad loaded = machine.withReserved(machine.reserved().plus(extended.resources()));
         Candidate candidate =
             new Candidate(
-                machine.agent(),
-                extended,
-                current.computePenalty(group),
-                loaded.computeUtilization());
+                machine, extended, current.computePenalty(group), loaded.computeUtilization());
         boolean fits =
             (undersized && machine.isIdle())
                 ? loaded.hasEnoughMemoryAndDisk()
@@ -58,8 +60,16 @@ final class BinPacker {
       if (best == null) {
         return Optional.empty();
       }
-      placement.setAssignment(best.agent, best.assignment);
+      placement.setAssignment(best.machine.agent(), best.assignment);
     }
     return Optional.of(placement.buildPlacement(undersized));
+  }
+
+  /** Returns whether {@code group} prefers {@code candidate} to every emptier machine. */
+  private boolean shouldFill(Candidate candidate, TrialDemand trial, List<ProcessDemand> group) {
+    return trial.mode() == PlacementMode.COMPACT
+        ? group.get(0).role() == Role.LEDGER
+            && candidate.machine.reserved().dataPathProcessCount() == 0
+        : candidate.utilization <= targetUtilization;
   }
 }

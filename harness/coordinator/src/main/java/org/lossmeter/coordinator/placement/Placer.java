@@ -121,8 +121,12 @@ public final class Placer {
     return best;
   }
 
+  /** Returns empty if a trial is compact, because balancing would scatter its ledger nodes. */
   private static Optional<List<Placement>> balanceTrials(
       List<IdealPlacement> ideals, List<MachineLoad> machines) {
+    if (ideals.stream().anyMatch(ideal -> ideal.trial().mode() == PlacementMode.COMPACT)) {
+      return Optional.empty();
+    }
     return BalancedPlacer.placeTrials(
         ideals.stream().map(IdealPlacement::trial).toList(), machines);
   }

@@ -14,7 +14,7 @@ import org.lossmeter.settings.RoundSchedule;
 import org.lossmeter.settings.TrialSettings;
 import org.lossmeter.settings.topology.ProcessSpec;
 
-/** Estimates what each process needs. journal/campaign-scheduling.md has the measurements. */
+/** Estimates what each process needs. journal/placement.md has the measurements. */
 public final class ResourceModel {
 
   /** CPU time for a JVM's start-up and compilation. It dominates a short trial. */
@@ -60,28 +60,36 @@ public final class ResourceModel {
     List<ProcessDemand> processes = new ArrayList<>();
     for (Role role :
         List.of(Role.DATABASE, Role.LEDGER, Role.WORKER, Role.FAILOVER_MANAGER, Role.CONTROLLER)) {
-      Resources fixed =
-          new Resources(
-              getFixedMillicores(role) + warmUpMillicores,
-              role == Role.DATABASE ? node.memoryBytes() : PROCESS_MEMORY_BYTES,
-              PROCESS_DISK_BYTES);
-      Resources forWrites =
+      long writeMillicores =
           switch (role) {
-            case DATABASE -> new Resources(Math.round(node.cores() * 1e3), 0, nodeDiskBytes);
-            case LEDGER ->
-                new Resources(0, 0, Math.round(writeCount * estimateLedgerBytesPerWrite(settings)));
-            case WORKER -> new Resources(workerMillicores, 0, 0);
-            case FAILOVER_MANAGER, CONTROLLER -> Resources.NONE;
+            case DATABASE -> Math.round(node.cores() * 1e3);
+            case WORKER -> workerMillicores;
+            case LEDGER, FAILOVER_MANAGER, CONTROLLER -> 0;
           };
-      long primaryMillicores =
-          role == Role.DATABASE ? Math.round(forWrites.millicores() * PRIMARY_SHARE) : 0;
+      long writeDiskBytes =
+          switch (role) {
+            case DATABASE -> nodeDiskBytes;
+            case LEDGER -> Math.round(writeCount * estimateLedgerBytesPerWrite(settings));
+            case WORKER, FAILOVER_MANAGER, CONTROLLER -> 0;
+          };
+      long millicores = Math.max(getMinMillicores(role), writeMillicores);
+      long replicaMillicores =
+          Math.max(getMinMillicores(role), Math.round(writeMillicores * (1 - PRIMARY_SHARE)));
+      long primaryMillicores = role == Role.DATABASE ? millicores - replicaMillicores : 0;
+      Resources resources =
+          new Resources(
+              millicores + warmUpMillicores,
+              role == Role.DATABASE ? node.memoryBytes() : PROCESS_MEMORY_BYTES,
+              PROCESS_DISK_BYTES + writeDiskBytes,
+              Traffic.NONE,
+              role == Role.DATABASE || role == Role.WORKER ? 1 : 0);
       for (ProcessSpec process : settings.listProcesses()) {
         if (process.role() == role) {
           processes.add(
               new ProcessDemand(
                   role,
                   process.number(),
-                  fixed.plus(forWrites),
+                  resources,
                   primaryMillicores,
                   process.name(),
                   process.node()));
@@ -131,14 +139,15 @@ public final class ResourceModel {
   }
 
   /**
-   * Returns the cost of timers, batches and fsyncs, which hardly depends on the write rate. A
-   * database node's includes its link proxies in the agent.
+   * Returns the cost of timers, batches and fsyncs, which dominates at low write rates. The costs
+   * per write were measured at 60,000 writes/s and include it. A database node's includes its link
+   * proxies in the agent.
    */
-  private static long getFixedMillicores(Role role) {
+  private static long getMinMillicores(Role role) {
     return switch (role) {
       case DATABASE -> 200;
       case WORKER -> 150;
-      case LEDGER -> 120;
+      case LEDGER -> 80;
       case FAILOVER_MANAGER, CONTROLLER -> 25;
     };
   }

@@ -4,16 +4,23 @@ import java.util.Locale;
 
 /**
  * An amount of CPU, memory, disk and network. Integers keep repeated reservations free of drift.
+ *
+ * @param dataPathProcessCount the workers and database nodes among the users of this amount
  */
-public record Resources(long millicores, long memoryBytes, long diskBytes, Traffic traffic) {
+public record Resources(
+    long millicores, long memoryBytes, long diskBytes, Traffic traffic, long dataPathProcessCount) {
   public static final Resources NONE = new Resources(0, 0, 0);
 
   public Resources(long millicores, long memoryBytes, long diskBytes) {
     this(millicores, memoryBytes, diskBytes, Traffic.NONE);
   }
 
+  public Resources(long millicores, long memoryBytes, long diskBytes, Traffic traffic) {
+    this(millicores, memoryBytes, diskBytes, traffic, 0);
+  }
+
   public Resources withDiskBytes(long newDiskBytes) {
-    return new Resources(millicores, memoryBytes, newDiskBytes, traffic);
+    return new Resources(millicores, memoryBytes, newDiskBytes, traffic, dataPathProcessCount);
   }
 
   /** Returns the larger of the shares of the cores and of the network of {@code capacity}. */
@@ -27,7 +34,8 @@ public record Resources(long millicores, long memoryBytes, long diskBytes, Traff
         millicores + other.millicores,
         memoryBytes + other.memoryBytes,
         diskBytes + other.diskBytes,
-        traffic.plus(other.traffic));
+        traffic.plus(other.traffic),
+        dataPathProcessCount + other.dataPathProcessCount);
   }
 
   public Resources minus(Resources other) {
@@ -39,7 +47,8 @@ public record Resources(long millicores, long memoryBytes, long diskBytes, Traff
         millicores * factor,
         memoryBytes * factor,
         diskBytes * factor,
-        traffic.times((double) factor));
+        traffic.times((double) factor),
+        dataPathProcessCount * factor);
   }
 
   @Override
