@@ -9,10 +9,10 @@ import org.lossmeter.recording.LossBounds;
  *
  * @param variant see {@link ProfileSummary#variant()}
  * @param unplannedDatabaseFault true for the separate row of losses that had an unplanned fault
- * @param lossBounds the bounds of the totals' counts, plus their {@code roundLoss}
  * @param lossProbabilityBound the one-sided 95% upper bound on the probability that one injection
- *     of the fault loses writes, with each unresolved round taken as a loss; null without a
- *     conclusive round, and for an unplanned row, which holds only losses and so is no sample
+ *     of the fault loses writes, with each unresolved or uncovered round taken as a loss; null
+ *     without a conclusive round, and for an unplanned row, which holds only losses and so is no
+ *     sample
  * @param failoverLossProbabilityBound the same without the recoveries
  * @param trialLossProbabilityBound the same for a whole trial, whose rounds are not independent
  * @param repeatedSeeds conclusive attempts that have the seed of an earlier one
@@ -26,10 +26,14 @@ public record CampaignRow(
     String buildVersion,
     boolean unplannedDatabaseFault,
     @JsonUnwrapped CampaignTotals totals,
-    @Nullable LossBounds lossBounds,
     @Nullable WindowSummary worstWindow,
     @Nullable Double lossProbabilityBound,
     @Nullable Double failoverLossProbabilityBound,
     @Nullable Double trialLossProbabilityBound,
     int roundsPerTrial,
-    int repeatedSeeds) {}
+    int repeatedSeeds) {
+
+  public @Nullable LossBounds lossBounds() {
+    return totals.lossBounds();
+  }
+}

@@ -2,6 +2,7 @@ package org.lossmeter.result;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Lists;
 import org.lossmeter.recording.LossBounds;
@@ -14,6 +15,9 @@ import org.lossmeter.recording.LossBounds;
  * @param unresolvedAttempts invalid and inconclusive attempts that may hide a loss
  * @param uncountedFaults attempts whose fault began and that have no counts, replaced or not
  * @param inconclusiveRounds rounds of valid attempts that are no evidence
+ * @param unresolvedRounds rounds in which the database may have hidden a loss
+ * @param uncoveredRounds rounds whose writes a harness failure left unverified
+ * @param lossBounds the bounds of all attempts that no rerun replaces, including {@code roundLoss}
  * @param roundLoss what the finished rounds of invalid attempts had found; null if nothing
  * @param counts the sum over all attempts that no rerun replaces; null if none has counts
  */
@@ -29,6 +33,9 @@ public record CampaignTotals(
     int unresolvedAttempts,
     int uncountedFaults,
     int inconclusiveRounds,
+    int unresolvedRounds,
+    int uncoveredRounds,
+    @Nullable LossBounds lossBounds,
     @Nullable LossBounds roundLoss,
     @Nullable Counts counts) {
 
@@ -37,6 +44,7 @@ public record CampaignTotals(
       List<TrialSummary> trials,
       List<AttemptSummary> counted,
       int unresolvedAttempts,
+      int unresolvedRounds,
       int uncountedFaults) {
     List<AttemptSummary> attempts = TrialSummary.listAttempts(trials);
     List<RoundTally> tallies =
@@ -53,6 +61,13 @@ public record CampaignTotals(
         unresolvedAttempts,
         uncountedFaults,
         tallies.stream().mapToInt(RoundTally::inconclusive).sum(),
+        unresolvedRounds,
+        tallies.stream().mapToInt(RoundTally::uncovered).sum(),
+        counted.stream()
+            .flatMap(attempt -> Stream.of(attempt.lossBounds(), attempt.evidence().roundLoss()))
+            .filter(Objects::nonNull)
+            .reduce(LossBounds::add)
+            .orElse(null),
         counted.stream()
             .map(attempt -> attempt.evidence().roundLoss())
             .filter(Objects::nonNull)
@@ -76,5 +91,10 @@ public record CampaignTotals(
 
   public int countWithLoss() {
     return failoversWithLoss + recoveriesWithLoss;
+  }
+
+  /** Returns the rounds that count as losses in a bound, although none of their writes is lost. */
+  public int countAssumedLosses() {
+    return unresolvedRounds + uncoveredRounds;
   }
 }

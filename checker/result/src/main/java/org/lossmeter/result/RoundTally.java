@@ -1,12 +1,13 @@
 package org.lossmeter.result;
 
 /**
- * The rounds of one attempt by their result. An invalid attempt has only planned ones.
+ * The rounds of one attempt by their result. The clean rounds of an invalid attempt do not count.
  *
  * @param conclusive rounds with the verdict loss or zero loss, including {@code recoveries}
  * @param withLoss conclusive rounds that lost writes, including {@code recoveriesWithLoss}
  * @param unplannedLosses the part of {@code withLoss} that had an unplanned fault
- * @param unresolved the part of {@code inconclusive} that may hide a loss
+ * @param unresolved the part of {@code inconclusive} in which the database may have hidden a loss
+ * @param uncovered the part of {@code inconclusive} whose writes a harness failure left unverified
  */
 public record RoundTally(
     int planned,
@@ -16,6 +17,7 @@ public record RoundTally(
     int recoveriesWithLoss,
     int unplannedLosses,
     int inconclusive,
-    int unresolved) {
-  public static final RoundTally NONE = new RoundTally(1, 0, 0, 0, 0, 0, 0, 0);
+    int unresolved,
+    int uncovered) {
+  public static final RoundTally NONE = new RoundTally(1, 0, 0, 0, 0, 0, 0, 0, 0);
 }

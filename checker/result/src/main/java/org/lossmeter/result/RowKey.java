@@ -2,7 +2,6 @@ package org.lossmeter.result;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.lossmeter.recording.LossBounds;
 
 /** The properties that identify a {@link CampaignRow}. */
 public record RowKey(
@@ -33,7 +32,6 @@ public record RowKey(
   public CampaignRow createRow(
       List<TrialSummary> trials,
       CampaignTotals totals,
-      @Nullable LossBounds lossBounds,
       @Nullable Double roundBound,
       @Nullable Double failoverBound,
       @Nullable Double trialBound) {
@@ -46,7 +44,6 @@ public record RowKey(
         buildVersion,
         unplanned,
         totals,
-        lossBounds,
         TrialSummary.findWorstWindow(trials),
         roundBound,
         failoverBound,

@@ -1,10 +1,11 @@
 package org.lossmeter.result;
 
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
@@ -89,20 +90,29 @@ public record TrialSummary(
     return seeds.size() - Set.copyOf(seeds).size();
   }
 
-  /** Merges the copies of each trial. {@code selector} chooses between two copies of an attempt. */
+  /**
+   * Merges the copies of each trial. {@code selector} chooses between two copies of an attempt,
+   * which only the first trial that lists it keeps.
+   */
   public static List<TrialSummary> mergeCopies(
       List<TrialSummary> trials, BinaryOperator<AttemptSummary> selector) {
+    Map<String, AttemptSummary> unassigned = new HashMap<>();
+    listAttempts(trials)
+        .forEach(attempt -> unassigned.merge(getIdentifier(attempt), attempt, selector));
     List<TrialSummary> merged = new ArrayList<>();
     for (List<TrialSummary> copies :
         Lists.groupBy(trials, trial -> List.of(trial.campaignId(), trial.trialId())).values()) {
-      Map<String, AttemptSummary> attemptsById = new LinkedHashMap<>();
-      for (AttemptSummary attempt : listAttempts(copies)) {
-        String id = Objects.requireNonNullElse(attempt.attemptId(), attempt.directory());
-        attemptsById.merge(id, attempt, selector);
+      List<AttemptSummary> attempts = new ArrayList<>();
+      for (AttemptSummary copy : listAttempts(copies)) {
+        Optional.ofNullable(unassigned.remove(getIdentifier(copy))).ifPresent(attempts::add);
       }
-      merged.add(copies.get(0).withAttempts(List.copyOf(attemptsById.values())));
+      merged.add(copies.get(0).withAttempts(attempts));
     }
     return merged;
+  }
+
+  private static String getIdentifier(AttemptSummary attempt) {
+    return Objects.requireNonNullElse(attempt.attemptId(), attempt.directory());
   }
 
   public static Set<String> listCampaignIds(List<TrialSummary> trials) {

@@ -22,7 +22,7 @@ import org.lossmeter.result.RoundTally;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.result.TrialSummary;
 import org.lossmeter.result.Verdict;
-import org.lossmeter.rules.campaign.AttemptRules;
+import org.lossmeter.rules.campaign.SampleRules;
 
 /** Migrates a {@code campaign.json} of format 1, whose entries lack an attempt's evidence. */
 final class Format1Campaign {
@@ -85,8 +85,10 @@ final class Format1Campaign {
     round.set("reasons", attempt.required("reasons"));
     round.set("loss_bounds", attempt.get("loss_bounds"));
     RoundTally rounds =
-        AttemptRules.tallyRounds(
-            1, List.of(Json.getMapper().convertValue(round, TrialResult.Round.class)));
+        SampleRules.tallyRounds(
+            1,
+            List.of(Json.getMapper().convertValue(round, TrialResult.Round.class)),
+            SampleRules::classifyRound);
     ObjectNode evidence = Json.getMapper().valueToTree(AttemptEvidence.NONE);
     return evidence.set("rounds", Json.getMapper().valueToTree(rounds));
   }

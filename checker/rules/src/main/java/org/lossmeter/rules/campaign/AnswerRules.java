@@ -3,8 +3,8 @@ package org.lossmeter.rules.campaign;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.result.Answer;
-import org.lossmeter.result.CampaignRow;
 import org.lossmeter.result.Objection;
 import org.lossmeter.result.Objection.Kind;
 import org.lossmeter.result.ProfileSummary;
@@ -25,14 +25,24 @@ public record AnswerRules(List<ProfileSummary> profiles, double targetBound) {
     if (profile.listAttempts().stream().anyMatch(AttemptRules::hasMissingAck)) {
       return Answer.NO;
     }
-    boolean boundsMet =
-        profile.rows().stream()
-            .map(CampaignRow::lossProbabilityBound)
-            .allMatch(bound -> bound != null && bound <= targetBound);
-    boolean observed = !profile.hasLegacyFormat() && profile.servers() != null;
     boolean proven =
-        boundsMet && observed && canReachYes(profile) && listObjections(profile).isEmpty();
+        meetsBoundForEveryFault(profile)
+            && meetsBoundByFailovers(profile)
+            && hasObservedServers(profile)
+            && canReachYes(profile)
+            && profiles.stream().noneMatch(other -> isAwaitedControl(profile, other));
     return proven ? Answer.YES : Answer.NOT_YET;
+  }
+
+  public boolean meetsBoundForEveryFault(ProfileSummary profile) {
+    return profile.rows().stream().allMatch(row -> meetsTarget(row.lossProbabilityBound()));
+  }
+
+  /**
+   * Recoveries alone say nothing about a failover, so one fault must meet the bound without them.
+   */
+  public boolean meetsBoundByFailovers(ProfileSummary profile) {
+    return profile.rows().stream().anyMatch(row -> meetsTarget(row.failoverLossProbabilityBound()));
   }
 
   /**
@@ -55,12 +65,47 @@ public record AnswerRules(List<ProfileSummary> profiles, double targetBound) {
             .noneMatch(objection -> PERMANENT.contains(objection.kind()));
   }
 
+  private boolean meetsTarget(@Nullable Double bound) {
+    return bound != null && bound <= targetBound;
+  }
+
+  private static boolean hasObservedServers(ProfileSummary profile) {
+    return !profile.hasLegacyFormat() && profile.servers() != null;
+  }
+
+  /**
+   * Returns whether {@code control}, a control or a calibration, must pass before {@code profile}
+   * gets a yes. One that finished no trial has no effect, unless nothing of its kind has passed in
+   * the profile's campaigns.
+   */
+  private boolean isAwaitedControl(ProfileSummary profile, ProfileSummary control) {
+    if (!lacksExpectedLoss(control)) {
+      return false;
+    }
+    return control.listAttempts().stream().anyMatch(AttemptRules::isComplete)
+        || (sharesCampaign(profile, control)
+            && profiles.stream()
+                .filter(other -> other.expectation() == control.expectation())
+                .filter(other -> sharesCampaign(profile, other))
+                .allMatch(AnswerRules::lacksExpectedLoss));
+  }
+
+  private static boolean lacksExpectedLoss(ProfileSummary profile) {
+    return profile.objections().stream()
+        .map(Objection::kind)
+        .anyMatch(Set.of(Kind.CONTROL_WITHOUT_LOSS, Kind.NOTHING_PLANTED)::contains);
+  }
+
+  private static boolean sharesCampaign(ProfileSummary profile, ProfileSummary other) {
+    return !Collections.disjoint(
+        TrialSummary.listCampaignIds(profile.trials()),
+        TrialSummary.listCampaignIds(other.trials()));
+  }
+
   /** If the servers changed during a campaign, an uncounted attempt may have had either variant. */
   private static boolean mayShareFault(ProfileSummary profile, ProfileSummary other) {
     return other.name().equals(profile.name())
         && other.totals().uncountedFaults() > 0
-        && !Collections.disjoint(
-            TrialSummary.listCampaignIds(profile.trials()),
-            TrialSummary.listCampaignIds(other.trials()));
+        && sharesCampaign(profile, other);
   }
 }

@@ -2,9 +2,7 @@ package org.lossmeter.rules.campaign;
 
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.lossmeter.common.Lists;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Reason;
@@ -17,7 +15,6 @@ import org.lossmeter.result.CalibrationOutcome.Status;
 import org.lossmeter.result.Counts;
 import org.lossmeter.result.RoundTally;
 import org.lossmeter.result.TrialResult;
-import org.lossmeter.result.TrialResult.Round;
 import org.lossmeter.result.Verdict;
 
 /** Decides what a campaign takes from one attempt, so that a rerun hides nothing. */
@@ -37,48 +34,37 @@ public final class AttemptRules {
     boolean stoppedByHarness =
         (invalidity != null && invalidity.cause() != null)
             || result.reasons().contains(Reason.LEDGER_MAJORITY_LOST);
-    RoundTally rounds = tallyRounds(trial.countPlannedRounds(), result.rounds());
+    RoundTally rounds = SampleRules.tallyRounds(trial.countPlannedRounds(), result);
     return AttemptEvidence.of(result, faultBegan, stoppedByHarness, rounds, measuredRate);
-  }
-
-  public static RoundTally tallyRounds(int plannedCount, List<Round> rounds) {
-    Predicate<Round> conclusive = round -> round.verdict().isConclusive();
-    Predicate<Round> inconclusive = round -> round.verdict() == Verdict.INCONCLUSIVE;
-    Predicate<Round> loss = round -> round.verdict() == Verdict.LOSS;
-    Predicate<Round> unplanned = round -> round.reasons().contains(Reason.UNPLANNED_DATABASE_FAULT);
-    Predicate<Round> suspect = round -> mayHideLoss(round.reasons(), round.lossBounds());
-    Predicate<Round> recovery =
-        round -> round.oldPrimary() != null && round.oldPrimary().equals(round.newPrimary());
-    return new RoundTally(
-        plannedCount,
-        Lists.countMatches(rounds, conclusive),
-        Lists.countMatches(rounds, loss),
-        Lists.countMatches(rounds, conclusive.and(recovery)),
-        Lists.countMatches(rounds, loss.and(recovery)),
-        Lists.countMatches(rounds, loss.and(unplanned)),
-        Lists.countMatches(rounds, inconclusive),
-        Lists.countMatches(rounds, inconclusive.and(suspect)));
   }
 
   /** Returns whether the attempt's trial needs no rerun. */
   public static boolean isComplete(AttemptSummary attempt) {
     RoundTally rounds = attempt.evidence().rounds();
     return attempt.verdict().isConclusive()
-        || rounds.conclusive() * 100L >= Math.max(1L, rounds.planned()) * MIN_CONCLUSIVE_PERCENT;
+        || (attempt.verdict() == Verdict.INCONCLUSIVE
+            && rounds.conclusive() * 100L >= (long) rounds.planned() * MIN_CONCLUSIVE_PERCENT);
   }
 
-  /** Returns whether the attempt is no loss, but rules out zero loss whatever a rerun finds. */
+  /** Returns whether the attempt found no loss, but rules out a yes whatever a rerun finds. */
   public static boolean isUnresolved(AttemptSummary attempt) {
-    LossBounds bounds =
-        attempt.counts() == null ? attempt.evidence().roundLoss() : attempt.lossBounds();
-    return !attempt.verdict().isConclusive()
-        && (mayHideLoss(attempt.reasons(), bounds)
-            || (isUncountedFault(attempt) && !attempt.evidence().stoppedByHarness()));
+    return attempt.evidence().rounds().withLoss() == 0 && countUnresolvedRounds(attempt) > 0;
   }
 
   /** Returns whether the attempt holds no evidence for or against loss. */
   public static boolean isReplaceable(AttemptSummary attempt) {
-    return attempt.evidence().rounds().conclusive() == 0 && !isUnresolved(attempt);
+    RoundTally rounds = attempt.evidence().rounds();
+    return rounds.conclusive() == 0 && rounds.uncovered() == 0 && !isUnresolved(attempt);
+  }
+
+  /** Includes the round in which an invalid attempt ended, unless the harness stopped it. */
+  static int countUnresolvedRounds(AttemptSummary attempt) {
+    AttemptEvidence evidence = attempt.evidence();
+    LossBounds roundLoss = LossBounds.ZERO.add(evidence.roundLoss());
+    boolean unexcused =
+        (isUncountedFault(attempt) && !evidence.stoppedByHarness())
+            || (roundLoss.lower() == 0 && roundLoss.upper() > 0);
+    return evidence.rounds().unresolved() + (unexcused ? 1 : 0);
   }
 
   /** Returns whether a fault may have been injected and its loss was never counted. */

@@ -47,6 +47,7 @@ public final class CampaignRules {
     return objections;
   }
 
+  /** A control or a calibration is expected to lose writes, so a possible loss is no objection. */
   private static List<Objection> checkTrials(List<TrialSummary> trials) {
     CampaignTotals totals = RowRules.sumTrials(trials);
     boolean underTest = trials.get(0).expectation() == Expectation.ZERO_LOSS;
@@ -57,7 +58,8 @@ public final class CampaignRules {
             trials, trial -> trial.attempts().stream().noneMatch(AttemptRules::isComplete));
     return Stream.of(
             new Objection(Kind.LOSS, underTest ? totals.countWithLoss() : 0),
-            new Objection(Kind.UNRESOLVED_ATTEMPTS, totals.unresolvedAttempts()),
+            new Objection(Kind.UNRESOLVED_ATTEMPTS, underTest ? totals.unresolvedAttempts() : 0),
+            new Objection(Kind.UNCOVERED_WRITES, underTest ? totals.uncoveredRounds() : 0),
             new Objection(Kind.CALIBRATION_FAILED, failedCount),
             new Objection(Kind.NO_CONCLUSIVE_ATTEMPT, unfinishedCount))
         .filter(objection -> objection.count() > 0)

@@ -79,7 +79,7 @@ class RoundCampaignTest {
       builder.invalidity = builder.invalidity.withRoundLoss(new LossBounds(10, 10));
     }
     addTrial(Reconciler.reconcile(builder.build(ReadRows.empty())), runRounds(0).reconcile());
-    assertThat(assertCampaign(Verdict.INCONCLUSIVE, Answer.NO).lossBounds())
+    assertThat(assertCampaign(Verdict.LOSS, Answer.NO).lossBounds())
         .isEqualTo(new LossBounds(10, 10));
   }
 

@@ -57,6 +57,11 @@ public final class Findings {
                   row ->
                       Phrases.describeLoss(row.totals()) + " under " + Phrases.describeFault(row));
       case UNRESOLVED_ATTEMPTS -> describeUnresolved(profile);
+      case UNCOVERED_WRITES ->
+          Stream.of(
+              "a harness failure left writes unverified in "
+                  + formatCount(objection.count(), "round")
+                  + "; each such round counts as a loss in the bound");
       case CALIBRATION_FAILED ->
           profile.listAttempts().stream()
               .filter(AttemptSummary::hasFailedCalibration)
@@ -96,7 +101,7 @@ public final class Findings {
     AttemptSummary first = attempts.get(0);
     long upperBound =
         attempts.stream()
-            .map(AttemptSummary::lossBounds)
+            .flatMap(attempt -> Stream.of(attempt.lossBounds(), attempt.evidence().roundLoss()))
             .filter(Objects::nonNull)
             .mapToLong(LossBounds::upper)
             .sum();

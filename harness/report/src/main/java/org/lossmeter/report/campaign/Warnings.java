@@ -32,7 +32,7 @@ public final class Warnings {
     if (repeatCount > 0) {
       warnings.add(
           formatCount(repeatCount, "trial")
-              + " repeated the seed of another, and so its fault timing and load; a rerun does that, and so do campaigns that state the same seed");
+              + " repeated the seed of another, and so its fault timing and load; campaigns that state the same seed do that");
     }
     List<AttemptEvidence> shortfalls =
         profile.listAttempts().stream()
