@@ -25,7 +25,6 @@ final class PatroniConfiguration {
           "listen_addresses",
           "port",
           "wal_log_hints",
-          "wal_retrieve_retry_interval",
           ServerParameters.STANDBY_NAMES,
           ServerParameters.READ_ONLY,
           ServerParameters.TERM_RECORD);

@@ -131,7 +131,8 @@ class PostgresqlClusterAdmin extends PostgresqlObserver implements ClusterAdmin 
   /**
    * Returns once a read-only node can neither acknowledge a client's write nor confirm a primary's.
    */
-  private void stopAcknowledging(String node, ServerSession server) throws SQLException {
+  private void stopAcknowledging(String node, ServerSession server)
+      throws SQLException, IOException {
     server.storeParameter(PRIMARY_CONNINFO, "");
     // The postmaster accepts a connection only after it has signalled the reload to every process.
     connector.openConnection(node, COMMAND_TIMEOUT).close();

@@ -3,6 +3,7 @@ package org.lossmeter.adapters.postgresql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.DatabaseLogin;
@@ -10,9 +11,11 @@ import org.lossmeter.adapters.ClientTls;
 import org.lossmeter.adapters.sql.ProvidedSocketFactory;
 import org.lossmeter.adapters.sql.ProvidedTlsFactory;
 import org.lossmeter.adapters.sql.SqlConnector;
+import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.TrialSettings;
+import org.postgresql.PGConnection;
 import org.postgresql.ds.PGSimpleDataSource;
 import org.postgresql.jdbc.PreferQueryMode;
 
@@ -28,6 +31,20 @@ record PostgresqlConnector(
     implements SqlConnector {
   static final String USER = "lossmeter";
 
+  private static final String ADMINISTRATION_NAME = "lossmeter";
+  private static final String STRING_SYNTAX = "standard_conforming_strings";
+
+  /**
+   * A standby refuses serializable transactions. Without {@code row_security}, a policy fails a
+   * read instead of hiding rows from it.
+   */
+  private static final String ADMINISTRATION_OPTIONS =
+      """
+      SET statement_timeout = 0; SET lock_timeout = 0; SET idle_session_timeout = 0;
+      SET idle_in_transaction_session_timeout = 0; SET row_security = off;
+      SET default_transaction_isolation = 'read committed'
+      """;
+
   /** In the simple protocol, one message carries a whole INSERT. */
   static PostgresqlConnector forLoad(AdapterContext context) {
     return new PostgresqlConnector(
@@ -37,7 +54,7 @@ record PostgresqlConnector(
   /** Only the extended protocol can fetch a result in parts. */
   static PostgresqlConnector forAdministration(AdapterContext context) {
     return new PostgresqlConnector(
-        context, "lossmeter", PreferQueryMode.EXTENDED, ClientTls.of(context));
+        context, ADMINISTRATION_NAME, PreferQueryMode.EXTENDED, ClientTls.of(context));
   }
 
   /** Returns the {@code application_name} of the attempt's load connections. */
@@ -84,6 +101,26 @@ record PostgresqlConnector(
     source.setSocketFactory(ProvidedSocketFactory.class.getName());
     source.setConnectTimeout(timeoutSeconds);
     source.setSocketTimeout(timeoutSeconds);
-    return source.getConnection(login.user(), login.password());
+    Connection connection = source.getConnection(login.user(), login.password());
+    try {
+      setSessionOptions(connection);
+      return connection;
+    } catch (SQLException e) {
+      CloseHelper.quietClose(connection);
+      throw e;
+    }
+  }
+
+  /** The load keeps the server's timeouts and isolation level, as an application would. */
+  private void setSessionOptions(Connection connection) throws SQLException {
+    SqlSession session = new SqlSession(connection);
+    if (applicationName.equals(ADMINISTRATION_NAME)) {
+      boolean hasTransactionTimeout = connection.getMetaData().getDatabaseMajorVersion() >= 17;
+      session.executeStatement(
+          ADMINISTRATION_OPTIONS + (hasTransactionTimeout ? "; SET transaction_timeout = 0" : ""));
+    }
+    if (!"on".equals(connection.unwrap(PGConnection.class).getParameterStatus(STRING_SYNTAX))) {
+      session.executeStatement("SET " + STRING_SYNTAX + " = on");
+    }
   }
 }

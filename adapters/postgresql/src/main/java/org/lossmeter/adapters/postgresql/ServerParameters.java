@@ -174,7 +174,6 @@ final class ServerParameters {
     parameters.put("wal_keep_size", "1GB");
     // pg_rewind needs it.
     parameters.put("wal_log_hints", settings.fault().count() > 1 ? "on" : "off");
-    parameters.put("wal_retrieve_retry_interval", "200ms");
     // Defined from the start: the checkpointer enables the wait for standbys some time after a
     // reload.
     parameters.put(

@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.sql.SQLTimeoutException;
 import java.time.Duration;
+import org.lossmeter.adapters.sql.SqlRow;
 import org.lossmeter.adapters.sql.SqlSession;
+import org.lossmeter.adapters.sql.SqlSessionPool;
 import org.lossmeter.adapters.sql.TermRecord;
 import org.lossmeter.common.Polling;
 import org.lossmeter.settings.AttemptPlan;
@@ -12,6 +14,8 @@ import org.postgresql.PGConnection;
 
 /** The administrative operations on one server. Not thread-safe. */
 record ServerSession(SqlSession session, Duration timeout) {
+  static final String APPLY_DELAY = "recovery_min_apply_delay";
+
   /** A term and a role are stored as a parameter, since a standby has no writable table. */
   TermRecord queryRole() throws SQLException, IOException {
     return TermRecord.parseJson(queryParameter(ServerParameters.TERM_RECORD));
@@ -29,7 +33,7 @@ record ServerSession(SqlSession session, Duration timeout) {
   void requestParameter(String name, String value) throws SQLException {
     String escapedValue = session.connection().unwrap(PGConnection.class).escapeLiteral(value);
     session.executeStatement("ALTER SYSTEM SET " + name + " = '" + escapedValue + "'");
-    session.executeStatement("SELECT pg_reload_conf()");
+    reloadConfiguration();
   }
 
   /** Durably sets a parameter, and waits until the server has reloaded its configuration. */
@@ -56,14 +60,47 @@ record ServerSession(SqlSession session, Duration timeout) {
    * startup process stops the receiver only at the end of its backlog, and a restarted standby
    * knows how much WAL it holds only after replaying it.
    */
-  void awaitEndOfWal() throws SQLException {
-    awaitQuery(
-        "the end of the received WAL",
-        """
-        SELECT 1 FROM pg_stat_activity
-        WHERE backend_type = 'startup' AND wait_event = 'RecoveryRetrieveRetryInterval'
-          AND NOT EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'walreceiver')
-        """);
+  void awaitEndOfWal() throws SQLException, IOException {
+    runWithoutApplyDelay(
+        unused -> {
+          awaitQuery(
+              "the end of the received WAL",
+              """
+              SELECT 1 FROM pg_stat_activity
+              WHERE backend_type = 'startup' AND wait_event = 'RecoveryRetrieveRetryInterval'
+                AND NOT EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'walreceiver')
+              """);
+          return true;
+        });
+  }
+
+  /**
+   * Runs {@code wait} while a delayed standby replays its backlog, without which it would neither
+   * leave its primary nor follow another. It also completes a call that was interrupted.
+   */
+  <T> T runWithoutApplyDelay(SqlSessionPool.Query<T> wait) throws SQLException, IOException {
+    SqlRow delay =
+        session.queryRow("SELECT setting, sourcefile FROM pg_settings WHERE name = ?", APPLY_DELAY);
+    boolean delayed = delay.getLong("setting") > 0;
+    boolean altered = delay.getText("sourcefile").endsWith("postgresql.auto.conf");
+    if (delayed) {
+      requestParameter(APPLY_DELAY, "0");
+    }
+    try {
+      return wait.runQuery(session);
+    } finally {
+      if (delayed && altered) {
+        requestParameter(APPLY_DELAY, delay.getText("setting"));
+      } else if (delayed || altered) {
+        session.executeStatement("ALTER SYSTEM RESET " + APPLY_DELAY);
+        reloadConfiguration();
+      }
+    }
+  }
+
+  /** Also ends a standby's wait for {@code wal_retrieve_retry_interval}. */
+  void reloadConfiguration() throws SQLException {
+    session.executeStatement("SELECT pg_reload_conf()");
   }
 
   void finishRecovery() throws SQLException {

@@ -143,6 +143,17 @@ record StandbyRestore(RestoreRequest request, ServerDirectory directory, SqlSess
   /** Returns whether the node streams the timeline of {@code target} and has replayed up to it. */
   private boolean startAndFollow(Position target) throws IOException {
     ServerRecovery.startServer(request.process(), () -> queryState().inRecovery());
+    return pool.runQuery(
+        request.node().name(),
+        QUERY_TIMEOUT,
+        session -> {
+          ServerSession server = new ServerSession(session, QUERY_TIMEOUT);
+          server.reloadConfiguration();
+          return server.runWithoutApplyDelay(unused -> awaitReplay(target));
+        });
+  }
+
+  private boolean awaitReplay(Position target) throws IOException {
     long replayedOffset;
     do {
       replayedOffset = queryState().applied().offset();

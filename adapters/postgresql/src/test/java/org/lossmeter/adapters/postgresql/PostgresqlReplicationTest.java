@@ -61,6 +61,37 @@ class PostgresqlReplicationTest {
   }
 
   @Test
+  void delayedStandbysFailOverAndKeepTheirDelay() throws IOException {
+    startCluster("replication.mode=sync", "database.settings.recovery_min_apply_delay=3h");
+    writeValue(NODE_1, "delayed");
+    cluster.killNode(NODE_1);
+
+    promoteSecondNode();
+
+    writeValue(NODE_2, "later");
+    assertThat(cluster.readValues(NODE_2)).containsExactlyInAnyOrder("delayed", "later");
+    assertThat(queryText(NODE_3, "SHOW recovery_min_apply_delay")).isEqualTo("3h");
+  }
+
+  @Test
+  void sessionDefaultsAffectNeitherFailoverNorRead() throws IOException {
+    startCluster(
+        "replication.mode=sync",
+        "database.settings.default_transaction_isolation=serializable",
+        "database.settings.standard_conforming_strings=off",
+        "database.settings.bytea_output=escape",
+        "database.settings.statement_timeout=10s");
+    writeValue(NODE_1, "first");
+    cluster.killNode(NODE_1);
+
+    promoteSecondNode();
+
+    writeValue(NODE_2, "second");
+    assertThat(cluster.readValues(NODE_2)).containsExactlyInAnyOrder("first", "second");
+    assertThat(queryText(NODE_3, "SHOW statement_timeout")).isEqualTo("0");
+  }
+
+  @Test
   void restartedStandbyReportsAllOfItsWal() throws IOException {
     ClusterAdmin admin = startCluster();
     Position behind = admin.fence(NODE_3, 2).received();

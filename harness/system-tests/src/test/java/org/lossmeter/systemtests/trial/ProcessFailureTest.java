@@ -31,7 +31,7 @@ class ProcessFailureTest {
       trial.awaitResult(4);
 
       assertThat(trial.process.readStdout())
-          .contains("exited with code 1", "requires \"wal_level\"");
+          .contains("exited with code 1", "WAL streaming", "wal_level");
       assertThat(trial.process.readStderr()).doesNotContain("timed out");
       assertThat(readInvalidity(trial).beforeFault()).isTrue();
     }
