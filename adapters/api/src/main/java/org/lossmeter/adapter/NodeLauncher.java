@@ -52,6 +52,10 @@ public interface NodeLauncher {
   /**
    * Makes a node able to follow the primary: starts it without the primary's role, and rewinds or
    * rebuilds it if it has diverged or is damaged. Leaves a healthy replica running. Idempotent.
+   *
+   * <p>Before it changes the node's data, it checks that the node has the rows that its own
+   * position includes. It passes missing rows and each repair to {@link
+   * RestoreRequest#reportObservation}.
    */
   default void restoreNode(RestoreRequest request) throws IOException {
     request.process().startOrThrow();

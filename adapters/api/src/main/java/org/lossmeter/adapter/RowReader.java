@@ -3,6 +3,7 @@ package org.lossmeter.adapter;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.lossmeter.recording.AccountBalance;
 import org.lossmeter.recording.RowSink;
@@ -51,6 +52,18 @@ public interface RowReader extends AutoCloseable {
       String node, String cursor, Supplier<RowSink> stateSinks, Supplier<RowSink> logSinks)
       throws IOException {
     return false;
+  }
+
+  /**
+   * Counts the state rows of {@code node} that {@link #readNewRows} skips for the valid {@code
+   * cursor}. It must count only rows that were stored when {@code cursor} was taken: one that
+   * arrived later would hide one that is gone.
+   *
+   * @return empty if the adapter cannot count them. The caller then reads everything, as it does if
+   *     the count differs from that of the rows which it has verified
+   */
+  default OptionalLong countOlderRows(String node, String cursor) throws IOException {
+    return OptionalLong.empty();
   }
 
   /**

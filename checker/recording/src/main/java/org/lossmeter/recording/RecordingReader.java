@@ -47,8 +47,8 @@ public final class RecordingReader {
         decodeFile(
             Manifest.TRIAL,
             content -> decodeJson(content, JsonNode.class).required("format_version").asInt());
-    if (formatVersion != TrialRecord.FIRST_FORMAT_VERSION
-        && formatVersion != TrialRecord.FORMAT_VERSION) {
+    if (formatVersion < TrialRecord.FIRST_FORMAT_VERSION
+        || formatVersion > TrialRecord.FORMAT_VERSION) {
       throw new UsageException(
           directory
               + " has format_version "

@@ -38,7 +38,7 @@ public record TrialRecord(
     @Nullable Boolean logPurged,
     @Nullable Observations observations) {
   public static final int FIRST_FORMAT_VERSION = 1;
-  public static final int FORMAT_VERSION = 2;
+  public static final int FORMAT_VERSION = 3;
 
   public TrialRecord {
     Objects.requireNonNull(buildVersion, "buildVersion");

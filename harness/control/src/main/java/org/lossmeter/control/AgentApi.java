@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.process.Uptime;
 import org.lossmeter.recording.LossBounds;
+import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.TrialSettings;
@@ -144,7 +145,11 @@ public interface AgentApi {
    * node's data, so it is refused unless {@code primary} accepts writes and {@code node} does not.
    * Does nothing to a node of an attached cluster.
    */
-  CompletableFuture<Void> restoreNode(String attemptId, String node, String primary, String cursor);
+  CompletableFuture<Void> restoreNode(
+      String attemptId, int round, String node, String primary, String cursor);
+
+  /** Returns what every restore on this agent has reported so far, also one that failed. */
+  CompletableFuture<List<RestoreObservation>> listRestoreObservations(String attemptId);
 
   CompletableFuture<List<String>> listFiles(String attemptId, FileArea area);
 

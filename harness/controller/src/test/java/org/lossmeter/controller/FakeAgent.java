@@ -17,6 +17,7 @@ import org.lossmeter.control.ProcessStatus;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.port.AgentPort;
 import org.lossmeter.recording.LossBounds;
+import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.settings.Action;
 import org.lossmeter.settings.AttemptPlan;
@@ -26,6 +27,8 @@ import org.lossmeter.settings.Signal;
 
 /** Hosts every process. SIGKILL makes a node unreachable; the test scripts every other effect. */
 final class FakeAgent implements AgentPort {
+  final List<RestoreObservation> restoreObservations = new ArrayList<>();
+
   /** The time of each injection, by step name. */
   final Map<String, Long> appliedMillis = new TreeMap<>();
 
@@ -148,7 +151,13 @@ final class FakeAgent implements AgentPort {
   }
 
   @Override
-  public CompletableFuture<Void> restoreNode(String node, String primary, String cursor) {
+  public CompletableFuture<List<RestoreObservation>> listRestoreObservations() {
+    return CompletableFuture.completedFuture(List.copyOf(restoreObservations));
+  }
+
+  @Override
+  public CompletableFuture<Void> restoreNode(
+      int round, String node, String primary, String cursor) {
     return handleRequest(restoreListener)
         .thenCompose(unused -> cluster.getStatus(primary))
         .thenAccept(status -> cluster.setReplica(node, status.term(), primary));

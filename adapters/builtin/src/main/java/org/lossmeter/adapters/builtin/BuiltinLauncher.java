@@ -5,9 +5,13 @@ import java.nio.file.Path;
 import org.lossmeter.adapter.LaunchCommand;
 import org.lossmeter.adapter.NodeLauncher;
 import org.lossmeter.adapter.RestoreRequest;
+import org.lossmeter.common.Failures;
 import org.lossmeter.database.DatabaseNodeMain;
+import org.lossmeter.database.log.LogPosition;
 import org.lossmeter.database.log.WriteAheadLog;
+import org.lossmeter.database.protocol.RowCounts;
 import org.lossmeter.database.replication.DatabaseNode;
+import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.settings.ProcessConfiguration;
 import org.lossmeter.storage.FileStorage;
 import org.lossmeter.storage.Storage;
@@ -30,9 +34,21 @@ final class BuiltinLauncher implements NodeLauncher {
   /** A node rewinds itself when it is repointed. One that cannot start gets an empty disk. */
   @Override
   public void restoreNode(RestoreRequest request) throws IOException {
-    if (request.process().isRunning() && request.process().startProcess()) {
-      return;
+    if (!request.process().isRunning() || !request.process().startProcess()) {
+      restartNode(request);
     }
+    RowCounts counts =
+        new BuiltinRowReader(request.context().plan())
+            .requestRowCounts(request.node().name(), LogPosition.START.formatText());
+    if (counts.stored() < counts.applied()) {
+      request.reportObservation(
+          RestoreObservation.Kind.MISSING_ROWS,
+          counts.applied() - counts.stored(),
+          "its lists are shorter than its applied log");
+    }
+  }
+
+  private static void restartNode(RestoreRequest request) throws IOException {
     request.process().killProcess();
     Path runtimeDirectory = Path.of(request.node().runtimeDirectory());
     Storage disk = FileStorage.open(Path.of(request.node().dataDirectory()), runtimeDirectory);
@@ -43,6 +59,8 @@ final class BuiltinLauncher implements NodeLauncher {
       }
       request.process().startOrThrow();
     } catch (IOException damage) {
+      request.reportObservation(
+          RestoreObservation.Kind.UNREADABLE, 0, Failures.describeFailure(damage));
       request.stopForRebuild(damage);
       for (String name : disk.listFiles()) {
         disk.deleteFile(name);

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -25,6 +26,7 @@ import org.lossmeter.database.log.LogPosition;
 import org.lossmeter.database.log.LogRecords;
 import org.lossmeter.database.log.WriteAheadLog;
 import org.lossmeter.database.protocol.Command;
+import org.lossmeter.database.protocol.RowCounts;
 import org.lossmeter.database.protocol.Snapshot;
 import org.lossmeter.database.replication.NodeReport;
 import org.lossmeter.database.state.StateDecoder;
@@ -100,6 +102,20 @@ final class BuiltinRowReader implements RowReader {
       throws IOException {
     return readFileFrom(node, StateStore.FILE_NAME, cursor, stateSinks)
         && readFileFrom(node, WriteAheadLog.FILE_NAME, cursor, logSinks);
+  }
+
+  @Override
+  public OptionalLong countOlderRows(String node, String cursor) throws IOException {
+    return OptionalLong.of(requestRowCounts(node, cursor).older());
+  }
+
+  RowCounts requestRowCounts(String node, String start) throws IOException {
+    try (NodeConnection client = openConnection(node)) {
+      return Json.getMapper()
+          .readValue(
+              client.executeCommand(List.of(Command.COUNTROWS.name(), start), TIMEOUT),
+              RowCounts.class);
+    }
   }
 
   @Override

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.lossmeter.adapter.LogCoverage;
 import org.lossmeter.adapter.RowReader;
@@ -78,6 +79,11 @@ record PostgresqlRowReader(SqlConnector connector, String attemptId) implements 
       String node, String cursor, Supplier<RowSink> stateSinks, Supplier<RowSink> logSinks)
       throws IOException {
     return createIndex().readRows(node, cursor, stateSinks);
+  }
+
+  @Override
+  public OptionalLong countOlderRows(String node, String cursor) throws IOException {
+    return OptionalLong.of(createIndex().countOlderRows(node, cursor));
   }
 
   @Override

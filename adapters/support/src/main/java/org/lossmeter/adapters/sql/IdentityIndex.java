@@ -2,7 +2,6 @@ package org.lossmeter.adapters.sql;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -22,9 +21,9 @@ import org.lossmeter.recording.RowSink;
  * Reads a probe table through an index on the first 12 bytes of each value: the client ID and the
  * sequence number.
  *
- * <p>A cursor lists each client's highest stored identity. A later write has a higher one,
- * whichever node stores it and in whatever order. A node that lacks a listed row, or has it twice,
- * differs in older rows too, so the cursor is not valid there.
+ * <p>A cursor lists the ranges of the stored identities. A later write has a higher identity than
+ * its client's highest, whichever node stores it and in whatever order. A node that lacks such a
+ * highest row, or has it twice, differs in older rows too, so the cursor is not valid there.
  *
  * @param expression the indexed expression
  * @param literalPrefix see {@link SqlDialect#getBinaryLiteralPrefix}
@@ -34,6 +33,7 @@ public record IdentityIndex(
   private static final HexFormat HEX = HexFormat.of();
   private static final int IDENTITY_BYTES = Integer.BYTES + Long.BYTES;
   private static final String END_OF_INDEX = formatIdentity(-1, -1);
+  private static final int COUNTS_PER_QUERY = 50;
 
   /**
    * See {@link org.lossmeter.adapter.RowReader#takeCursor}. Only a row with a valid checksum moves
@@ -42,24 +42,50 @@ public record IdentityIndex(
   public String takeCursor(String node, String previousCursor) throws IOException {
     Optional<RowScan> newRows = scanRows(node, previousCursor);
     IdentitySet stored =
-        (newRows.isPresent() ? newRows : scanRows(node, RowReader.NO_CURSOR)).orElseThrow().valid();
-    return Arrays.stream(stored.getClientIds())
-        .mapToObj(clientId -> formatIdentity(clientId, stored.getRanges(clientId).getMaximum()))
+        newRows.isPresent()
+            ? parseCursor(previousCursor).union(newRows.get().valid())
+            : scanRows(node, RowReader.NO_CURSOR).orElseThrow().valid();
+    return stored
+        .streamRanges()
+        .map(range -> range.clientId() + " " + range.firstSequence() + " " + range.lastSequence())
         .collect(Collectors.joining("\n"));
   }
 
   /**
-   * Reads the rows that {@code cursor} lists and all later ones. Returns whether it is valid on
-   * {@code node}, as the empty one always is.
+   * See {@link RowReader#countOlderRows}. It counts the table, and in the same snapshot the rows
+   * outside the cursor's ranges: a sequential scan is faster than one through the index.
+   */
+  public long countOlderRows(String node, String cursor) throws IOException {
+    IdentitySet stored = parseCursor(cursor);
+    List<String> gaps = new ArrayList<>();
+    String start = formatIdentity(0, 0);
+    for (IdentityRange range : stored.subtract(selectHighest(stored)).streamRanges().toList()) {
+      gaps.add(formatCondition(start, formatIdentity(range.clientId(), range.firstSequence())));
+      start = formatIdentity(range.clientId(), range.lastSequence() + 1);
+    }
+    gaps.add(formatCondition(start, END_OF_INDEX));
+    String count = "SELECT COUNT(*) FROM " + ProbeTable.forAttempt(attemptId).name();
+    List<String> queries = new ArrayList<>(List.of(count));
+    for (int index = 0; index < gaps.size(); index += COUNTS_PER_QUERY) {
+      queries.add(
+          gaps.subList(index, Math.min(gaps.size(), index + COUNTS_PER_QUERY)).stream()
+              .map(gap -> " - (" + count + " " + gap + ")")
+              .collect(Collectors.joining("", "SELECT 0", "")));
+    }
+    return SqlStateReader.sumCounts(connector, node, queries);
+  }
+
+  /**
+   * Reads each client's highest row in {@code cursor} and all later ones. Returns whether it is
+   * valid on {@code node}, as the empty one always is.
    */
   public boolean readRows(String node, String cursor, Supplier<RowSink> sinks) throws IOException {
     Map<String, AtomicInteger> matchCounts = new HashMap<>();
     List<String> conditions = new ArrayList<>();
     String start = formatIdentity(0, 0);
-    for (String identity : cursor.lines().toList()) {
-      conditions.add(
-          formatCondition(
-              start, formatIdentity(HexFormat.fromHexDigits(identity, 0, 2 * Integer.BYTES), 0)));
+    for (IdentityRange highest : selectHighest(parseCursor(cursor)).streamRanges().toList()) {
+      String identity = formatIdentity(highest.clientId(), highest.lastSequence());
+      conditions.add(formatCondition(start, formatIdentity(highest.clientId(), 0)));
       matchCounts.put(identity, new AtomicInteger());
       start = identity;
     }
@@ -92,6 +118,29 @@ public record IdentityIndex(
   private String formatCondition(String start, String end) {
     return "WHERE %1$s >= %2$s%3$s' AND %1$s < %2$s%4$s'"
         .formatted(expression, literalPrefix, start, end);
+  }
+
+  private static IdentitySet parseCursor(String cursor) {
+    IdentitySet stored = new IdentitySet();
+    cursor
+        .lines()
+        .map(line -> line.split(" ", -1))
+        .forEach(
+            fields ->
+                stored.add(
+                    Integer.parseInt(fields[0]),
+                    Long.parseLong(fields[1]),
+                    Long.parseLong(fields[2])));
+    return stored;
+  }
+
+  private static IdentitySet selectHighest(IdentitySet identities) {
+    IdentitySet highest = new IdentitySet();
+    for (int clientId : identities.getClientIds()) {
+      long sequence = identities.getRanges(clientId).getMaximum();
+      highest.add(clientId, sequence, sequence);
+    }
+    return highest;
   }
 
   private static String formatIdentity(int clientId, long sequence) {

@@ -7,6 +7,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.lossmeter.recording.RowSink;
 
@@ -54,13 +55,36 @@ public final class SqlStateReader {
         });
   }
 
+  /** Returns the sum of the single numbers that {@code queries} select from one snapshot. */
+  static long sumCounts(SqlConnector connector, String node, List<String> queries)
+      throws IOException {
+    LongAdder sum = new LongAdder();
+    runQueries(
+        connector,
+        node,
+        Connection.TRANSACTION_REPEATABLE_READ,
+        queries,
+        row -> sum.add(row.getLong(1)));
+    return sum.sum();
+  }
+
   static void runQueries(
       SqlConnector connector, String node, List<String> queries, RowConsumer consumer)
+      throws IOException {
+    runQueries(connector, node, Connection.TRANSACTION_READ_COMMITTED, queries, consumer);
+  }
+
+  private static void runQueries(
+      SqlConnector connector,
+      String node,
+      int isolationLevel,
+      List<String> queries,
+      RowConsumer consumer)
       throws IOException {
     try (Connection connection = connector.openConnection(node, READ_TIMEOUT);
         Statement statement = connection.createStatement()) {
       // An attached server may default to a level that returns uncommitted rows.
-      connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
+      connection.setTransactionIsolation(isolationLevel);
       // PostgreSQL's driver streams a result only inside a transaction.
       connection.setAutoCommit(false);
       statement.setFetchSize(FETCH_ROW_COUNT);

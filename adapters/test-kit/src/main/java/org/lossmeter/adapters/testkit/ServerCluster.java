@@ -47,6 +47,7 @@ import org.lossmeter.network.LinkTable;
 import org.lossmeter.network.LoopbackPlans;
 import org.lossmeter.process.Certificates;
 import org.lossmeter.recording.ProbeCodec;
+import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.settings.AttachedCluster;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.LocalConfiguration;
@@ -273,8 +274,10 @@ public final class ServerCluster implements AfterEachCallback {
     return adapter.createRowReader(context);
   }
 
-  /** Runs {@link NodeLauncher#restoreNode} as an agent would. */
-  public void restoreNode(String node, String primary, String cursor) throws IOException {
+  /** Runs {@link NodeLauncher#restoreNode} as an agent would, and returns what it reported. */
+  public List<RestoreObservation> restoreNode(String node, String primary, String cursor)
+      throws IOException {
+    List<RestoreObservation> observations = new ArrayList<>();
     NodeProcess process =
         new NodeProcess() {
           @Override
@@ -297,7 +300,14 @@ public final class ServerCluster implements AfterEachCallback {
         };
     launcher.restoreNode(
         new RestoreRequest(
-            context, Objects.requireNonNull(configurations.get(node)), process, primary, cursor));
+            context,
+            Objects.requireNonNull(configurations.get(node)),
+            process,
+            primary,
+            cursor,
+            1,
+            observations::add));
+    return observations;
   }
 
   public void cutPower(String node) throws IOException {

@@ -1,5 +1,8 @@
 package org.lossmeter.recording.observation;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Optional;
@@ -23,6 +26,7 @@ import org.lossmeter.recording.Marker;
  * @param intermediateReads the reads of primaries before the cluster settled, in order
  * @param draw the variants, steps and targets that the round drew from the seed; no rule reads it
  * @param externalWindow if the first step is external, the load just before it took effect
+ * @param restore what the restore after the round found and repaired
  */
 public record RoundObservation(
     List<StepObservation> steps,
@@ -35,14 +39,17 @@ public record RoundObservation(
     @Nullable ReadObservation read,
     List<ReadObservation> intermediateReads,
     @Nullable JsonNode draw,
-    @Nullable LoadInterval externalWindow) {
+    @Nullable LoadInterval externalWindow,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<RestoreObservation> restore) {
   /** The round of an attempt that ended before its fault was due. */
   public static final RoundObservation NONE =
       new RoundObservation(
-          List.of(), true, null, null, null, null, null, null, List.of(), null, null);
+          List.of(), true, null, null, null, null, null, null, List.of(), null, null, List.of());
 
   public RoundObservation {
     steps = List.copyOf(steps);
+    restore = List.copyOf(restore);
     intermediateReads = List.copyOf(intermediateReads);
   }
 
@@ -67,7 +74,24 @@ public record RoundObservation(
         read,
         List.of(),
         null,
-        null);
+        null,
+        List.of());
+  }
+
+  public RoundObservation withRestore(List<RestoreObservation> observations) {
+    return new RoundObservation(
+        steps,
+        completed,
+        effectsEndMillis,
+        windowStart,
+        faultStart,
+        promotion,
+        end,
+        read,
+        intermediateReads,
+        draw,
+        externalWindow,
+        observations);
   }
 
   /** Returns the acks of {@code node} between the promotion and the read; 0 if unobserved. */

@@ -389,7 +389,8 @@ class EvidenceRulesTest {
             new ReadObservation(readNode, 20_000, 21_000),
             List.of(),
             null,
-            externalWindow);
+            externalWindow,
+            List.of());
     JsonNode settings =
         Json.getMapper()
             .valueToTree(

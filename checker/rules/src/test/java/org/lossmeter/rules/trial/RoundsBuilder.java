@@ -220,7 +220,8 @@ public final class RoundsBuilder {
             read,
             intermediateReads,
             null,
-            null));
+            null,
+            List.of()));
     intermediateReads.clear();
     step = null;
   }

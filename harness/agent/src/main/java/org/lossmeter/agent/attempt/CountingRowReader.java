@@ -2,6 +2,7 @@ package org.lossmeter.agent.attempt;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.lossmeter.adapter.LogCoverage;
@@ -32,6 +33,11 @@ record CountingRowReader(RowReader reader, LongAdder deliveryCount) implements R
       String node, String cursor, Supplier<RowSink> stateSinks, Supplier<RowSink> logSinks)
       throws IOException {
     return reader.readNewRows(node, cursor, wrapSinks(stateSinks), wrapSinks(logSinks));
+  }
+
+  @Override
+  public OptionalLong countOlderRows(String node, String cursor) throws IOException {
+    return reader.countOlderRows(node, cursor);
   }
 
   @Override

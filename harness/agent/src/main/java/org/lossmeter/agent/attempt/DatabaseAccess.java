@@ -3,6 +3,7 @@ package org.lossmeter.agent.attempt;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.ClusterObserver;
@@ -12,6 +13,7 @@ import org.lossmeter.adapter.RowReader;
 import org.lossmeter.agent.process.ManagedProcess;
 import org.lossmeter.agent.process.RestoredProcess;
 import org.lossmeter.control.FinalRows;
+import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.settings.Role;
 
 /** Reads and restores the database nodes of one attempt through its adapter. Thread-safe. */
@@ -19,7 +21,8 @@ public record DatabaseAccess(
     DatabaseAdapter adapter,
     AdapterContext context,
     Map<String, ManagedProcess> processes,
-    LongAdder deliveryCount) {
+    LongAdder deliveryCount,
+    Set<RestoreObservation> restoreObservations) {
   private static final Duration BACKLOG_TIMEOUT = Duration.ofMinutes(2);
 
   /** A cursor must fit into an RPC message. */
@@ -52,7 +55,8 @@ public record DatabaseAccess(
     }
   }
 
-  public void restoreNode(String node, String primary, String cursor) throws IOException {
+  public void restoreNode(int round, String node, String primary, String cursor)
+      throws IOException {
     if (context.plan().settings().database().cluster() != null) {
       return;
     }
@@ -71,7 +75,9 @@ public record DatabaseAccess(
                   process.getConfiguration(),
                   new RestoredProcess(process),
                   primary,
-                  cursor));
+                  cursor,
+                  round,
+                  restoreObservations::add));
     }
   }
 

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -42,6 +43,7 @@ import org.lossmeter.load.ReservationRelease;
 import org.lossmeter.network.Dialer;
 import org.lossmeter.process.BlockingTasks;
 import org.lossmeter.recording.cause.LossMechanism;
+import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.settings.AttachedCluster;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.LocalConfiguration;
@@ -57,6 +59,7 @@ public final class Deployment {
 
   private final AttemptPlan plan;
   private final LongAdder rowDeliveryCount = new LongAdder();
+  private final Set<RestoreObservation> restoreObservations = new CopyOnWriteArraySet<>();
   private final Map<String, ProcessSpec> specs;
   private final NetworkBackend network;
   private final Set<Endpoint> localAgents;
@@ -184,7 +187,8 @@ public final class Deployment {
         adapter,
         new AdapterContext(plan, dialer, LocalConfiguration.load(options.localConfigurationFile())),
         processes,
-        rowDeliveryCount);
+        rowDeliveryCount,
+        restoreObservations);
   }
 
   public Map<String, Long> measureDiskUsage() {

@@ -34,6 +34,7 @@ import org.lossmeter.control.MachineInfo;
 import org.lossmeter.process.BlockingTasks;
 import org.lossmeter.process.Uptime;
 import org.lossmeter.recording.LossBounds;
+import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.settings.AttachedCluster;
 import org.lossmeter.settings.AttemptPlan;
@@ -290,9 +291,15 @@ public final class AgentService implements AgentApi {
 
   @Override
   public CompletableFuture<Void> restoreNode(
-      String attemptId, String node, String primary, String cursor) {
+      String attemptId, int round, String node, String primary, String cursor) {
     return runAsync(
-        () -> getDeployment(attemptId).getDatabase().restoreNode(node, primary, cursor));
+        () -> getDeployment(attemptId).getDatabase().restoreNode(round, node, primary, cursor));
+  }
+
+  @Override
+  public CompletableFuture<List<RestoreObservation>> listRestoreObservations(String attemptId) {
+    return callAsync(
+        () -> List.copyOf(getDeployment(attemptId).getDatabase().restoreObservations()));
   }
 
   @Override

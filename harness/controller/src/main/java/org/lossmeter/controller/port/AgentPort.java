@@ -7,6 +7,7 @@ import org.lossmeter.common.Event;
 import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.control.BoundStep;
 import org.lossmeter.recording.LossBounds;
+import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.recording.observation.StepEffect;
 
 /** One machine's {@link org.lossmeter.control.AgentApi} operations on the controller's attempt. */
@@ -29,7 +30,9 @@ public interface AgentPort {
 
   CompletableFuture<Void> recordRoundLoss(LossBounds loss);
 
-  CompletableFuture<Void> restoreNode(String node, String primary, String cursor);
+  CompletableFuture<Void> restoreNode(int round, String node, String primary, String cursor);
+
+  CompletableFuture<List<RestoreObservation>> listRestoreObservations();
 
   CompletableFuture<Void> finishWorkers();
 

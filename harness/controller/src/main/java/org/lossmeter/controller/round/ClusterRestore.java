@@ -9,6 +9,7 @@ import org.lossmeter.controller.TrialContext;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.async.Timers;
 import org.lossmeter.controller.fault.StepInjector;
+import org.lossmeter.controller.port.AgentPort;
 import org.lossmeter.recording.observation.ReadObservation;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.RoundObservation;
@@ -26,6 +27,8 @@ final class ClusterRestore {
   private static final int LOAD_TIME_DIVISOR = 5;
 
   private final TrialContext context;
+  private final RestoreLog restoreLog;
+  private final int roundNumber;
   private final String idPrefix;
   private final List<String> targets;
   private final ReadObservation read;
@@ -38,8 +41,15 @@ final class ClusterRestore {
    */
   record Result(String primary, long millis, int observationCount) {}
 
-  ClusterRestore(TrialContext context, int roundNumber, RoundObservation round, String cursor) {
+  ClusterRestore(
+      TrialContext context,
+      RestoreLog restoreLog,
+      int roundNumber,
+      RoundObservation round,
+      String cursor) {
     this.context = context;
+    this.restoreLog = restoreLog;
+    this.roundNumber = roundNumber;
     this.idPrefix = RoundPlan.formatIdPrefix(roundNumber);
     this.targets =
         round.steps().stream().flatMap(step -> step.targets().stream()).distinct().toList();
@@ -53,6 +63,7 @@ final class ClusterRestore {
     Timers timers = context.timers();
     return timers
         .callWithRetries("the restore", timeout, () -> timers.awaitReply(attemptRestore(), timeout))
+        .exceptionallyCompose(this::saveAndFail)
         .thenCompose(unused -> context.monitor().probeAllNodes())
         .thenCompose(unused -> checkPrimary())
         .thenCompose(unused -> context.monitor().saveObservations())
@@ -76,8 +87,26 @@ final class ClusterRestore {
         .thenCompose(unused -> context.cluster().confirmReplication(primary));
   }
 
+  /** A restore that fails may have found or repaired something first. */
   private CompletableFuture<Void> restoreNode(String node) {
-    return context.agents().getHost(node).restoreNode(node, read.node(), cursor);
+    AgentPort agent = context.agents().getHost(node);
+    CompletableFuture<Void> restore = agent.restoreNode(roundNumber, node, read.node(), cursor);
+    return restore
+        .exceptionally(failure -> null)
+        .thenCompose(unused -> restoreLog.saveObservations(agent))
+        .thenCompose(unused -> restore);
+  }
+
+  /**
+   * A restore that exceeded its timeout has not returned, so its observations are still unsaved.
+   */
+  private CompletableFuture<Void> saveAndFail(Throwable failure) {
+    List<String> nodes =
+        context.plan().getProcesses(Role.DATABASE).stream().map(ProcessPlan::name).toList();
+    return Futures.awaitAll(
+            context.agents().getHosts(nodes).stream().map(restoreLog::saveObservations))
+        .exceptionally(unreachable -> null)
+        .thenCompose(unused -> CompletableFuture.failedFuture(failure));
   }
 
   /** A failover after the read belongs to no round, so only the final read may follow it. */

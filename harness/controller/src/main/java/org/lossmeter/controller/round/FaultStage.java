@@ -208,7 +208,8 @@ final class FaultStage {
                                   null,
                                   List.of(),
                                   null,
-                                  findExternalWindow(steps)),
+                                  findExternalWindow(steps),
+                                  List.of()),
                               false,
                               List.of(),
                               List.of()));

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Json;
 import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.ReadObservation;
+import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.recording.observation.UnplannedFault;
 import org.lossmeter.settings.RoundDraw;
@@ -45,6 +46,10 @@ public record RoundReport(
         Stream.concat(reads.stream(), Stream.of(read)).toList());
   }
 
+  RoundReport withRestore(List<RestoreObservation> restore) {
+    return new RoundReport(observation.withRestore(restore), degraded, unplannedFaults, reads);
+  }
+
   /** Has no effect on a round that has its own read. {@code read} is null if the read failed. */
   public RoundObservation completeObservation(LoadObservation end, @Nullable ReadObservation read) {
     return observation.read() != null
@@ -74,6 +79,7 @@ public record RoundReport(
         read,
         intermediateReads,
         draw,
-        observation.externalWindow());
+        observation.externalWindow(),
+        observation.restore());
   }
 }

@@ -25,6 +25,7 @@ public final class RoundSequence {
   private final TrialContext context;
   private final HarnessFaults harnessFaults;
   private final RoundReader reader;
+  private final RestoreLog restoreLog;
   private final Round firstRound;
 
   /** The rounds that have their own read. */
@@ -47,6 +48,7 @@ public final class RoundSequence {
     this.context = context;
     this.harnessFaults = harnessFaults;
     this.reader = new RoundReader(context, recording);
+    this.restoreLog = new RestoreLog(context);
     this.firstRound = createRound(1, primary);
     restored = new ClusterRestore.Result(primary, 0, 0);
     for (Optional<RoundReport> report = context.log().findRecovered(getResultKey());
@@ -63,7 +65,11 @@ public final class RoundSequence {
   }
 
   public List<RoundReport> listRounds(End end) {
-    return Stream.concat(finishedRounds.stream(), Stream.ofNullable(end.unreadRound())).toList();
+    List<RoundReport> rounds = new ArrayList<>();
+    for (RoundReport round : finishedRounds) {
+      rounds.add(round.withRestore(restoreLog.listObservations(rounds.size() + 1)));
+    }
+    return Stream.concat(rounds.stream(), Stream.ofNullable(end.unreadRound())).toList();
   }
 
   /**
@@ -154,6 +160,7 @@ public final class RoundSequence {
     ClusterRestore restore =
         new ClusterRestore(
             context,
+            restoreLog,
             number,
             finishedRounds.get(number - 1).observation(),
             reader.getPreviousCursor());

@@ -10,6 +10,7 @@ import org.lossmeter.control.BoundStep;
 import org.lossmeter.control.EventTransfer;
 import org.lossmeter.controller.port.AgentPort;
 import org.lossmeter.recording.LossBounds;
+import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.recording.observation.StepEffect;
 
 /** An agent's RPC interface, bound to one attempt. */
@@ -68,8 +69,14 @@ final class RemoteAgent implements AgentPort {
   }
 
   @Override
-  public CompletableFuture<Void> restoreNode(String node, String primary, String cursor) {
-    return agent.restoreNode(attemptId, node, primary, cursor);
+  public CompletableFuture<List<RestoreObservation>> listRestoreObservations() {
+    return agent.listRestoreObservations(attemptId);
+  }
+
+  @Override
+  public CompletableFuture<Void> restoreNode(
+      int round, String node, String primary, String cursor) {
+    return agent.restoreNode(attemptId, round, node, primary, cursor);
   }
 
   @Override

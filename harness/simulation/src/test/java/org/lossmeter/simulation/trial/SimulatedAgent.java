@@ -17,6 +17,7 @@ import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.port.AgentPort;
 import org.lossmeter.controller.port.ProgressPort;
 import org.lossmeter.recording.LossBounds;
+import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.settings.Role;
 import org.lossmeter.simulation.database.SimulatedCluster;
@@ -109,7 +110,13 @@ final class SimulatedAgent implements AgentPort, ProgressPort {
   }
 
   @Override
-  public CompletableFuture<Void> restoreNode(String node, String primary, String cursor) {
+  public CompletableFuture<List<RestoreObservation>> listRestoreObservations() {
+    return CompletableFuture.completedFuture(List.of());
+  }
+
+  @Override
+  public CompletableFuture<Void> restoreNode(
+      int round, String node, String primary, String cursor) {
     SimulatedCluster cluster = environment.cluster();
     environment.truth().recordRestore(cluster.listPrimaries());
     if (!cluster.getNode(primary).isPrimary() || cluster.getNode(node).isPrimary()) {

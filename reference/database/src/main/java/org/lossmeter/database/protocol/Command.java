@@ -26,6 +26,7 @@ public enum Command {
   DISCONNECT(1, 1),
   REPLICATE(1, 1),
   SNAPSHOT(1, 2),
+  COUNTROWS(0, 1),
   EXPORT(3, 3);
 
   private static final Command[] COMMANDS = values();

@@ -106,6 +106,7 @@ public final class CommandDispatcher {
         connection.replaceHandler(ChannelLink.accept(loop, requirePrimary()));
       }
       case SNAPSHOT -> exportCommands.sendSnapshot(request, connection);
+      case COUNTROWS -> exportCommands.sendRowCounts(request, connection);
       case EXPORT -> exportCommands.startExport(request, connection);
     }
   }

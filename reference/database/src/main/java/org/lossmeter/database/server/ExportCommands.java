@@ -1,15 +1,19 @@
 package org.lossmeter.database.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.lossmeter.common.Json;
 import org.lossmeter.database.format.ByteReader;
 import org.lossmeter.database.format.ByteSlices;
 import org.lossmeter.database.format.ByteWriter;
 import org.lossmeter.database.log.LogPosition;
 import org.lossmeter.database.log.WriteAheadLog;
+import org.lossmeter.database.protocol.RowCounts;
 import org.lossmeter.database.protocol.Snapshot;
 import org.lossmeter.database.replication.DatabaseNode;
 import org.lossmeter.database.runtime.RefusedCommandException;
@@ -36,7 +40,7 @@ final class ExportCommands {
 
   /** Encodes on an export loop: on a busy core, a full memtable would block probes for seconds. */
   void sendSnapshot(ByteSlices request, ClientConnection connection) {
-    LogPosition start = parseStart(request);
+    LogPosition start = parseStart(request, 2);
     if (!node.getLog().getHistory().contains(start)) {
       Resp.writeBulk(connection.getOutput(), "");
       return;
@@ -50,6 +54,15 @@ final class ExportCommands {
               return encoded;
             },
             loop.selectExportLoop()));
+  }
+
+  void sendRowCounts(ByteSlices request, ClientConnection connection) {
+    StateStore state = node.getState();
+    long appliedCount = state.getApplied().recordCount();
+    long storedCount = state.countRows();
+    long newerCount = countRowsFrom(state.listBoundariesFrom(parseStart(request, 1)).get(0));
+    RowCounts counts = new RowCounts(appliedCount, storedCount, storedCount - newerCount);
+    Resp.writeBulk(connection.getOutput(), new String(Json.toBytes(counts), UTF_8));
   }
 
   void startExport(ByteSlices request, ClientConnection connection) throws IOException {
@@ -79,20 +92,25 @@ final class ExportCommands {
   private Supplier<Snapshot> captureState(LogPosition start) {
     StateStore state = node.getState();
     List<Checkpoint.Boundary> boundaries = state.listBoundariesFrom(start);
-    long rowCount = state.getApplied().recordCount() - boundaries.get(0).position().recordCount();
+    long rowCount = countRowsFrom(boundaries.get(0));
     List<Long> offsets = boundaries.stream().map(Checkpoint.Boundary::stateOffset).toList();
     ByteReader keys = new ByteReader(state.encodeKeys());
     Supplier<ByteReader> unflushedRows = state.copyUnflushedRows();
     return () -> new Snapshot(rowCount, offsets, keys, unflushedRows.get());
   }
 
-  private static LogPosition parseStart(ByteSlices request) {
-    return request.getCount() == 2
+  private long countRowsFrom(Checkpoint.Boundary boundary) {
+    return node.getState().getApplied().recordCount() - boundary.position().recordCount();
+  }
+
+  private static LogPosition parseStart(ByteSlices request, int index) {
+    return request.getCount() == index
         ? LogPosition.START
-        : LogPosition.parseText(request.getText(2))
+        : LogPosition.parseText(request.getText(index))
             .orElseThrow(
                 () ->
-                    new RefusedCommandException("ERR argument 2 must be epoch:recordCount:offset"));
+                    new RefusedCommandException(
+                        "ERR argument " + index + " must be epoch:recordCount:offset"));
   }
 
   private static boolean isLogSelected(ByteSlices request) {

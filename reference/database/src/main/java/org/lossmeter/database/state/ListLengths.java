@@ -12,6 +12,10 @@ final class ListLengths {
     Arrays.setAll(lengths, index::getRowCount);
   }
 
+  long sumLengths() {
+    return Arrays.stream(lengths).sum();
+  }
+
   long getLength(int keyId) {
     return lengths[keyId];
   }

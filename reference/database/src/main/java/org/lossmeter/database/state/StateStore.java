@@ -131,6 +131,10 @@ public final class StateStore implements Closeable {
     return keys.getKey(keyId);
   }
 
+  public long countRows() {
+    return lengths.sumLengths();
+  }
+
   public long getListLength(byte[] key) {
     int keyId = keys.findKey(key, 0, key.length);
     return keyId == KeyDictionary.ABSENT ? 0 : lengths.getLength(keyId);

@@ -1,0 +1,59 @@
+package org.lossmeter.controller.round;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.lossmeter.controller.TrialContext;
+import org.lossmeter.controller.agents.AgentGroup;
+import org.lossmeter.controller.async.Futures;
+import org.lossmeter.controller.log.LogKey;
+import org.lossmeter.controller.port.AgentPort;
+import org.lossmeter.recording.observation.RestoreObservation;
+
+/** Copies what the restores found and repaired from the agents to the ledger. */
+final class RestoreLog {
+  private final TrialContext context;
+  private final Set<RestoreObservation> observations = new LinkedHashSet<>();
+  private CompletableFuture<?> lastDecision = Futures.createCompleted();
+
+  /** Adopts the observations of earlier controllers. */
+  RestoreLog(TrialContext context) {
+    this.context = context;
+    for (Optional<RestoreObservation> recovered = context.log().findRecovered(getNextKey());
+        recovered.isPresent();
+        recovered = context.log().findRecovered(getNextKey())) {
+      observations.add(recovered.get());
+    }
+  }
+
+  List<RestoreObservation> listObservations(int round) {
+    return observations.stream().filter(observation -> observation.round() == round).toList();
+  }
+
+  /** Completes once everything that {@code agent} has observed is decided. */
+  CompletableFuture<?> saveObservations(AgentPort agent) {
+    return context
+        .timers()
+        .awaitReply(agent.listRestoreObservations(), AgentGroup.REPLY_TIMEOUT)
+        .thenCompose(
+            reported -> {
+              reported.forEach(this::addObservation);
+              return lastDecision;
+            });
+  }
+
+  private void addObservation(RestoreObservation observation) {
+    LogKey<RestoreObservation> key = getNextKey();
+    if (observations.add(observation)) {
+      lastDecision =
+          lastDecision.thenCompose(unused -> context.log().decideValue(key, observation));
+      context.timers().superviseTask(lastDecision);
+    }
+  }
+
+  private LogKey<RestoreObservation> getNextKey() {
+    return new LogKey<>("restore/" + observations.size(), RestoreObservation.class);
+  }
+}
