@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record CampaignSettings(List<PlannedTrial> trials, int maxReruns, @Nullable Long seed) {
   /** Seeds stay exact in JSON readers that store numbers as doubles. */
-  private static final long SEED_BOUND = 1L << 48;
+  public static final long SEED_BOUND = 1L << 48;
 
   /** Returns the stated seed, or else a random one. */
   public long chooseSeed() {

@@ -12,19 +12,16 @@ import java.util.Objects;
 import org.lossmeter.common.Numbers;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.coordinator.attempt.ProgressText;
+import org.lossmeter.coordinator.campaign.TrialShapes.Shape;
 import org.lossmeter.coordinator.placement.MachineLoad;
 import org.lossmeter.coordinator.placement.Placement;
 import org.lossmeter.coordinator.placement.Placer;
 import org.lossmeter.coordinator.placement.ResourceModel;
 import org.lossmeter.coordinator.placement.Resources;
-import org.lossmeter.coordinator.placement.TrialDemand;
 
 /** Estimates the resources and the time that a campaign needs. Performs no I/O. */
 public final class CampaignEstimate {
   private static final Duration DEFAULT_TARGET_DURATION = Duration.ofHours(8);
-
-  /** Trials with equal shapes need the same resources for the same time. */
-  private record Shape(TrialDemand demand, Duration duration) {}
 
   private final CampaignPlan plan;
   private final List<MachineLoad> machines;
@@ -35,11 +32,9 @@ public final class CampaignEstimate {
     this.plan = plan;
     this.machines = machines;
     this.limits = limits;
+    TrialShapes shapes = new TrialShapes();
     for (CampaignTrial trial : plan.trials()) {
-      trialCounts.merge(
-          new Shape(ResourceModel.estimateDemand(trial.settings()), trial.estimateDuration()),
-          1,
-          Integer::sum);
+      trialCounts.merge(shapes.estimateShape(trial), 1, Integer::sum);
     }
   }
 
@@ -60,7 +55,7 @@ public final class CampaignEstimate {
                 "  %s of about %s, each with %s"
                     .formatted(
                         Numbers.formatCount(count, "trial"),
-                        ProgressText.formatElapsed(shape.duration),
+                        ProgressText.formatElapsed(shape.duration()),
                         computeDemand(shape))));
     lines.add(describeRequirement());
     lines.add(
@@ -79,14 +74,14 @@ public final class CampaignEstimate {
   private String describeRequirement() {
     Duration target = Objects.requireNonNullElse(limits.deadline(), DEFAULT_TARGET_DURATION);
     Shape dominant = Collections.max(trialCounts.keySet(), Comparator.comparing(this::sumDuration));
-    long batchCount = target.dividedBy(dominant.duration);
+    long batchCount = target.dividedBy(dominant.duration());
     if (batchCount == 0) {
       return "A single trial takes longer than " + formatHours(target) + ".";
     }
     Duration total =
         trialCounts.keySet().stream().map(this::sumDuration).reduce(Duration.ZERO, Duration::plus);
     long parallelCount =
-        (long) Math.ceil((double) total.toMillis() / dominant.duration.toMillis() / batchCount);
+        (long) Math.ceil((double) total.toMillis() / dominant.duration().toMillis() / batchCount);
     return "Needed to finish in %s: %s at once, with %s."
         .formatted(
             formatHours(target),
@@ -101,12 +96,12 @@ public final class CampaignEstimate {
     int limit = Math.min(limits.maxParallel(), plan.trials().size());
     for (Map.Entry<Shape, Integer> entry : trialCounts.entrySet()) {
       Shape shape = entry.getKey();
-      Placer.requirePlacement(shape.demand, machines);
-      int parallelCount = Placer.countConcurrentTrials(shape.demand, machines, limit);
+      Placer.requirePlacement(shape.demand(), machines);
+      int parallelCount = Placer.countConcurrentTrials(shape.demand(), machines, limit);
       shared = shared.plus(sumDuration(shape).dividedBy(parallelCount));
       int batchCount = (entry.getValue() + parallelCount - 1) / parallelCount;
-      if (shape.duration.multipliedBy(batchCount).compareTo(longest) > 0) {
-        longest = shape.duration.multipliedBy(batchCount);
+      if (shape.duration().multipliedBy(batchCount).compareTo(longest) > 0) {
+        longest = shape.duration().multipliedBy(batchCount);
         longestParallelCount = parallelCount;
       }
     }
@@ -119,13 +114,13 @@ public final class CampaignEstimate {
   }
 
   private Resources computeDemand(Shape shape) {
-    return Placer.findPlacement(shape.demand, machines)
+    return Placer.findPlacement(shape.demand(), machines)
         .map(Placement::sumResources)
-        .orElseGet(() -> ResourceModel.sumResources(shape.demand.processes()));
+        .orElseGet(() -> ResourceModel.sumResources(shape.demand().processes()));
   }
 
   private Duration sumDuration(Shape shape) {
-    return shape.duration.multipliedBy(trialCounts.getOrDefault(shape, 0));
+    return shape.duration().multipliedBy(trialCounts.getOrDefault(shape, 0));
   }
 
   private static String formatHours(Duration duration) {

@@ -7,7 +7,6 @@ import java.util.Optional;
 import org.lossmeter.coordinator.campaign.RunningAttempts.Completion;
 import org.lossmeter.coordinator.placement.Placement;
 import org.lossmeter.coordinator.placement.Placer;
-import org.lossmeter.coordinator.placement.ResourceModel;
 import org.lossmeter.report.CampaignResult;
 
 /**
@@ -27,6 +26,7 @@ public final class CampaignScheduler {
   private final RunningAttempts running;
   private final CampaignRecovery recovery;
   private final ProgressPublisher publisher;
+  private final TrialShapes shapes = new TrialShapes();
   private final long startNanos = System.nanoTime();
 
   public CampaignScheduler(CampaignContext context, CampaignPlan plan, CampaignLimits limits) {
@@ -87,7 +87,11 @@ public final class CampaignScheduler {
     }
     Duration elapsed = getElapsed();
     return queue.listQueuedTrials().stream()
-        .filter(trial -> !limits.exceedsDeadline(elapsed.plus(trial.estimateDuration())))
+        .filter(
+            trial ->
+                limits.deadline() == null
+                    || !limits.exceedsDeadline(
+                        elapsed.plus(shapes.estimateShape(trial).duration())))
         .limit(Math.max(0, concurrency.getLimit() - running.countAttempts()))
         .toList();
   }
@@ -95,7 +99,7 @@ public final class CampaignScheduler {
   private void startTrials(List<CampaignTrial> trials) {
     List<Placement> placements =
         Placer.placeTrials(
-            trials.stream().map(trial -> ResourceModel.estimateDemand(trial.settings())).iterator(),
+            trials.stream().map(trial -> shapes.estimateShape(trial).demand()).iterator(),
             context.getFleet().listAvailableMachines());
     for (int index = 0; index < placements.size(); index++) {
       running.startAttempt(trials.get(index), placements.get(index));

@@ -1,9 +1,9 @@
 package org.lossmeter.coordinator.campaign;
 
-import java.time.Duration;
+import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
-import org.lossmeter.coordinator.placement.ResourceModel;
 import org.lossmeter.result.Expectation;
+import org.lossmeter.settings.CampaignSettings;
 import org.lossmeter.settings.TrialSettings;
 
 /**
@@ -24,7 +24,16 @@ public record CampaignTrial(
         id, profile, expectation, settings.withRate(measuredRate), autoRateLimit);
   }
 
-  public Duration estimateDuration() {
-    return ResourceModel.estimateDuration(settings);
+  /**
+   * A rerun has its own seed, so that its rounds are new samples. {@code attemptNumber} counts from
+   * 1.
+   */
+  TrialSettings createAttemptSettings(int attemptNumber) {
+    SplittableRandom seeds = new SplittableRandom(settings.seed());
+    long seed = settings.seed();
+    for (int number = 1; number < attemptNumber; number++) {
+      seed = seeds.nextLong(CampaignSettings.SEED_BOUND);
+    }
+    return settings.withSeed(seed);
   }
 }

@@ -55,9 +55,12 @@ final class RunningAttempts implements AutoCloseable {
   }
 
   void startAttempt(CampaignTrial trial, Placement placement) {
-    Map<String, String> labels =
-        AttemptKey.createLabels(context.identity(), trial, queue.getNextAttemptNumber(trial.id()));
-    submitAttempt(AttemptPlans.createInfo(trial.settings(), labels, placement), placement, null);
+    int number = queue.getNextAttemptNumber(trial.id());
+    Map<String, String> labels = AttemptKey.createLabels(context.identity(), trial, number);
+    submitAttempt(
+        AttemptPlans.createInfo(trial.createAttemptSettings(number), labels, placement),
+        placement,
+        null);
   }
 
   void adoptAttempt(AttemptPlan plan) {

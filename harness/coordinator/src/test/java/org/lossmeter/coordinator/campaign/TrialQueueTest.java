@@ -2,10 +2,12 @@ package org.lossmeter.coordinator.campaign;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.lossmeter.result.AttemptEvidence;
 import org.lossmeter.result.RoundTally;
 import org.lossmeter.result.Verdict;
+import org.lossmeter.settings.TrialSettings;
 
 class TrialQueueTest {
   private static final String TRIAL_ID = "0001-a-pause";
@@ -45,6 +47,18 @@ class TrialQueueTest {
 
     assertThat(queue.listQueuedTrials()).hasSize(1);
     assertThat(queue.getNextAttemptNumber(TRIAL_ID)).isEqualTo(3);
+  }
+
+  @Test
+  void drawsReproducibleNewSeedForEachRerun() {
+    CampaignTrial trial = queue.getTrial(TRIAL_ID);
+
+    assertThat(trial.createAttemptSettings(1)).isEqualTo(trial.settings());
+    assertThat(trial.createAttemptSettings(3)).isEqualTo(trial.createAttemptSettings(3));
+    assertThat(IntStream.rangeClosed(1, 20).mapToObj(trial::createAttemptSettings))
+        .allMatch(settings -> settings.withSeed(0).equals(trial.settings().withSeed(0)))
+        .extracting(TrialSettings::seed)
+        .doesNotHaveDuplicates();
   }
 
   @Test
