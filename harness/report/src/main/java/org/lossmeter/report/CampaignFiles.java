@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.EnumSet;
+import java.util.List;
 import org.lossmeter.common.DurableFiles;
 import org.lossmeter.common.Json;
 import org.lossmeter.common.UsageException;
@@ -30,8 +31,8 @@ public final class CampaignFiles {
   }
 
   /**
-   * Reads {@code campaign.json} without verifying it. Format 1 is migrated, which reads its
-   * recordings.
+   * Reads {@code campaign.json} without verifying it. An earlier format is migrated, which reads
+   * its recordings.
    *
    * @throws UsageException if the file is missing, malformed or of another format version
    */
@@ -48,8 +49,8 @@ public final class CampaignFiles {
     try {
       JsonNode document = Json.fromBytes(content, JsonNode.class);
       int formatVersion = document.path("format_version").asInt();
-      if (formatVersion == Format1Campaign.FORMAT_VERSION) {
-        return Format1Campaign.migrateCampaign(campaignDirectory, document);
+      if (CampaignMigration.hasEarlierFormat(document)) {
+        return new CampaignMigration(document).migrateCampaign(campaignDirectory);
       }
       if (formatVersion != CampaignResult.FORMAT_VERSION) {
         throw new UsageException(
@@ -71,11 +72,25 @@ public final class CampaignFiles {
    * @param campaign what {@link #read} returned for {@code campaignDirectory}
    */
   static boolean isConsistent(Path campaignDirectory, CampaignResult campaign) throws IOException {
-    JsonNode document =
-        Json.fromBytes(
-            Files.readAllBytes(campaignDirectory.resolve(CAMPAIGN_JSON)), JsonNode.class);
-    return document.path("format_version").asInt() == Format1Campaign.FORMAT_VERSION
-        ? Format1Campaign.isConsistent(document)
+    JsonNode document = readDocument(campaignDirectory);
+    return CampaignMigration.hasEarlierFormat(document)
+        ? new CampaignMigration(document).isConsistent()
         : campaign.recompute().equals(campaign);
+  }
+
+  /**
+   * Names the published conclusions that differ in {@code campaign}, which {@link #read} returned.
+   */
+  static List<String> listCorrections(Path campaignDirectory, CampaignResult campaign)
+      throws IOException {
+    JsonNode document = readDocument(campaignDirectory);
+    return CampaignMigration.hasEarlierFormat(document)
+        ? new CampaignMigration(document).listCorrections(campaign)
+        : List.of();
+  }
+
+  private static JsonNode readDocument(Path campaignDirectory) throws IOException {
+    return Json.fromBytes(
+        Files.readAllBytes(campaignDirectory.resolve(CAMPAIGN_JSON)), JsonNode.class);
   }
 }

@@ -78,6 +78,7 @@ public record Verification(int recordingCount, List<String> problems, List<Strin
       problems.add(
           "campaign.json: the verdict, rows or totals differ from those that its attempts give");
     }
+    corrections.addAll(CampaignFiles.listCorrections(campaignDirectory, campaign));
     for (Path directory : findAttemptDirectories(campaignDirectory.resolve(TRIALS_DIRECTORY))) {
       if (!listedDirectories.contains(directory)) {
         problems.add(directory + ": the recording is not listed in campaign.json");

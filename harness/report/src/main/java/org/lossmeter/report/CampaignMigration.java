@@ -1,0 +1,233 @@
+package org.lossmeter.report;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.Json;
+import org.lossmeter.report.view.Phrases;
+import org.lossmeter.report.view.ProfileView;
+import org.lossmeter.result.Answer;
+import org.lossmeter.result.AttemptEvidence;
+import org.lossmeter.result.AttemptSummary;
+import org.lossmeter.result.CampaignRow;
+import org.lossmeter.result.CampaignTotals;
+import org.lossmeter.result.Counts;
+import org.lossmeter.result.ProfileSummary;
+import org.lossmeter.result.RoundTally;
+import org.lossmeter.result.TrialResult;
+import org.lossmeter.result.TrialSummary;
+import org.lossmeter.result.Verdict;
+import org.lossmeter.rules.campaign.AnswerRules;
+import org.lossmeter.rules.campaign.SampleRules;
+
+/** Opens a {@code campaign.json} of an earlier format, which earlier rules computed. */
+final class CampaignMigration {
+  /** Fields that only present the result. Their types differ between the formats. */
+  private static final List<String> PRESENTATION_FIELDS =
+      List.of("profiles", "row_timings", "control_proofs");
+
+  private final JsonNode document;
+  private final boolean format1;
+  private final CampaignResult published;
+
+  CampaignMigration(JsonNode document) {
+    this.document = document;
+    this.format1 = document.path("format_version").asInt() == 1;
+    this.published = parsePublished(document, format1);
+  }
+
+  static boolean hasEarlierFormat(JsonNode document) {
+    int formatVersion = document.path("format_version").asInt();
+    return formatVersion >= 1 && formatVersion < CampaignResult.FORMAT_VERSION;
+  }
+
+  /**
+   * Returns the result that the current rules give for the campaign. An entry that disagrees with
+   * its recording is kept as published, so that verification reports it.
+   */
+  CampaignResult migrateCampaign(Path campaignDirectory) throws IOException {
+    List<TrialSummary> trials = new ArrayList<>();
+    for (TrialSummary trial : published.trials()) {
+      List<AttemptSummary> attempts = new ArrayList<>();
+      for (AttemptSummary entry : trial.attempts()) {
+        AttemptSummary current =
+            AttemptReader.readSummary(
+                campaignDirectory, campaignDirectory.resolve(entry.directory()));
+        attempts.add(matchesRecording(entry, current) ? current : entry);
+      }
+      trials.add(trial.withAttempts(attempts));
+    }
+    return computeResult(trials);
+  }
+
+  /**
+   * Returns whether the published conclusions, rows and totals agree with the published attempts.
+   */
+  boolean isConsistent() {
+    // Format 1 summed only conclusive attempts.
+    CampaignResult expected =
+        computeResult(
+            published.trials().stream()
+                .map(trial -> format1 ? retainConclusive(trial) : trial)
+                .toList());
+    boolean zeroLoss = published.verdict() == Verdict.ZERO_LOSS;
+    return (published.verdict() == Verdict.LOSS) == (expected.verdict() == Verdict.LOSS)
+        && zeroLoss == published.findings().isEmpty()
+        && listSums(published).equals(listSums(expected))
+        && (format1 || hasPossibleAnswers(expected));
+  }
+
+  /** Names each published conclusion that the {@code migrated} result changes. */
+  List<String> listCorrections(CampaignResult migrated) {
+    List<String> corrections = new ArrayList<>();
+    addCorrection(
+        corrections, "the verdict", published.verdict().getLabel(), migrated.verdict().getLabel());
+    for (int index = 0;
+        index < Math.min(migrated.profiles().size(), document.path("profiles").size());
+        index++) {
+      ProfileAnswer profile = migrated.profiles().get(index);
+      addCorrection(
+          corrections,
+          "the answer for profile " + profile.name(),
+          getPublishedAnswer(index),
+          profile.answer().getLabel());
+    }
+    if (!format1) {
+      Map<List<String>, CampaignRow> publishedRows = new HashMap<>();
+      published.rows().forEach(row -> publishedRows.put(createKey(row), row));
+      for (CampaignRow row : migrated.rows()) {
+        addCorrection(
+            corrections,
+            "the loss probability bound of profile " + row.profile() + " under " + row.fault(),
+            String.valueOf(publishedRows.getOrDefault(createKey(row), row).lossProbabilityBound()),
+            String.valueOf(row.lossProbabilityBound()));
+      }
+    }
+    return corrections;
+  }
+
+  private static void addCorrection(
+      List<String> corrections, String subject, String publishedValue, String currentValue) {
+    if (!publishedValue.equals(currentValue)) {
+      corrections.add(
+          "%s: with the corrected campaign rules, %s is %s (published: %s)"
+              .formatted(CampaignFiles.CAMPAIGN_JSON, subject, currentValue, publishedValue));
+    }
+  }
+
+  /** Under every rule set, a no means a missing ack, and a yes that every fault meets the bound. */
+  private boolean hasPossibleAnswers(CampaignResult expected) {
+    List<ProfileSummary> tested =
+        expected.describeProfiles().stream()
+            .map(ProfileView::getProfile)
+            .filter(ProfileSummary::isUnderTest)
+            .toList();
+    AnswerRules rules = new AnswerRules(tested, expected.targetBound());
+    for (int index = 0; index < tested.size(); index++) {
+      String answer = getPublishedAnswer(index);
+      ProfileSummary profile = tested.get(index);
+      if (answer.equals(Answer.NO.getLabel()) != (rules.decideAnswer(profile) == Answer.NO)
+          || (answer.equals(Answer.YES.getLabel()) && !rules.meetsBoundForEveryFault(profile))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private String getPublishedAnswer(int profileIndex) {
+    return document.path("profiles").path(profileIndex).path("answer").asText();
+  }
+
+  private CampaignResult computeResult(List<TrialSummary> trials) {
+    return CampaignResult.of(
+        published.campaigns(), published.settings(), trials, published.targetBound());
+  }
+
+  private static CampaignResult parsePublished(JsonNode document, boolean format1) {
+    ObjectNode completed = document.deepCopy();
+    completed.remove(PRESENTATION_FIELDS);
+    if (format1) {
+      completed.put("target_bound", Answer.DEFAULT_TARGET);
+    }
+    for (JsonNode trial : completed.path("trials")) {
+      trial
+          .path("attempts")
+          .forEach(attempt -> setProperty(attempt, "diagnosis", completed.nullNode()));
+      if (format1) {
+        setProperty(trial, "campaign_id", document.requiredAt("/campaigns/0/campaign_id"));
+        trial
+            .path("attempts")
+            .forEach(attempt -> setProperty(attempt, "evidence", createEvidence(attempt)));
+      }
+    }
+    return Json.getMapper().convertValue(completed, CampaignResult.class);
+  }
+
+  /** Format 1 has one round, whose verdict and reasons are the attempt's. */
+  private static JsonNode createEvidence(JsonNode attempt) {
+    ObjectNode round = Json.getMapper().createObjectNode();
+    round.set("verdict", attempt.required("verdict"));
+    round.set("reasons", attempt.required("reasons"));
+    round.set("loss_bounds", attempt.get("loss_bounds"));
+    RoundTally rounds =
+        SampleRules.tallyRounds(
+            1,
+            List.of(Json.getMapper().convertValue(round, TrialResult.Round.class)),
+            SampleRules::classifyRound);
+    ObjectNode evidence = Json.getMapper().valueToTree(AttemptEvidence.NONE);
+    return evidence.set("rounds", Json.getMapper().valueToTree(rounds));
+  }
+
+  private static void setProperty(JsonNode parent, String name, JsonNode value) {
+    if (parent instanceof ObjectNode object) {
+      object.set(name, value);
+    }
+  }
+
+  private boolean matchesRecording(AttemptSummary entry, AttemptSummary current) {
+    Counts counts = current.counts();
+    return Objects.equals(entry.recordingDigest(), current.recordingDigest())
+        && (entry.verdict() == Verdict.LOSS) == (current.verdict() == Verdict.LOSS)
+        && Objects.equals(entry.calibration(), current.calibration())
+        && Objects.equals(
+            entry.counts(),
+            counts == null || !format1 ? counts : Format1Migration.computePublishedCounts(counts));
+  }
+
+  private static TrialSummary retainConclusive(TrialSummary trial) {
+    return trial.withAttempts(
+        trial.attempts().stream().filter(attempt -> attempt.verdict().isConclusive()).toList());
+  }
+
+  private static Set<Sum> listSums(CampaignResult result) {
+    Set<Sum> sums = new HashSet<>(Set.of(new Sum(List.of(), result.totals())));
+    for (CampaignRow row : result.rows()) {
+      sums.add(new Sum(createKey(row), row.totals()));
+    }
+    return sums;
+  }
+
+  private static List<String> createKey(CampaignRow row) {
+    return List.of(
+        row.profile(),
+        String.valueOf(row.variant()),
+        Phrases.describeFault(row),
+        row.settingsDigest());
+  }
+
+  private record Sum(
+      List<String> rowKey, int failovers, int failoversWithLoss, @Nullable Counts counts) {
+    Sum(List<String> rowKey, CampaignTotals totals) {
+      this(rowKey, totals.failovers(), totals.failoversWithLoss(), totals.counts());
+    }
+  }
+}
