@@ -2,6 +2,7 @@ package org.lossmeter.adapter;
 
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -13,6 +14,8 @@ import org.lossmeter.process.EventLog;
 import org.lossmeter.process.ProcessContext;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.LocalConfiguration;
+import org.lossmeter.settings.ProcessPlan;
+import org.lossmeter.settings.TrialSettings;
 
 /**
  * What an adapter needs to reach the nodes. Connections made through {@code dialer} obey link
@@ -36,6 +39,24 @@ public record AdapterContext(
         process.getDialer(),
         LocalConfiguration.load(file == null ? null : Path.of(file)),
         process.getEventLog());
+  }
+
+  /**
+   * Returns a context that reaches the nodes of {@code database.cluster} before an attempt exists.
+   * The caller closes its dialer.
+   */
+  public static AdapterContext ofAttachedCluster(
+      TrialSettings settings, LocalConfiguration localConfiguration) {
+    Endpoint unused = new Endpoint("127.0.0.1", 0);
+    List<ProcessPlan> processes =
+        settings.listProcesses().stream()
+            .map(process -> ProcessPlan.of(process, unused, () -> unused))
+            .toList();
+    AttemptPlan plan =
+        new AttemptPlan("inspection", "", Map.of(), settings, processes, List.of(), 0)
+            .attachCluster(localConfiguration.findCluster(settings).orElseThrow());
+    return new AdapterContext(
+        plan, new Dialer(plan, processes.get(0).name(), new LinkTable()), localConfiguration);
   }
 
   /**

@@ -1,5 +1,6 @@
 package org.lossmeter.adapter;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -79,6 +80,13 @@ public final class Adapters {
               find(settings.database().type()).checkMachine(settings, configuration);
               findFailoverTool(settings).checkMachine(settings, configuration);
             });
+  }
+
+  /** Checks this machine, and calls {@link DatabaseAdapter#inspectConfiguration}. */
+  public static ConfigurationInspection inspectConfiguration(
+      TrialSettings settings, LocalConfiguration configuration) throws IOException {
+    checkMachine(settings, configuration);
+    return find(settings.database().type()).inspectConfiguration(settings, configuration);
   }
 
   private static void requireCapability(

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.lossmeter.common.UsageException;
 import org.lossmeter.recording.cause.LossCause;
 import org.lossmeter.recording.cause.LossMechanism;
 import org.lossmeter.recording.observation.ServerObservation;
@@ -55,6 +56,24 @@ public interface DatabaseAdapter extends DatabaseType {
    * needs.
    */
   void checkMachine(TrialSettings settings, LocalConfiguration localConfiguration);
+
+  /**
+   * Resolves the user's files and {@code database.settings} with the server's own tools, or queries
+   * an attached cluster. It runs before a trial is planned, also in a dry run, and again on the
+   * servers' machines at set-up. It takes seconds at most, leaves nothing behind and gives equal
+   * results for equal input. {@link ClusterObserver#confirmReplication} then checks the running
+   * servers against the result.
+   *
+   * @throws org.lossmeter.common.UsageException if such servers cannot be measured
+   */
+  default ConfigurationInspection inspectConfiguration(
+      TrialSettings settings, LocalConfiguration localConfiguration) throws IOException {
+    if (settings.replication().waitCount() != null) {
+      throw new UsageException(
+          "replication.wait_count is not supported for database.type " + getType());
+    }
+    return new ConfigurationInspection(settings.replication(), null, Map.of());
+  }
 
   ResourceEstimate estimateNodeResources(TrialSettings settings);
 

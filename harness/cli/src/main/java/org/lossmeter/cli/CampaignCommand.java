@@ -75,7 +75,8 @@ final class CampaignCommand implements Callable<Integer> {
     Path directory = Objects.requireNonNullElse(outputDirectory, Path.of("."));
     CampaignRun run =
         new CampaignRun(
-            CampaignLoader.load(campaignFile, runOptions.getSizingCores()),
+            CampaignLoader.load(
+                campaignFile, runOptions.getSizingCores(), runOptions.createReplicationResolver()),
             runOptions.createOptions(directory, cancellation, spec.commandLine().getErr()),
             new CampaignLimits(maxParallel, deadline));
     if (dryRun) {

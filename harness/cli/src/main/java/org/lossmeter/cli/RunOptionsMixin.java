@@ -8,7 +8,9 @@ import org.lossmeter.common.AdapterJars;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.coordinator.RunOptions;
 import org.lossmeter.coordinator.attempt.Cancellation;
+import org.lossmeter.coordinator.fleet.FleetReplicationResolver;
 import org.lossmeter.settings.LocalConfiguration;
+import org.lossmeter.settings.ReplicationResolver;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -46,6 +48,10 @@ final class RunOptionsMixin {
     return inventory.inventoryFile == null
         ? Runtime.getRuntime().availableProcessors()
         : INVENTORY_SIZING_CORES;
+  }
+
+  ReplicationResolver createReplicationResolver() throws IOException {
+    return new FleetReplicationResolver(inventory.createFleetOptions(localConfigurationFile));
   }
 
   RunOptions createOptions(Path outputDirectory, Cancellation cancellation, PrintWriter log)

@@ -53,7 +53,11 @@ final class TrialCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     runOptions.loadAdapterJars();
     TrialSettings settings =
-        SettingsLoader.load(settingsFile, overrides, runOptions.getSizingCores());
+        SettingsLoader.load(
+            settingsFile,
+            overrides,
+            runOptions.getSizingCores(),
+            runOptions.createReplicationResolver());
     return ShutdownGuard.runCommand(
         cancellation -> {
           RunOptions options =

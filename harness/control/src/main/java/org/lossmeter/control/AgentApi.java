@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.lossmeter.adapter.ConfigurationInspection;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.process.Uptime;
 import org.lossmeter.recording.LossBounds;
@@ -25,6 +26,9 @@ public interface AgentApi {
 
   /** Returns the nodes of {@code database.cluster} in this agent's local configuration. */
   CompletableFuture<List<Endpoint>> listClusterNodes(TrialSettings settings);
+
+  /** Returns what the servers of {@code settings} do under this agent's local configuration. */
+  CompletableFuture<ConfigurationInspection> inspectConfiguration(TrialSettings settings);
 
   /**
    * Checks that this machine can run {@code settings}, and reserves ports until the attempt stops.

@@ -30,8 +30,10 @@ public final class CampaignLoader {
   private final int sharedRepeats;
 
   private final int cores;
+  private final ReplicationResolver resolver;
 
-  private CampaignLoader(Section campaign, int cores) {
+  private CampaignLoader(Section campaign, int cores, ReplicationResolver resolver) {
+    this.resolver = resolver;
     this.campaign = campaign;
     this.sharedSettings =
         campaign
@@ -46,21 +48,27 @@ public final class CampaignLoader {
     this.cores = cores;
   }
 
+  public static CampaignSettings load(Path file, int cores, ReplicationResolver resolver) {
+    return loadDocument(YamlFile.readFile(file), cores, resolver);
+  }
+
+  /** Leaves {@code replication.*} as stated. */
   public static CampaignSettings load(Path file, int cores) {
-    return loadDocument(YamlFile.readFile(file), cores);
+    return load(file, cores, ReplicationResolver.NONE);
   }
 
   /** {@code source} names the text in error messages. */
   public static CampaignSettings loadText(String source, String text, int cores) {
-    return loadDocument(YamlFile.parseText("", source, text), cores);
+    return loadDocument(YamlFile.parseText("", source, text), cores, ReplicationResolver.NONE);
   }
 
-  private static CampaignSettings loadDocument(Value document, int cores) {
+  private static CampaignSettings loadDocument(
+      Value document, int cores, ReplicationResolver resolver) {
     if (document.asMap().isEmpty()) {
       throw new UsageException(
           document.source() + " sets nothing; for the default campaign, write faults: all");
     }
-    return new CampaignLoader(readSection(document), cores).expandCampaign(document);
+    return new CampaignLoader(readSection(document), cores, resolver).expandCampaign(document);
   }
 
   private CampaignSettings expandCampaign(Value document) {
@@ -96,7 +104,8 @@ public final class CampaignLoader {
       throw value.createError("takes the campaign past the limit of " + MAX_TRIALS + " trials");
     }
     for (SettingsLayer fault : faults) {
-      TrialSettings resolved = TrialReader.readSettings(settings.applyLayer(fault), cores, 0);
+      TrialSettings resolved =
+          TrialReader.readSettings(settings.applyLayer(fault), cores, 0, resolver);
       if (resolved.database().calibrationLoss() > 0
           && expectation.isEmpty()
           && profile.findValue("expect").isPresent()

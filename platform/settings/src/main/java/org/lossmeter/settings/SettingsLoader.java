@@ -22,13 +22,20 @@ public final class SettingsLoader {
    * @param overrides {@code KEY=VALUE} arguments; the last one for a key takes precedence
    * @param cores the core count that the default load is sized for
    */
-  public static TrialSettings load(@Nullable Path file, List<String> overrides, int cores) {
+  public static TrialSettings load(
+      @Nullable Path file, List<String> overrides, int cores, ReplicationResolver resolver) {
     SettingsLayer base =
         file == null ? SettingsLayer.EMPTY : SettingsLayer.of("", YamlFile.readFile(file));
     return TrialReader.readSettings(
         base.applyLayer(SettingsLayer.parseOverrides(overrides)),
         cores,
-        ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE));
+        ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE),
+        resolver);
+  }
+
+  /** Returns the resolved settings, with {@code replication.*} as stated. */
+  public static TrialSettings load(@Nullable Path file, List<String> overrides, int cores) {
+    return load(file, overrides, cores, ReplicationResolver.NONE);
   }
 
   /** Returns the {@code KEY=VALUE} overrides that resolve to {@code settings} on any machine. */

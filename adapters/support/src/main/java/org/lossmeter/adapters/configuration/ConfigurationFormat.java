@@ -156,7 +156,8 @@ public abstract class ConfigurationFormat {
     return files;
   }
 
-  private boolean isOverridden(String name, String value) {
+  /** Returns whether a setting with the canonical {@code name} could reach outside the trial. */
+  public final boolean isOverridden(String name, String value) {
     // A name with a dot belongs to an extension, and none is loaded.
     return isReserved(name)
         || name.contains(".")

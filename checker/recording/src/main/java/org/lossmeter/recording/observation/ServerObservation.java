@@ -4,12 +4,27 @@ import java.util.Collections;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
-/** The version and the durability and replication settings that a database node reported. */
-public record ServerObservation(String node, String version, SortedMap<String, String> settings) {
+/**
+ * The version and the durability and replication settings that a database node reported.
+ *
+ * @param replication added by the controller; null in formats 1 and 2
+ * @param configuration added by the controller; null unless the adapter configured the server
+ */
+public record ServerObservation(
+    String node,
+    String version,
+    SortedMap<String, String> settings,
+    @Nullable ReplicationObservation replication,
+    @Nullable ConfigurationObservation configuration) {
   public ServerObservation {
     Objects.requireNonNull(node, "node");
     Objects.requireNonNull(version, "version");
     settings = Collections.unmodifiableSortedMap(new TreeMap<>(settings));
+  }
+
+  public ServerObservation(String node, String version, SortedMap<String, String> settings) {
+    this(node, version, settings, null, null);
   }
 }

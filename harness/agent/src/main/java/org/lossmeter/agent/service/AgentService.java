@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.lossmeter.adapter.Adapters;
+import org.lossmeter.adapter.ConfigurationInspection;
 import org.lossmeter.agent.AgentOptions;
 import org.lossmeter.agent.MachineRequirements;
 import org.lossmeter.agent.attempt.Attempt;
@@ -119,6 +120,14 @@ public final class AgentService implements AgentApi {
               .addAttempt(attemptId)
               .reservePorts(settings, portNodes);
         });
+  }
+
+  @Override
+  public CompletableFuture<ConfigurationInspection> inspectConfiguration(TrialSettings settings) {
+    return callAsync(
+        () ->
+            Adapters.inspectConfiguration(
+                settings, LocalConfiguration.load(options.localConfigurationFile())));
   }
 
   @Override

@@ -64,7 +64,10 @@ public final class ProcessPorts {
             new RemoteCluster(
                 observer,
                 manager,
-                adapterContext.localConfiguration().resolveSql(plan.settings()))),
+                new ServerInspection(
+                    plan,
+                    agents,
+                    adapterContext.localConfiguration().resolveSql(plan.settings())))),
         agent ->
             thread.confineReplies(
                 AgentPort.class, new RemoteAgent(agents.apply(agent).getApi(), plan.attemptId())),

@@ -1,27 +1,22 @@
 package org.lossmeter.controller.shell;
 
 import java.time.Duration;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapter.ManagerClient;
 import org.lossmeter.adapter.NodeStatus;
-import org.lossmeter.common.Json;
-import org.lossmeter.common.Sha256;
 import org.lossmeter.controller.port.ClusterPort;
 import org.lossmeter.process.BlockingTasks;
 import org.lossmeter.recording.observation.ServerObservation;
-import org.lossmeter.settings.UserSql;
 
 /** Runs each blocking call of an adapter on a thread of its own. */
 final class RemoteCluster implements ClusterPort {
   private final ClusterObserver observer;
   private final ManagerClient manager;
-  private final UserSql userSql;
+  private final ServerInspection inspection;
 
-  RemoteCluster(ClusterObserver observer, ManagerClient manager, UserSql userSql) {
-    this.userSql = userSql;
+  RemoteCluster(ClusterObserver observer, ManagerClient manager, ServerInspection inspection) {
+    this.inspection = inspection;
     this.observer = observer;
     this.manager = manager;
   }
@@ -61,19 +56,8 @@ final class RemoteCluster implements ClusterPort {
 
   @Override
   public CompletableFuture<ServerObservation> describeServer(String node) {
-    return BlockingTasks.callAsync(() -> addSqlDigest(observer.describeServer(node)));
-  }
-
-  /**
-   * The settings hold only the name of the user's SQL. The digest keeps its versions from being
-   * pooled.
-   */
-  private ServerObservation addSqlDigest(ServerObservation server) {
-    SortedMap<String, String> settings = new TreeMap<>(server.settings());
-    if (!userSql.equals(UserSql.NONE)) {
-      settings.put("load_sql_sha256", Sha256.computeHex(Json.toBytes(userSql)));
-    }
-    return new ServerObservation(server.node(), server.version(), settings);
+    return BlockingTasks.callAsync(
+        () -> inspection.extendObservation(observer.describeServer(node)));
   }
 
   @Override

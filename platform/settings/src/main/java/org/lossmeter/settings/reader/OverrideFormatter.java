@@ -12,6 +12,7 @@ import java.util.Set;
 import org.lossmeter.common.Json;
 import org.lossmeter.settings.Action;
 import org.lossmeter.settings.FaultStep;
+import org.lossmeter.settings.ReplicationResolver;
 import org.lossmeter.settings.TrialSettings;
 
 /** The inverse of {@link TrialReader}: lists the settings that differ from the defaults. */
@@ -33,7 +34,8 @@ public final class OverrideFormatter {
   /** Returns {@code KEY=VALUE} arguments, without shell quoting. */
   public static List<String> formatOverrides(TrialSettings settings) {
     Map<String, JsonNode> defaults =
-        flattenSettings(TrialReader.readSettings(SettingsLayer.EMPTY, 1, 0));
+        flattenSettings(
+            TrialReader.readSettings(SettingsLayer.EMPTY, 1, 0, ReplicationResolver.NONE));
     defaults.keySet().removeAll(ALWAYS_STATED);
     Map<String, JsonNode> values = flattenSettings(settings);
     if (DEPENDENT_TIMEOUTS.stream()
@@ -58,7 +60,10 @@ public final class OverrideFormatter {
   }
 
   private static Map<String, JsonNode> flattenSettings(TrialSettings settings) {
-    JsonNode root = Json.getMapper().valueToTree(settings);
+    ObjectNode root = Json.getMapper().valueToTree(settings);
+    // Observed values follow from the servers' configuration, which a caller may go on to change.
+    root.set(
+        "replication", Json.getMapper().valueToTree(settings.replication().resolveRequested()));
     removeStepDefaults(root.path("fault").path("steps"));
     root.path("harness_faults").forEach(fault -> removeStepDefaults(fault.path("steps")));
     Map<String, JsonNode> values = new LinkedHashMap<>();

@@ -4,12 +4,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.apache.commons.lang3.ObjectUtils;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Durations;
 import org.lossmeter.common.UsageException;
-import org.lossmeter.settings.AckPoint;
 import org.lossmeter.settings.Conditions;
 import org.lossmeter.settings.DatabaseSettings;
 import org.lossmeter.settings.FailoverSettings;
@@ -20,7 +21,7 @@ import org.lossmeter.settings.NetworkMode;
 import org.lossmeter.settings.PayloadSize;
 import org.lossmeter.settings.PlacementMode;
 import org.lossmeter.settings.PromotionPolicy;
-import org.lossmeter.settings.ReplicationMode;
+import org.lossmeter.settings.ReplicationResolver;
 import org.lossmeter.settings.ReplicationSettings;
 import org.lossmeter.settings.TimeoutAction;
 import org.lossmeter.settings.TrialSettings;
@@ -40,12 +41,33 @@ public final class TrialReader {
   private TrialReader() {}
 
   /** The default load is sized for {@code cores}. */
-  public static TrialSettings readSettings(SettingsLayer layer, int cores, long defaultSeed) {
+  public static TrialSettings readSettings(
+      SettingsLayer layer, int cores, long defaultSeed, ReplicationResolver resolver) {
+    TrialSettings stated = readWithReplication(layer, cores, defaultSeed, null);
+    ReplicationResolver.Resolution resolution = resolver.resolveReplication(stated);
+    Duration detection = resolution.detectionTimeout();
+    if (resolution.replication().equals(stated.replication()) && detection == null) {
+      return stated;
+    }
+    ReplicationReader.checkStatedValues(layer, stated, resolution);
+    SettingsLayer defaults =
+        detection == null
+            ? SettingsLayer.EMPTY
+            : SettingsLayer.parseOverrides(
+                List.of("failover.detection_timeout=" + Durations.format(detection)));
+    // Presets and other defaults depend on the resolved values.
+    return readWithReplication(
+        defaults.applyLayer(layer), cores, defaultSeed, resolution.replication());
+  }
+
+  private static TrialSettings readWithReplication(
+      SettingsLayer layer, int cores, long defaultSeed, @Nullable ReplicationSettings observed) {
     Section section = layer.toSection();
 
     DatabaseSettings database = readDatabase(section);
     checkServerSettings(section, database);
-    ReplicationSettings replication = readReplication(section);
+    ReplicationSettings replication =
+        Objects.requireNonNullElse(observed, ReplicationReader.readReplication(section, database));
     LoadSettings load = readLoad(section, cores, database, replication);
     FailoverSettings failover = readFailover(section, database);
     FaultReader faultReader = new FaultReader(database, replication, failover, load);
@@ -139,18 +161,6 @@ public final class TrialReader {
                   .ifPresent(problem -> errors.add(value.createError(problem).getMessage()));
             });
     UsageException.throwIfAny(errors);
-  }
-
-  private static ReplicationSettings readReplication(Section section) {
-    return new ReplicationSettings(
-        section.getChoice("replication.mode", ReplicationMode.SEMI_SYNC),
-        section
-            .findValue("replication.fallback_timeout")
-            .filter(value -> !value.isWord("never"))
-            .map(value -> value.asDuration(Duration.ofMillis(1), Duration.ofDays(46)))
-            .orElse(null),
-        section.getChoice("replication.ack_point", AckPoint.FSYNC),
-        section.getDuration("replication.fsync_interval", "1s", "1ms", "1m"));
   }
 
   private static void checkAttachment(Section section, TrialSettings settings) {

@@ -1,6 +1,8 @@
 package org.lossmeter.failover.election;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.failover.detection.PrimaryMonitor;
@@ -58,9 +60,13 @@ final class QuorumRule {
     if (replication.mode() == ReplicationMode.ASYNC || replicaSet.isEmpty()) {
       return nodes.stream().allMatch(node -> node.equals(primaryNode) || fenced.contains(node));
     }
-    return replication.mode() == ReplicationMode.SYNC
-        ? replicaSet.stream().anyMatch(fenced::contains)
-        : fenced.containsAll(replicaSet) && fenced.containsAll(oldPrimary.getFollowers());
+    if (replication.mode() == ReplicationMode.SYNC) {
+      return replicaSet.stream().anyMatch(fenced::contains);
+    }
+    Set<String> missingReplicas = new HashSet<>(replicaSet);
+    missingReplicas.addAll(oldPrimary.getFollowers());
+    missingReplicas.removeAll(fenced);
+    return missingReplicas.size() < replication.countAwaitedReplicas(nodes.size());
   }
 
   /**

@@ -1,0 +1,35 @@
+package org.lossmeter.adapter;
+
+import java.time.Duration;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.recording.observation.ConfigurationObservation;
+import org.lossmeter.settings.ReplicationResolver;
+import org.lossmeter.settings.ReplicationSettings;
+
+/**
+ * What a trial's servers do under the user's configuration.
+ *
+ * @param replication see {@link ReplicationSettings#withObserved}
+ * @param origin the user's settings that decide {@code replication}, such as {@code my.cnf, line 9:
+ *     rpl_semi_sync_slave_enabled is OFF}. It names a file without its directory, and no secret
+ * @param nodes by node name; empty for an attached cluster
+ * @param detectionTimeout what the failover tool's files, or its vendor's default, make the default
+ *     of {@code failover.detection_timeout}; null without such files
+ */
+public record ConfigurationInspection(
+    ReplicationSettings replication,
+    @Nullable String origin,
+    Map<String, ConfigurationObservation> nodes,
+    @Nullable Duration detectionTimeout) {
+  public ConfigurationInspection(
+      ReplicationSettings replication,
+      @Nullable String origin,
+      Map<String, ConfigurationObservation> nodes) {
+    this(replication, origin, nodes, null);
+  }
+
+  public ReplicationResolver.Resolution toResolution() {
+    return new ReplicationResolver.Resolution(replication, origin, detectionTimeout);
+  }
+}

@@ -1,0 +1,79 @@
+package org.lossmeter.controller.shell;
+
+import java.io.IOException;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import org.lossmeter.adapter.ConfigurationInspection;
+import org.lossmeter.adapter.PermanentSetupException;
+import org.lossmeter.common.Endpoint;
+import org.lossmeter.common.Json;
+import org.lossmeter.common.Sha256;
+import org.lossmeter.control.AgentClient;
+import org.lossmeter.recording.observation.ConfigurationObservation;
+import org.lossmeter.recording.observation.ReplicationObservation;
+import org.lossmeter.recording.observation.ServerObservation;
+import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.ReplicationSettings;
+import org.lossmeter.settings.UserSql;
+
+/** Adds to a server's own report what its machine says about the user's configuration. */
+final class ServerInspection {
+  private final AttemptPlan plan;
+  private final Function<Endpoint, AgentClient> agents;
+  private final UserSql userSql;
+  private final Map<Endpoint, CompletableFuture<ConfigurationInspection>> inspections =
+      new ConcurrentHashMap<>();
+
+  ServerInspection(AttemptPlan plan, Function<Endpoint, AgentClient> agents, UserSql userSql) {
+    this.plan = plan;
+    this.agents = agents;
+    this.userSql = userSql;
+  }
+
+  /** Blocks. {@code server} must have confirmed the plan's replication. */
+  ServerObservation extendObservation(ServerObservation server) throws IOException {
+    ConfigurationInspection inspection =
+        requestInspection(plan.getProcess(server.node()).agent()).join();
+    if (!inspection.replication().equals(plan.settings().replication())) {
+      throw new PermanentSetupException(
+          "the configuration of %s differs from the one that the trial was planned with (%s); give every machine the same files"
+              .formatted(server.node(), inspection.origin()));
+    }
+
+    SortedMap<String, String> settings = new TreeMap<>(server.settings());
+    ConfigurationObservation configuration = inspection.nodes().get(server.node());
+    if (configuration != null && plan.settings().database().configuration() != null) {
+      settings.putAll(configuration.summarizeConfiguration());
+    }
+    // The trial's settings hold only the name of the user's SQL, so they would pool its versions.
+    if (!userSql.equals(UserSql.NONE)) {
+      settings.put("load_sql_sha256", Sha256.computeHex(Json.toBytes(userSql)));
+    }
+    return new ServerObservation(
+        server.node(), server.version(), settings, describeReplication(inspection), configuration);
+  }
+
+  /** A successful reply is kept, because a file that is edited later does not change the server. */
+  private CompletableFuture<ConfigurationInspection> requestInspection(Endpoint agent) {
+    return inspections.compute(
+        agent,
+        (unused, reply) ->
+            reply == null || reply.isCompletedExceptionally()
+                ? agents.apply(agent).getApi().inspectConfiguration(plan.settings())
+                : reply);
+  }
+
+  private ReplicationObservation describeReplication(ConfigurationInspection inspection) {
+    ReplicationSettings replication = inspection.replication();
+    return new ReplicationObservation(
+        replication.mode().getLabel(),
+        replication.countAwaitedReplicas(plan.settings().database().nodes()),
+        replication.formatFallbackTimeout(),
+        replication.ackPoint().getLabel(),
+        inspection.origin());
+  }
+}

@@ -1,0 +1,24 @@
+package org.lossmeter.settings;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** Finds out how the user's files, server settings or attached cluster replicate. */
+public interface ReplicationResolver {
+  /** Leaves {@code replication.*} as stated. */
+  ReplicationResolver NONE = settings -> new Resolution(settings.replication(), null, null);
+
+  /**
+   * The replication that the servers perform.
+   *
+   * @param origin the server settings that cause it, with their files and lines where known
+   * @param detectionTimeout the failover tool's own, if the user's files decide it
+   */
+  record Resolution(
+      ReplicationSettings replication,
+      @Nullable String origin,
+      @Nullable Duration detectionTimeout) {}
+
+  /** Throws a {@code UsageException} if the servers of {@code settings} cannot be measured. */
+  Resolution resolveReplication(TrialSettings settings);
+}
