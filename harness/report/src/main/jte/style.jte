@@ -26,30 +26,30 @@ pre span { display: inline-block; }
 .badge { padding: 2px 8px; border-radius: 4px; background: var(--accent); color: #fff; font-size: 12px;
   font-weight: 700; white-space: nowrap; }
 .banner .badge { float: right; }
-.cards { display: grid; grid-template-columns: repeat(auto-fit, minmax(250px, 1fr)); gap: 14px; }
-#findings .cards { margin-top: 14px; }
-.card, .attempt { padding: 14px 16px; border: 1px solid var(--border); border-radius: 8px; break-inside: avoid; }
-.card h3, .attempt h3 { margin: 0; }
-.card .result { font-size: 17px; font-weight: 700; color: var(--accent); }
-.card a, .answer { white-space: nowrap; }
-.question { margin: 16px 0 10px; color: var(--text); font-size: 24px; }
-.overview .badge { display: inline-block; margin-bottom: 4px; font-size: 15px; white-space: normal; }
+#answers > div { display: grid; grid-template-columns: repeat(auto-fit, minmax(min(320px, 100%), 1fr)); gap: 14px; }
+#answers .block, .attempt { padding: 14px 16px; border: 1px solid var(--border); border-radius: 8px; break-inside: avoid; }
 nav { display: flex; flex-wrap: wrap; gap: 2px 18px; margin: 8px 0; font-size: 13px; overflow-wrap: anywhere; }
-#comparison h2 { margin-top: 18px; }
-.cause { margin: 12px 0; padding: 4px 14px; border-left: 4px solid var(--accent); break-inside: avoid; }
-.cause h3 { margin: 4px 0; color: var(--accent); }
-dl { display: grid; grid-template-columns: 8em minmax(0, 1fr); gap: 4px 10px; margin: 6px 0; }
-dt { font-weight: 700; }
-dd { margin: 0; }
+#causes .block { margin: 12px 0; padding: 4px 14px; border-left: 4px solid var(--accent); break-inside: avoid; }
+#causes h3 { margin: 4px 0; color: var(--accent); }
 ol { margin: 6px 0; padding-left: 26px; font-size: 13px; }
 summary { padding: 3px 0; cursor: pointer; font-size: 14px; break-after: avoid; scroll-margin-top: 48px; }
 #rounds summary { color: var(--accent); }
 :target { outline: 2px solid var(--text); }
 section:target { outline: 0; }
-#answers .card { background: var(--tint); border-color: var(--accent); }
-#answers h3 { font-size: 26px; line-height: 1.2; }
-#answers .answer { color: var(--accent); }
-.profile { break-inside: avoid; }
+#summary { margin: 12px 0 0; color: var(--text); font-size: 19px; font-weight: 400; line-height: 1.4; }
+#answers h2, #matrix h2 { margin-top: 18px; }
+#answers .block { background: var(--tint); border-color: var(--accent); }
+#answers h3 { margin: 0; color: var(--accent); font-size: 22px; line-height: 1.2; }
+.block { break-inside: avoid; }
+.finding { padding-left: 8px; border-left: 3px solid var(--accent); font-weight: 700; }
+.chart { display: grid; grid-template-columns: 15em minmax(0, 1fr); gap: 0 16px; align-items: center; padding: 5px 0;
+  border-bottom: 1px solid var(--border); break-inside: avoid; }
+.chart h3 { margin: 0; line-height: 1.25; }
+.chart h3 small { display: block; font-size: 12px; }
+.bar { display: grid; grid-template-columns: 26% minmax(0, 1fr) 35%; gap: 0 10px; align-items: center; padding: 2px 0;
+  font-size: .93em; scroll-margin-top: 30vh; }
+.bar svg { width: 100%; height: 16px; background: var(--surface); fill: var(--accent); }
+.bar a { color: var(--accent); font-weight: 700; text-underline-offset: 2px; }
 .attempt { margin: 4px 0 10px; font-size: 14px; }
 .columns { display: grid; grid-template-columns: repeat(auto-fit, minmax(min(320px, 100%), 1fr)); gap: 0 32px; }
 .scroll { overflow-x: auto; }
@@ -59,13 +59,6 @@ thead th { color: var(--muted); vertical-align: bottom; }
 tr { break-inside: avoid; }
 .number { text-align: right; }
 td.number, #rows td { white-space: nowrap; }
-.matrix th, .matrix td { border: 0; }
-.matrix td { padding: 1px 2px; }
-.matrix td div { padding: 4px 8px; background: var(--tint); color: var(--accent); border-radius: 3px; }
-.matrix a { color: inherit; text-decoration-thickness: 1px; text-underline-offset: 2px; }
-.matrix small { display: block; font-size: 12px; }
-.matrix div { scroll-margin-top: 30vh; }
-.matrix td div:not([class]) { color: var(--muted); }
 figure { margin: 0; break-inside: avoid; }
 svg { overflow: visible; }
 .tick, .marker { text-anchor: middle; }
@@ -95,13 +88,14 @@ figcaption i { margin-right: 8px; padding-left: 4px; border-left: 12px solid var
   .columns th, .columns td { padding: 4px 2px; }
   #windows table { font-size: 10px; }
   #windows th, #windows td { padding: 4px 2px; }
-  dl { display: block; }
-  dd { margin-bottom: 6px; }
-  .cause { padding-right: 0; }
-  .matrix thead, .matrix .unplanned { display: none; }
-  .matrix tr { display: grid; grid-template-columns: 1fr 1fr; margin-bottom: 8px; }
-  .matrix th { grid-column: 1 / -1; }
-  .matrix td::before { content: attr(data-title); color: var(--muted); font-size: 11px; }
+  #causes .block { padding-right: 0; }
+  #summary { font-size: 15px; }
+  #answers h2, #matrix h2 { margin: 12px 0 6px; font-size: 17px; }
+  #answers .block { padding: 10px; font-size: 14px; }
+  #answers h3 { font-size: 18px; }
+  .chart { display: block; }
+  .bar { display: flex; flex-wrap: wrap; justify-content: space-between; margin-top: 4px; font-size: 13px; }
+  .bar svg { order: 1; height: 8px; }
   .stackable thead { display: none; }
   .stackable tr { display: grid; grid-template-columns: repeat(3, 1fr); border-bottom: 1px solid var(--border); }
   .stackable td { border: 0; text-align: left; overflow-wrap: anywhere; }
@@ -112,12 +106,12 @@ figcaption i { margin-right: 8px; padding-left: 4px; border-left: 12px solid var
 @page { size: A4; margin: 14mm; }
 @media print {
   body { padding: 0; font-size: 11px; }
-  h1, .question, #answers h3 { font-size: 18px; }
+  h1, #summary, #answers h3 { font-size: 18px; }
   h2 { font-size: 15px; }
-  h3, .card .result { font-size: 12px; }
+  h3 { font-size: 12px; }
   h4, .badge, table { font-size: 9px; }
   th, td { padding: 2px 4px; }
-  .attempt, small, .matrix small, .note, footer, figcaption, pre, ol, summary, figure > svg { font-size: 9px; }
+  .attempt, small, .note, footer, figcaption, pre, ol, summary, figure > svg { font-size: 9px; }
   nav, #attempts details:not([open]) { display: none; }
   details { break-inside: avoid; }
   .columns { grid-template-columns: 1fr 1fr; }

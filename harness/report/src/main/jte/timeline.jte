@@ -9,9 +9,9 @@
 <svg height="${bottom + 18}" role="img" aria-label="Ack rate, node roles and events of the failover">
 <text y="11">Acks per second${timeline.rate() == null ? ": not sampled" : ", peak " + Numbers.formatCount(timeline.rate().peakRate())}</text>
 <rect class="frame" y="32" width="100%" height="${LoadPlot.HEIGHT}"/>
-@if(timeline.outage() != null)
-  @template.span(timeline.outage(), 32, LoadPlot.HEIGHT)
-@endif
+@for(Timeline.Span outage : timeline.outages())
+  @template.span(outage, 32, LoadPlot.HEIGHT)
+@endfor
 @if(timeline.rate() != null)
   @template.area("rate", timeline.rate().ratePath(), 32)
 @endif

@@ -1,7 +1,7 @@
 @import org.lossmeter.common.Numbers
 @import org.lossmeter.report.html.Timeline
 @import org.lossmeter.report.html.TrialDetail
-@import org.lossmeter.report.view.CauseView
+@import org.lossmeter.report.view.Block
 @import org.lossmeter.report.view.Phrases
 @import org.lossmeter.report.view.RoundView
 @import org.lossmeter.report.view.TrialView
@@ -25,14 +25,16 @@
   <b>Did ${view.hasRounds() ? "any round" : view.isRecovery() ? "the recovery" : "the failover"} lose acknowledged writes?</b>
   <h1>${detail.formatAnswer()}</h1>
   <p>${view.describeLoss()}</p>
+  @for(String finding : view.listFindings())
+    <p class="finding">${finding}</p>
+  @endfor
   <p>${view.describeRounds()} ${view.describeTimings()}</p>
 </section>
-@for(CauseView cause : view.listCauses())
-  <div class="cause loss">
-    <h3>Cause: ${cause.title()}</h3>
-    @template.cause(cause)
-  </div>
+<section id="causes">
+@for(Block cause : view.listCauses())
+  @template.block(block = cause)
 @endfor
+</section>
 @template.trialDetail(detail, true)
 @if(view.hasRounds())
   <section id="rounds">

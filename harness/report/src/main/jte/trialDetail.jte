@@ -4,7 +4,7 @@
 @import org.lossmeter.report.html.LossPlot
 @import org.lossmeter.report.html.Timeline
 @import org.lossmeter.report.html.TrialDetail
-@import org.lossmeter.report.view.CauseView
+@import org.lossmeter.report.view.Block
 @import org.lossmeter.report.view.TrialView
 @param TrialDetail detail
 @param boolean standalone
@@ -17,7 +17,7 @@
 <div class="columns">
 <div>
 @template.list("Reasons", view.listReasons())
-@template.list("Cause", standalone ? List.<String>of() : view.listCauses().stream().map(CauseView::title).toList())
+@template.list("Diagnosis", standalone ? List.<String>of() : view.listCauses().stream().map(Block::heading).toList())
 @template.list("Caveats", view.listCaveats())
 @if(view.result().counts() != null)
   <h4>Every issued write</h4>

@@ -14,6 +14,7 @@ import org.lossmeter.recording.cause.LossCause;
  * it. The lists of times have one element per round, which is null if it was not measured.
  *
  * @param writeDowntimeMillis the longest time without an ack to any client
+ * @param totalDowntimeMillis the sum of all such times in the round
  * @param unrecoveredRounds the rounds whose acks never resumed, and so have no downtime
  * @param steadyLatencyP50Micros the highest of the workers' values in the window before the fault;
  *     likewise {@code steadyLatencyP99Micros}
@@ -23,6 +24,8 @@ import org.lossmeter.recording.cause.LossCause;
  */
 public record Diagnosis(
     List<@Nullable Long> writeDowntimeMillis,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<@Nullable Long> totalDowntimeMillis,
     List<Integer> unrecoveredRounds,
     List<@Nullable Long> steadyLatencyP50Micros,
     List<@Nullable Long> steadyLatencyP99Micros,
@@ -31,7 +34,8 @@ public record Diagnosis(
     List<Explanation> explanations,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean localPrograms) {
   public static final Diagnosis NONE =
-      new Diagnosis(List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), false);
+      new Diagnosis(
+          List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), false);
 
   /**
    * The rounds that lost writes by the same mechanisms.

@@ -7,7 +7,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.coordinator.CampaignRun;
 import org.lossmeter.coordinator.RunOptions;
@@ -16,7 +15,6 @@ import org.lossmeter.coordinator.campaign.CampaignLimits;
 import org.lossmeter.coordinator.fleet.FleetOptions;
 import org.lossmeter.report.CampaignResult;
 import org.lossmeter.report.CampaignText;
-import org.lossmeter.report.view.Phrases;
 import org.lossmeter.settings.CampaignLoader;
 import org.lossmeter.settings.CampaignSettings;
 import picocli.CommandLine.Command;
@@ -36,7 +34,8 @@ final class DemoCommand implements Callable<Integer> {
   private static final int MAX_RATE = 20_000;
   private static final String INTRODUCTION =
       """
-      Running three split-brain trials of about 25 s each. Safe semi-sync is under test and must
+      Running three trials of about 25 s each. Each cuts a loaded primary off from its replicas, and
+      looks for every acknowledged write on the new primary. Safe semi-sync is under test and must
       lose nothing. Async and MySQL-like semi-sync are controls and must lose writes.""";
 
   @Spec CommandSpec spec;
@@ -66,19 +65,8 @@ final class DemoCommand implements Callable<Integer> {
     CampaignResult result =
         new CampaignRun(loadCampaign(), options, CampaignLimits.NONE)
             .runCampaign(/* resume= */ false);
-    ResultPrinter.printSummary(
-        spec, summarizeDemo(result) + "\n\n" + CampaignText.formatOverview(result), directory);
+    ResultPrinter.printSummary(spec, CampaignText.format(result), directory);
     return VerdictExitCode.of(result.verdict());
-  }
-
-  private static String summarizeDemo(CampaignResult result) {
-    return result.describeProfiles().stream()
-        .map(view -> Phrases.describeLoss(view.getProfile().totals()) + " under " + view.getName())
-        .collect(
-            Collectors.joining(
-                ", ",
-                "The demo cut a loaded primary off from its replicas under three replication settings, and looked for every acknowledged write on the new primary.\nIt found ",
-                "."));
   }
 
   private static CampaignSettings loadCampaign() throws IOException {

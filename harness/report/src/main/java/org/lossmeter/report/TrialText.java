@@ -3,6 +3,7 @@ package org.lossmeter.report;
 import java.util.List;
 import java.util.stream.Stream;
 import org.lossmeter.report.format.TextBuilder;
+import org.lossmeter.report.view.Paragraph;
 import org.lossmeter.report.view.RoundView;
 import org.lossmeter.report.view.TrialView;
 import org.lossmeter.result.TrialResult;
@@ -23,6 +24,7 @@ public final class TrialText {
     TextBuilder text = new TextBuilder();
     text.addLine("Verdict: " + result.verdict().getLabel());
     text.addLine(view.describeLoss());
+    view.listFindings().forEach(text::addLine);
     Stream.of(view.describeRounds(), view.describeTimings())
         .filter(line -> !line.isEmpty())
         .forEach(text::addLine);
@@ -41,7 +43,12 @@ public final class TrialText {
       text.addTable(
           RoundView.tabulateRounds(view.listRounds().stream().limit(MAX_ROUNDS).toList()));
     }
-    view.listCauses().forEach(cause -> text.addList("Cause: " + cause.title(), cause.listLines()));
+    view.listCauses()
+        .forEach(
+            cause ->
+                text.addList(
+                    cause.heading(),
+                    cause.paragraphs().stream().map(Paragraph::formatLine).toList()));
     text.addList("Anomalies", view.listAnomalies());
     if (result.counts() != null) {
       text.addHeading("Writes");

@@ -64,6 +64,38 @@ class DiagnosisTest {
   }
 
   @Test
+  void sumsEveryOutageOfRound() {
+    addAcks(OLD, 0, 10_000);
+    addAcks(OLD, 12_560, 13_000);
+    addAcks(NEW, 21_940, 30_000);
+
+    assertThat(diagnoseTrial().writeDowntimeMillis()).containsExactly(8_940L);
+    assertThat(diagnoseTrial().totalDowntimeMillis()).containsExactly(11_500L);
+    assertThat(TrialText.format(analyzeTrial()))
+        .contains("Writes were down for 11.5 s. The longest single gap was 8.94 s.");
+  }
+
+  @Test
+  void excludesIntervalsBetweenSparseWritesFromDowntime() {
+    for (long millis = 0; millis <= 30_000; millis += 500) {
+      if (millis <= 10_000 || millis >= 15_000) {
+        addAcks(millis <= 10_000 ? OLD : NEW, millis, millis);
+      }
+    }
+
+    assertThat(diagnoseTrial().totalDowntimeMillis()).containsExactly(5_000L);
+  }
+
+  @Test
+  void statesHowLongDeposedPrimaryAcknowledged() {
+    failOver(10_000, "first");
+    addAcks(OLD, 21_930, 24_130);
+
+    assertThat(TrialText.format(analyzeTrial("replication.mode=async")))
+        .contains("for 2.2 s in total, the last one 9.13 s after the promotion");
+  }
+
+  @Test
   void givesNoDowntimeWithoutEventsOrIfAcksNeverResume() {
     assertThat(diagnoseTrial().writeDowntimeMillis()).containsOnlyNulls();
     assertThat(diagnoseTrial().unrecoveredRounds()).isEmpty();
@@ -162,7 +194,8 @@ class DiagnosisTest {
     TrialView view = new TrialView(analyzeTrial());
 
     assertThat(view.formatRerunCommand().orElseThrow()).contains("--local-config FILE");
-    assertThat(view.listCauses().get(0).command()).contains("--local-config FILE");
+    assertThat(TrialText.format(view.result()))
+        .containsPattern("Reproduce: .* --local-config FILE");
   }
 
   @Test

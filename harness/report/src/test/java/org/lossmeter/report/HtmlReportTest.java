@@ -63,9 +63,9 @@ class HtmlReportTest {
     assertThat(page.select("#matrix " + sections.get(0).selectFirst("nav a").attr("href")))
         .hasSize(1);
     assertThat(page.selectFirst("#attempts details")).isEqualTo(sections.get(0));
-    assertThat(page.select("#evidence td:last-child").text())
-        .as("trials needed after a loss")
-        .isEqualTo("-");
+    assertThat(page.select("#evidence th").text())
+        .contains("Risk per round")
+        .doesNotContain("Needed");
   }
 
   @Test
@@ -95,16 +95,20 @@ class HtmlReportTest {
 
     Document page = chromium.loadPage(campaign.directory.resolve("report.html"));
 
-    assertThat(page.select("#verdict").text()).isEqualTo(expectedVerdict);
+    assertThat(page.select("#findings h2").text()).isEqualTo("Verdict: " + expectedVerdict);
     assertThat(page.select("#unusable tbody tr")).hasSize(expectedUnusableCount);
+    assertThat(page.select("#unusable")).hasSize(expectedUnusableCount);
     assertThat(page.select("article")).hasSize(2);
-    assertThat(readColumn(page, 2)).isEqualTo(rows.findValuesAsText("failovers"));
-    assertThat(readColumn(page, 6))
+    assertThat(readColumn(page, "Failovers")).isEqualTo(rows.findValuesAsText("failovers"));
+    assertThat(readColumn(page, "Lost"))
         .isEqualTo(
             rows.valueStream().map(row -> row.at("/counts/lost").asText("no evidence")).toList());
-    assertThat(readColumn(page, 7))
+    assertThat(readColumn(page, "Upper bound"))
         .isEqualTo(
-            rows.valueStream().map(row -> row.at("/loss_bounds/upper").asText("-")).toList());
+            rows.valueStream()
+                .map(row -> row.at("/loss_bounds/upper").asText())
+                .filter(text -> !text.isEmpty())
+                .toList());
   }
 
   @Test
@@ -133,17 +137,22 @@ class HtmlReportTest {
 
     Document page = Jsoup.parse(campaign.renderReport(ReportFormat.HTML));
 
-    assertThat(page.select("#causes .cause").text())
+    assertThat(page.select("#causes .block").text())
         .containsSubsequence(
             "async replication",
             "in 3 rounds",
+            "--set fault.count=3",
             "Profile safe has that setting, and lost 0 in 3 rounds of kill-9.",
             "Median latency goes from 11",
-            "to 19",
-            "--set replication.mode=semi-sync",
-            "--set fault.replay_round=");
-    assertThat(page.select("#matrix tbody th").eachText())
-        .containsExactly("kill-9 yes, a control lost writes", "pause unproven: no control ran it");
+            "to 19");
+    assertThat(page.select("#answers").text())
+        .contains("No profile has shown that pause can lose writes.");
+    assertThat(page.select("#summary").text())
+        .matches(
+            "Under 2 faults .kill-9, pause., safe lost 0 acknowledged writes in 4 failovers .* 95% per round.; fast .control. lost [0-9,]+ acknowledged writes in 3 failovers.");
+    assertThat(page.select("body > section").eachAttr("id")).startsWith("answers", "matrix");
+    assertThat(page.select("#matrix rect:last-child").eachAttr("width"))
+        .containsExactly("0%", "100%", "0%");
     assertThat(
             Jsoup.parse(campaign.getAttemptDirectory(1).resolve("report.html").toFile())
                 .select("#rounds figure"))
@@ -158,8 +167,8 @@ class HtmlReportTest {
         .addAttempts(kind);
   }
 
-  private static List<String> readColumn(Document page, int columnNumber) {
-    return page.select("#rows td:nth-child(" + columnNumber + ")").stream()
+  private static List<String> readColumn(Document page, String title) {
+    return page.select("#rows td[data-title=" + title + "]").stream()
         .map(cell -> cell.text().replace(",", ""))
         .toList();
   }

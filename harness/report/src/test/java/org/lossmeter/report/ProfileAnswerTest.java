@@ -20,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.common.Json;
 import org.lossmeter.report.campaign.RecordedSettings;
+import org.lossmeter.report.view.ControlProof;
 import org.lossmeter.result.Answer;
 import org.lossmeter.result.Expectation;
 
@@ -51,7 +52,7 @@ class ProfileAnswerTest {
       campaign.addAttempts(CLEAN);
     }
     CampaignReport report = buildReport();
-    String sentence = "Profile safe: " + expected.replace('_', ' ') + ". ";
+    String sentence = "Profile safe: " + expected.replace('_', ' ') + "\n";
     JsonNode json = Json.getMapper().readTree(ReportFormat.JSON.renderReport(report));
     Document html = Jsoup.parse(ReportFormat.HTML.renderReport(report));
     Document junit = Jsoup.parse(ReportFormat.JUNIT.renderReport(report));
@@ -64,11 +65,12 @@ class ProfileAnswerTest {
     assertThat(json.at("/profiles/0/name").asText()).isEqualTo("safe");
     assertThat(json.at("/profiles/0/answer").asText()).isEqualTo(expected);
     assertThat(ReportFormat.TEXT.renderReport(report))
-        .startsWith("Can we promise zero loss?\n  " + sentence);
+        .startsWith("Under the fault kill-9, safe ")
+        .contains("Can we promise zero loss?\n  " + sentence);
     assertThat(ReportFormat.MARKDOWN.renderReport(report))
-        .startsWith("# Can we promise zero loss?\n\n" + sentence);
+        .contains("## Can we promise zero loss?\n\n### " + sentence);
     assertThat(csv.get(0).get("answer")).isEqualTo(expected);
-    assertThat(html.select("#answers .answer").text()).isEqualTo(expected.replace('_', ' '));
+    assertThat(html.select("#answers h3").text()).isEqualTo(sentence.strip());
     assertThat(html.select(".yes").isEmpty()).isNotEqualTo(expected.equals("yes"));
     assertThat(junit.select("testcase[classname=answer] system-out").isEmpty())
         .isNotEqualTo(expected.equals("yes"));
@@ -113,6 +115,55 @@ class ProfileAnswerTest {
     assertThat(answer.nightsNeeded()).isEqualTo(149);
     assertThat(answer.explanation()).contains("593 more clean failovers, or 149 more nights");
     assertThat(answer.serverVersions()).containsExactly("1.0");
+  }
+
+  @Test
+  void forecastsNothingWithoutConclusiveRound() throws IOException {
+    ProfileAnswer answer =
+        campaign.addAttempts(SyntheticAttempt.LEDGER_MAJORITY_LOST).build().profiles().get(0);
+
+    assertThat(answer.nightsNeeded()).isNull();
+    assertThat(answer.explanation())
+        .startsWith("It has no conclusive round.")
+        .doesNotContain("night", "%");
+    assertThat(campaign.renderReport(ReportFormat.TEXT))
+        .doesNotContain("Downtime and latency", "Causes and fixes");
+  }
+
+  @Test
+  void forecastsRecoveriesApartFromFailovers() throws IOException {
+    campaign.addAttempts(CLEAN);
+    for (String profile : List.of("safe", "recovering")) {
+      campaign
+          .planTrial(profile, ZERO_LOSS, "fault.type=crash-restart")
+          .addAttempts(SyntheticAttempt.RECOVERY);
+    }
+
+    List<ProfileAnswer> answers = campaign.build().profiles();
+
+    assertThat(answers.get(0).explanation())
+        .contains("at most 95% per round", "298 more clean failovers and 298 recoveries");
+    assertThat(answers.get(1).nightsNeeded()).isNull();
+  }
+
+  @Test
+  void takesAnyProfilesLossAsProofOfItsFault() throws IOException {
+    campaign.addAttempts(CLEAN).planTrial("unsafe", ZERO_LOSS).addAttempts(SyntheticAttempt.LOSS);
+
+    assertThat(campaign.build().controlProofs()).containsEntry("kill-9", ControlProof.PROVEN);
+  }
+
+  @Test
+  void printsAnswersAndOneTableInTerminal() throws IOException {
+    assertThat(
+            CampaignText.format(campaign.addAttempts(SyntheticAttempt.LOSS).build())
+                .lines()
+                .filter(line -> line.matches("\\S.*")))
+        .containsExactly(
+            "Under the fault kill-9, safe lost 13,500 acknowledged writes in 1 failover.",
+            "Can we promise zero loss?",
+            "Lost writes by fault",
+            "Verdict: loss");
   }
 
   @Test

@@ -40,7 +40,7 @@ class ReportFormatTest {
     Document html = Jsoup.parse(campaign.renderReport(ReportFormat.HTML));
 
     assertThat(html.select("script, link, img, [src]")).isEmpty();
-    assertThat(html.select("#headline").text()).contains(PROFILE);
+    assertThat(html.select("#summary").text()).contains(PROFILE);
   }
 
   @Test

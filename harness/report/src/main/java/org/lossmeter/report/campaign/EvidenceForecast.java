@@ -1,7 +1,11 @@
 package org.lossmeter.report.campaign;
 
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.result.CampaignRow;
+import org.lossmeter.result.CampaignTotals;
 import org.lossmeter.result.ProfileSummary;
 import org.lossmeter.result.TrialSummary;
 import org.lossmeter.rules.campaign.AnswerRules;
@@ -30,28 +34,91 @@ public record EvidenceForecast(AnswerRules rules, ProfileSummary profile) {
 
   /** Returns the further clean rounds that {@code row} needs, or null if no number gives a yes. */
   public @Nullable Long countRoundsNeeded(CampaignRow row) {
-    if (!rules.canReachYes(profile)) {
-      return null;
-    }
-    int cleanCount = profile.hasLegacyFormat() ? 0 : row.totals().countConclusive();
-    return countFailoversNeeded(0, cleanCount, rules.targetBound());
+    return rules.canReachYes(profile)
+        ? countSamplesNeeded(row, row.totals().countConclusive())
+        : null;
+  }
+
+  /** Returns the further clean rounds that all rows need. */
+  public long countRoundsNeeded() {
+    return profile.rows().stream().mapToLong(this::forecastRounds).sum();
+  }
+
+  /** Returns how many of those rounds are recoveries, at each row's share so far. */
+  public long countRecoveriesNeeded() {
+    return profile.rows().stream()
+        .mapToLong(
+            row ->
+                forecastRounds(row)
+                    * row.totals().recoveries()
+                    / Math.max(1, row.totals().countConclusive()))
+        .sum();
+  }
+
+  public List<String> listFaultsWithoutEvidence() {
+    return profile.rows().stream()
+        .filter(row -> row.totals().countConclusive() == 0)
+        .map(CampaignRow::fault)
+        .distinct()
+        .toList();
   }
 
   /**
-   * Returns how many more campaigns of the mean size so far hold the rounds that each row needs.
+   * Returns how many more campaigns give each row the rounds that it needs, at the conclusive
+   * rounds per trial so far; null if a row has none, or the profile has no failover.
    */
   public @Nullable Long countNightsNeeded() {
-    int campaignCount = TrialSummary.listCampaignIds(profile.trials()).size();
-    long nightCount = 0;
-    for (CampaignRow row : profile.rows()) {
-      Long roundCount = countRoundsNeeded(row);
-      if (roundCount == null) {
-        return null;
-      }
-      long plannedCount = Math.max(1L, row.totals().plannedTrials()) * row.roundsPerTrial();
-      nightCount =
-          Math.max(nightCount, (roundCount * campaignCount + plannedCount - 1) / plannedCount);
+    if (!rules.canReachYes(profile)
+        || profile.totals().failovers() == 0
+        || !listFaultsWithoutEvidence().isEmpty()) {
+      return null;
     }
-    return nightCount;
+    return profile.rows().stream()
+        .mapToLong(row -> countNights(row, forecastRounds(row)))
+        .max()
+        .orElseThrow();
+  }
+
+  /** One fault must meet the target by failovers alone; the one that gets there first is chosen. */
+  private long forecastRounds(CampaignRow row) {
+    boolean providesFailovers =
+        profile.rows().stream()
+            .filter(candidate -> candidate.totals().failovers() > 0)
+            .min(
+                Comparator.comparingLong(
+                        (CampaignRow candidate) ->
+                            countNights(candidate, countRoundsForFailovers(candidate)))
+                    .thenComparingLong(this::countRoundsForFailovers))
+            .equals(Optional.of(row));
+    return providesFailovers
+        ? countRoundsForFailovers(row)
+        : countSamplesNeeded(row, row.totals().countConclusive());
+  }
+
+  private long countRoundsForFailovers(CampaignRow row) {
+    CampaignTotals totals = row.totals();
+    return divideRoundingUp(
+        countSamplesNeeded(row, totals.failovers()) * totals.countConclusive(), totals.failovers());
+  }
+
+  private long countSamplesNeeded(CampaignRow row, int cleanCount) {
+    return countFailoversNeeded(0, profile.hasLegacyFormat() ? 0 : cleanCount, rules.targetBound());
+  }
+
+  private long countNights(CampaignRow row, long roundCount) {
+    long startedCount =
+        profile.trials().stream()
+            .filter(
+                trial ->
+                    trial.settingsDigest().equals(row.settingsDigest())
+                        && !trial.attempts().isEmpty())
+            .count();
+    return divideRoundingUp(
+        roundCount * startedCount * TrialSummary.listCampaignIds(profile.trials()).size(),
+        Math.max(1L, row.totals().plannedTrials()) * row.totals().countConclusive());
+  }
+
+  private static long divideRoundingUp(long dividend, long divisor) {
+    return (dividend + divisor - 1) / divisor;
   }
 }

@@ -19,8 +19,23 @@ public final class AckHistory {
   /** Acks that stopped this long before a round's end, and for good, never resumed. */
   private static final long MIN_FINAL_GAP_MILLIS = 1_000;
 
+  private static final long STEADY_MILLIS = 5_000;
+
+  /**
+   * This many gaps in {@link #STEADY_MILLIS} before a fault come from a low rate, not an outage.
+   */
+  private static final int MIN_SPARSE_GAP_COUNT = 5;
+
   /** {@code endMillis} is {@link Long#MAX_VALUE} if the interval never ended. */
   public record Interval(long startMillis, long endMillis) {
+    static long findMaxMillis(List<Interval> intervals) {
+      return intervals.stream().mapToLong(Interval::computeMillis).max().orElse(0);
+    }
+
+    static long sumMillis(List<Interval> intervals) {
+      return intervals.stream().mapToLong(Interval::computeMillis).sum();
+    }
+
     public long computeMillis() {
       return endMillis - startMillis;
     }
@@ -93,31 +108,35 @@ public final class AckHistory {
   }
 
   /**
-   * Returns the longest interval without any ack that overlaps the given times, which may have
-   * length 0; empty if no worker recorded an earlier ack.
+   * Returns the intervals without any ack that overlap the given times, in order. The last one is
+   * open if acks never resumed. The result is empty if no worker recorded an earlier ack.
    */
-  Optional<Interval> findLongestGap(long fromMillis, long untilMillis) {
+  Optional<List<Interval>> findOutages(long fromMillis, long untilMillis) {
     List<Interval> active = listIntervals(node -> true, 0, Long.MAX_VALUE);
     if (active.isEmpty() || active.get(0).startMillis() > fromMillis) {
       return Optional.empty();
     }
-    Interval longest = new Interval(fromMillis, fromMillis);
+    List<Interval> steadyGaps = new ArrayList<>();
+    List<Interval> outages = new ArrayList<>();
     for (int index = 1; index < active.size(); index++) {
       Interval gap =
           new Interval(
               /* startMillis= */ active.get(index - 1).endMillis(),
               /* endMillis= */ active.get(index).startMillis());
-      if (gap.startMillis() < untilMillis
-          && gap.endMillis() > fromMillis
-          && gap.computeMillis() > longest.computeMillis()) {
-        longest = gap;
+      if (gap.startMillis() < untilMillis && gap.endMillis() > fromMillis - STEADY_MILLIS) {
+        (gap.endMillis() > fromMillis ? outages : steadyGaps).add(gap);
       }
     }
+    long longestMillis = Interval.findMaxMillis(outages);
+    if (steadyGaps.size() >= MIN_SPARSE_GAP_COUNT) {
+      long thresholdMillis = Math.min(longestMillis, 2 * Interval.findMaxMillis(steadyGaps));
+      outages.removeIf(gap -> gap.computeMillis() < thresholdMillis);
+    }
     long lastMillis = active.get(active.size() - 1).endMillis();
-    return Optional.of(
-        untilMillis - lastMillis > Math.max(MIN_FINAL_GAP_MILLIS, longest.computeMillis())
-            ? new Interval(lastMillis, Long.MAX_VALUE)
-            : longest);
+    if (untilMillis - lastMillis > Math.max(MIN_FINAL_GAP_MILLIS, longestMillis)) {
+      outages.add(new Interval(lastMillis, Long.MAX_VALUE));
+    }
+    return Optional.of(outages);
   }
 
   private void endRuns(List<Event> starts, Predicate<Event> ended, Event end) {

@@ -93,9 +93,10 @@ public record RoundFacts(
     return Objects.requireNonNull(trial.observations());
   }
 
-  public Optional<AckHistory.Interval> findOutage() {
+  /** Returns the gaps in acks from the fault to the read; empty if acks were not observed. */
+  public Optional<List<AckHistory.Interval>> findOutages() {
     ReadObservation read = getObservations().getRound(number).read();
-    return acks.findLongestGap(
+    return acks.findOutages(
         faultMillis,
         Math.min(
             getObservations().totalLoad().millis(), read == null ? endMillis : read.startMillis()));

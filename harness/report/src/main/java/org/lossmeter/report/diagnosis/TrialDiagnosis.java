@@ -41,6 +41,7 @@ public final class TrialDiagnosis {
     TrialRecord trial = recording.trial();
     Map<Integer, RoundFacts> rounds = RoundFacts.indexRounds(trial, recording.events());
     List<@Nullable Long> downtimes = new ArrayList<>();
+    List<@Nullable Long> totalDowntimes = new ArrayList<>();
     List<Integer> unrecovered = new ArrayList<>();
     List<@Nullable Long> medians = new ArrayList<>();
     List<@Nullable Long> tails = new ArrayList<>();
@@ -48,12 +49,13 @@ public final class TrialDiagnosis {
     int roundCount = trial.observations() == null ? 0 : trial.observations().rounds().size();
     for (int number = 1; number <= roundCount; number++) {
       Optional<RoundFacts> round = Optional.ofNullable(rounds.get(number));
-      Optional<AckHistory.Interval> outage = round.flatMap(RoundFacts::findOutage);
-      if (outage.filter(AckHistory.Interval::isOpen).isPresent()) {
+      List<AckHistory.Interval> outages = round.flatMap(RoundFacts::findOutages).orElse(null);
+      if (outages != null && outages.stream().anyMatch(AckHistory.Interval::isOpen)) {
         unrecovered.add(number);
+        outages = null;
       }
-      downtimes.add(
-          outage.filter(gap -> !gap.isOpen()).map(AckHistory.Interval::computeMillis).orElse(null));
+      downtimes.add(outages == null ? null : AckHistory.Interval.findMaxMillis(outages));
+      totalDowntimes.add(outages == null ? null : AckHistory.Interval.sumMillis(outages));
       medians.add(round.flatMap(facts -> findLatency(facts, "p50_micros")).orElse(null));
       tails.add(round.flatMap(facts -> findLatency(facts, "p99_micros")).orElse(null));
       if (trial.settings().path("load").has("writes_per_commit")) {
@@ -65,6 +67,7 @@ public final class TrialDiagnosis {
     }
     return new Diagnosis(
         downtimes,
+        totalDowntimes,
         unrecovered,
         medians,
         tails,

@@ -102,10 +102,15 @@ record UnreplicatedAcks(RoundFacts round, String node, RoleObservation successor
             millis ->
                 LossCause.of(
                     LossMechanism.TWO_PRIMARIES,
-                    "After %s was promoted, clients received acks from %s for another %s."
+                    "After %s was promoted, %s acknowledged writes for %s in total, the last one %s after the promotion."
                         .formatted(
                             successor.node(),
                             node,
+                            Phrases.formatMillis(
+                                AckHistory.Interval.sumMillis(
+                                    round
+                                        .acks()
+                                        .listIntervals(node::equals, successor.millis(), millis))),
                             Phrases.formatMillis(millis - successor.millis())),
                     "Two nodes were writable at once, and only one history survived.",
                     "Fence the old primary before another node is promoted."))

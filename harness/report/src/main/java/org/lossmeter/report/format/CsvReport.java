@@ -76,7 +76,7 @@ public final class CsvReport {
         new Column("inconclusive_attempts", row -> row.totals().inconclusiveAttempts()),
         new Column("loss_probability_bound", CampaignRow::lossProbabilityBound),
         new Column("target_bound", (view, row) -> view.getTargetBound()),
-        new Column("failovers_needed", (view, row) -> view.countRoundsNeeded(row)),
+        new Column("failovers_needed", (view, row) -> view.getForecast().countRoundsNeeded(row)),
         createTextColumn("settings_digest", CampaignRow::settingsDigest),
         createTextColumn("build_version", CampaignRow::buildVersion),
         new Column("answer", (view, row) -> view.findAnswer().map(Answer::getLabel).orElse(null)),
@@ -114,7 +114,13 @@ public final class CsvReport {
         createTimingColumn(
             "latency_p50_micros", Timings::steadyLatencyP50Micros, Timings.Distribution::p50),
         createTimingColumn(
-            "latency_p99_micros", Timings::steadyLatencyP99Micros, Timings.Distribution::p50));
+            "latency_p99_micros", Timings::steadyLatencyP99Micros, Timings.Distribution::p50),
+        createTimingColumn(
+            "total_downtime_p50_millis", Timings::totalDowntimeMillis, Timings.Distribution::p50),
+        createTimingColumn(
+            "total_downtime_p99_millis", Timings::totalDowntimeMillis, Timings.Distribution::p99),
+        createTimingColumn(
+            "total_downtime_max_millis", Timings::totalDowntimeMillis, Timings.Distribution::max));
   }
 
   private static Column createTextColumn(String title, Function<CampaignRow, String> accessor) {

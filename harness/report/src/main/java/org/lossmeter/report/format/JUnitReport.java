@@ -8,7 +8,6 @@ import javax.xml.stream.XMLOutputFactory;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamWriter;
 import org.lossmeter.report.CampaignResult;
-import org.lossmeter.report.view.CampaignTables;
 import org.lossmeter.report.view.Phrases;
 import org.lossmeter.report.view.ProfileView;
 import org.lossmeter.result.Answer;
@@ -51,7 +50,7 @@ public final class JUnitReport {
                           "answer",
                           view.getName(),
                           toStatus(answer),
-                          String.join(" ", CampaignTables.listAnswers(List.of(view))))));
+                          view.describeAnswer() + " Tested: " + view.describeTested() + ".")));
     }
     StringJoiner conclusion = new StringJoiner(" ").add(result.headline());
     result.findings().forEach(finding -> conclusion.add(finding.message()));

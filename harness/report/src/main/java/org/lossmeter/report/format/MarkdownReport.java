@@ -1,17 +1,14 @@
 package org.lossmeter.report.format;
 
-import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.lossmeter.report.CampaignReport;
-import org.lossmeter.report.CampaignResult;
-import org.lossmeter.report.Finding;
-import org.lossmeter.report.view.CampaignTables;
+import org.lossmeter.report.view.Block;
+import org.lossmeter.report.view.CampaignView;
+import org.lossmeter.report.view.Paragraph;
 import org.lossmeter.report.view.Phrases;
-import org.lossmeter.report.view.ProfileCause;
-import org.lossmeter.report.view.ProfileTables;
-import org.lossmeter.report.view.ProfileView;
+import org.lossmeter.report.view.Section;
 import org.lossmeter.report.view.Table;
 
 /** A campaign report in GitHub-flavored Markdown, for job summaries and pull requests. */
@@ -24,52 +21,37 @@ public final class MarkdownReport {
   private MarkdownReport() {}
 
   public static String format(CampaignReport report) {
-    CampaignResult result = report.result();
+    CampaignView view = CampaignView.of(report);
     MarkdownReport markdown = new MarkdownReport();
-    List<ProfileView> views = result.describeProfiles();
-    markdown.addBlock("# ", Phrases.QUESTION);
-    CampaignTables.listAnswers(views).forEach(line -> markdown.addBlock("", line));
-    markdown.addBlock("## ", "lossmeter verdict: " + result.verdict().getLabel());
-    markdown.addBlock("", result.headline());
-    markdown.addBlock("", CampaignTables.describeTotals(result));
-    markdown.addTable("Profiles compared", CampaignTables.tabulateProfiles(views));
-    markdown.addList("Findings", result.findings().stream().map(Finding::message).toList());
-    markdown.addList("Warnings", result.warnings());
-    markdown.addList("Calibration", CampaignTables.describeCalibration(result).stream().toList());
-    markdown.addList("Since the previous campaign", report.changes());
-    for (ProfileCause cause : ProfileCause.listCauses(views, result.settings())) {
-      markdown.addList("Cause of loss. " + cause.formatHeading(), cause.cause().listLines());
+    markdown.addText("# ", "lossmeter campaign report");
+    markdown.addText("", view.summarizeCampaign());
+    for (Section section : view.listSections()) {
+      markdown.addText("## ", section.heading());
+      section.blocks().forEach(markdown::addBlock);
+      section.notes().forEach(note -> markdown.addText("", note));
     }
-    markdown.addTable("Can each fault expose loss?", CampaignTables.tabulateControlProofs(result));
-    for (ProfileView view : views) {
-      markdown.addTable(CampaignTables.describeProfile(view), ProfileTables.tabulateCounts(view));
-      markdown.addTable("Evidence for " + view.getName(), ProfileTables.tabulateEvidence(view));
-      markdown.addTable(
-          "Downtime and latency of " + view.getName(), ProfileTables.tabulateTimings(view));
-    }
-    markdown.addTable(
-        "Invalid and inconclusive attempts", CampaignTables.tabulateUnusableAttempts(result));
-    markdown.addList(
-        "Settings that the servers reported", CampaignTables.listServerSettings(views));
-    markdown.addList("Columns", ProfileTables.COLUMN_NOTES);
     return markdown.text.toString();
   }
 
-  private void addBlock(String markup, String content) {
-    text.append(markup).append(escapeText(content)).append("\n\n");
-  }
-
-  private void addList(String heading, List<String> items) {
-    if (!items.isEmpty()) {
-      addBlock("## ", heading);
-      items.forEach(item -> text.append("- ").append(escapeText(item)).append('\n'));
-      text.append('\n');
+  private void addText(String markup, String content) {
+    if (!content.isEmpty()) {
+      text.append(markup).append(escapeText(content)).append("\n\n");
     }
   }
 
-  private void addTable(String heading, Table table) {
+  private void addBlock(Block block) {
+    addText("### ", block.heading());
+    for (Paragraph paragraph : block.paragraphs()) {
+      if (paragraph.kind() == Paragraph.Kind.COMMAND) {
+        addText("", paragraph.label() + ":");
+        // An indented code block has no escapes, and only a line break ends it.
+        text.append("    ").append(Phrases.replaceUnprintable(paragraph.text())).append("\n\n");
+      } else {
+        addText("", paragraph.formatLine());
+      }
+    }
+    Table table = block.table();
     if (!table.rows().isEmpty()) {
-      addBlock("## ", heading);
       addRow(table.columns().stream().map(Table.Column::title));
       addRow(table.columns().stream().map(column -> column.rightAligned() ? "---:" : "---"));
       table.rows().forEach(row -> addRow(row.stream()));

@@ -2,8 +2,11 @@ package org.lossmeter.report.format;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.stream.IntStream;
+import org.lossmeter.report.view.Block;
 import org.lossmeter.report.view.Phrases;
+import org.lossmeter.report.view.Section;
 import org.lossmeter.report.view.Table;
 
 /**
@@ -32,8 +35,27 @@ public final class TextBuilder {
     }
   }
 
+  /** Adds the heading and blocks of {@code section}, without its notes. */
+  public void addSection(Section section) {
+    addHeading(section.heading());
+    for (Block block : section.blocks()) {
+      if (!block.heading().isEmpty()) {
+        addLine(INDENT + block.heading());
+      }
+      String indent = block.heading().isEmpty() ? INDENT : INDENT + INDENT;
+      block.paragraphs().forEach(paragraph -> addLine(indent + paragraph.formatLine()));
+      if (!block.table().rows().isEmpty()) {
+        addTable(block.table(), indent);
+      }
+    }
+  }
+
   /** Adds aligned columns. A title of several words wraps before its last word. */
   public void addTable(Table table) {
+    addTable(table, INDENT);
+  }
+
+  private void addTable(Table table, String indent) {
     List<String> titles = table.columns().stream().map(Table.Column::title).toList();
     List<List<String>> lines = new ArrayList<>();
     if (titles.stream().anyMatch(title -> title.contains(" "))) {
@@ -51,12 +73,11 @@ public final class TextBuilder {
                     lines.stream().mapToInt(cells -> cells.get(index).length()).max().orElseThrow())
             .toArray();
     for (List<String> cells : lines) {
-      StringBuilder line = new StringBuilder();
+      StringJoiner line = new StringJoiner(INDENT, indent, "");
       for (int index = 0; index < cells.size(); index++) {
         String cell = cells.get(index);
         String padding = " ".repeat(widths[index] - cell.length());
-        line.append(INDENT)
-            .append(table.columns().get(index).rightAligned() ? padding + cell : cell + padding);
+        line.add(table.columns().get(index).rightAligned() ? padding + cell : cell + padding);
       }
       addLine(line.toString());
     }

@@ -7,14 +7,14 @@ import gg.jte.TemplateEngine;
 import gg.jte.output.StringOutput;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.lossmeter.report.CampaignReport;
 import org.lossmeter.report.TrialAnalyzer;
 import org.lossmeter.report.TrialFiles;
-import org.lossmeter.report.view.ProfileView;
+import org.lossmeter.report.view.CampaignView;
+import org.lossmeter.report.view.FaultResult;
 import org.lossmeter.result.TrialResult;
 
 /**
@@ -42,41 +42,41 @@ public final class HtmlRenderer {
   }
 
   /**
-   * Renders a campaign, analyzing one recording at a time. Every cell gets a section for its worst
+   * Renders a campaign, analyzing one recording at a time. Every bar gets a section for its worst
    * attempt; the next worst follow in turn until the size limit.
    */
   public static String renderCampaign(CampaignReport report) throws IOException {
-    List<ProfileView> views = report.result().describeProfiles();
-    List<MatrixCell> cells = MatrixCell.listCells(views);
-    Map<String, List<String>> sections = new HashMap<>();
-    int rankCount = cells.stream().mapToInt(cell -> cell.entries().size()).max().orElse(0);
+    CampaignView view = CampaignView.of(report);
+    List<LossBar> bars = LossBar.listBars(FaultResult.listResults(view.profiles()));
+    List<LossBar> worstFirst = bars.stream().sorted(LossBar.WORST_FIRST).toList();
+    Map<String, String> sections = new HashMap<>();
+    int rankCount = bars.stream().mapToInt(bar -> bar.entries().size()).max().orElse(0);
     long byteCount = 0;
     for (int rank = 0; rank < rankCount; rank++) {
-      for (MatrixCell cell : cells) {
-        if (rank < cell.entries().size() && (rank == 0 || byteCount < MAX_ATTEMPT_SECTION_BYTES)) {
-          String section = renderAttempt(report.baseDirectory(), cell, rank);
+      for (LossBar bar : worstFirst) {
+        if (rank < bar.entries().size() && (rank == 0 || byteCount < MAX_ATTEMPT_SECTION_BYTES)) {
+          String section = renderAttempt(report.baseDirectory(), bar, rank);
           byteCount += section.getBytes(UTF_8).length;
-          sections.computeIfAbsent(cell.anchor(), absent -> new ArrayList<>()).add(section);
+          sections.put(bar.entries().get(rank).attempt().directory(), section);
         }
       }
     }
-    return renderTemplate(
-        "campaign.jte", Map.of("page", new CampaignPage(report, views, cells, sections)));
+    return renderTemplate("campaign.jte", Map.of("page", new CampaignPage(view, bars, sections)));
   }
 
-  private static String renderAttempt(Path baseDirectory, MatrixCell cell, int rank)
+  private static String renderAttempt(Path baseDirectory, LossBar bar, int rank)
       throws IOException {
     Path directory =
         baseDirectory
             .toAbsolutePath()
-            .resolve(cell.entries().get(rank).attempt().directory())
+            .resolve(bar.entries().get(rank).attempt().directory())
             .normalize();
     TrialResult result = TrialAnalyzer.analyze(directory.resolve(TrialFiles.RECORDING));
     return renderTemplate(
         "attempt.jte",
         Map.of(
-            "cell",
-            cell,
+            "bar",
+            bar,
             "rank",
             rank,
             "detail",

@@ -111,11 +111,10 @@ public record Milestone(long millis, String text) {
     String node = event.node();
     return switch (event.kind()) {
       case EventKinds.FAILURE_DETECTED ->
-          "The failover tool detected the failure of "
-              + node
-              + " ("
-              + event.details().get("cause")
-              + ")";
+          "The failover tool began a failover"
+              + (node.isEmpty() ? "" : " from " + node)
+              + "; reason: "
+              + event.details().getOrDefault("cause", "unknown").replace('_', ' ');
       case EventKinds.FALLBACK_TO_ASYNC -> node + " fell back to async replication";
       case EventKinds.SEMI_SYNC_RESUMED -> node + " resumed waiting for replicas";
       case EventKinds.SERVER_LOG -> node + " logged \"" + event.details().get("text") + "\"";

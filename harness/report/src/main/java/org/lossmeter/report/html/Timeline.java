@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.recording.observation.NodeRole;
 import org.lossmeter.recording.observation.RoleObservation;
@@ -18,13 +17,13 @@ import org.lossmeter.report.diagnosis.RoundFacts;
  * The geometry of one round's timeline: milestones and each node's role, over the ack rate.
  *
  * @param rate null without samples of the load
- * @param outage null if acks never stopped, or were not observed
+ * @param outages the times without any ack
  * @param markers the milestones' numbers; neighbors share a label
  */
 public record Timeline(
     long faultMillis,
     @Nullable LoadPlot rate,
-    @Nullable Span outage,
+    List<Span> outages,
     List<Lane> lanes,
     List<Milestone> milestones,
     List<AxisTick> markers,
@@ -47,19 +46,17 @@ public record Timeline(
   static Timeline of(
       RoundFacts round, Map<String, Long> lostByNode, NavigableMap<Long, JsonNode> samples) {
     List<Milestone> milestones = Milestone.listMilestones(round);
-    Optional<AckHistory.Interval> outage =
-        round.findOutage().filter(gap -> gap.computeMillis() > 0);
+    List<AckHistory.Interval> outages = round.findOutages().orElse(List.of());
     long lastMillis =
-        Math.max(
-            milestones.get(milestones.size() - 1).millis(),
-            outage
-                .map(gap -> Math.min(gap.endMillis(), round.getObservations().totalLoad().millis()))
-                .orElse(0L));
+        outages.stream()
+            .mapToLong(
+                gap -> Math.min(gap.endMillis(), round.getObservations().totalLoad().millis()))
+            .reduce(milestones.get(milestones.size() - 1).millis(), Math::max);
     TimeAxis axis = new TimeAxis(round.faultMillis() - MARGIN_MILLIS, lastMillis + MARGIN_MILLIS);
     return new Timeline(
         round.faultMillis(),
         LoadPlot.of(samples, axis),
-        outage.map(gap -> Span.of(axis, gap.startMillis(), gap.endMillis(), "outage")).orElse(null),
+        createSpans(outages, axis, "outage"),
         round.history().listNodes().stream()
             .sorted()
             .map(node -> createLane(round, node, lostByNode.getOrDefault(node, 0L), axis))
@@ -93,17 +90,19 @@ public record Timeline(
         node,
         lostCount,
         roles,
-        round.acks().listIntervals(node::equals, axis.startMillis(), axis.endMillis()).stream()
-            .sorted(Comparator.comparingLong(AckHistory.Interval::computeMillis).reversed())
-            .limit(MAX_ACK_SPANS)
-            .map(
-                acks ->
-                    Span.of(
-                        axis,
-                        acks.startMillis(),
-                        acks.endMillis(),
-                        lostCount > 0 ? "lossy" : "acks"))
-            .toList());
+        createSpans(
+            round.acks().listIntervals(node::equals, axis.startMillis(), axis.endMillis()),
+            axis,
+            lostCount > 0 ? "lossy" : "acks"));
+  }
+
+  private static List<Span> createSpans(
+      List<AckHistory.Interval> intervals, TimeAxis axis, String style) {
+    return intervals.stream()
+        .sorted(Comparator.comparingLong(AckHistory.Interval::computeMillis).reversed())
+        .limit(MAX_ACK_SPANS)
+        .map(interval -> Span.of(axis, interval.startMillis(), interval.endMillis(), style))
+        .toList();
   }
 
   private static List<AxisTick> listMarkers(List<Milestone> milestones, TimeAxis axis) {

@@ -1,111 +1,71 @@
 package org.lossmeter.report.view;
 
-import com.fasterxml.jackson.databind.JsonNode;
+import static org.lossmeter.common.Numbers.formatCount;
+
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.BinaryOperator;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.lossmeter.recording.cause.LossCause;
-import org.lossmeter.report.campaign.RecordedSettings;
+import org.lossmeter.recording.cause.LossMechanism;
 import org.lossmeter.result.Diagnosis;
 
-/**
- * The wording of one explanation of loss, which all formats share.
- *
- * @param paragraphs text by label, in order
- * @param overrides the settings that the remedy changes
- * @param command runs the largest loss again with {@code overrides}; null if it cannot be built
- */
-public record CauseView(
-    String title,
-    Map<String, String> paragraphs,
-    List<String> overrides,
-    @Nullable String command) {
+/** The wording of one explanation of loss, which all formats share. */
+public record CauseView(Diagnosis.Explanation explanation) {
   private static final String UNKNOWN =
       "The recorded settings, roles, events and logs show no known mechanism.";
 
-  /** {@code extent} says how much was lost, and where. */
-  static CauseView of(
-      Diagnosis diagnosis,
-      Diagnosis.Explanation explanation,
-      String extent,
-      JsonNode settings,
-      long seed,
-      @Nullable String attemptId) {
-    Map<String, String> current = RecordedSettings.flattenSettings(settings);
-    List<String> overrides =
-        explanation.causes().stream()
-            .flatMap(cause -> cause.overrides().stream())
-            .distinct()
-            .filter(override -> !RecordedSettings.isInForce(override, current))
-            .toList();
-    Map<String, String> paragraphs = new LinkedHashMap<>(Map.of("Extent", extent));
-    paragraphs.putAll(listParagraphs(explanation));
-    if (!overrides.isEmpty()) {
-      paragraphs.merge(
-          "Fix", " In lossmeter, set " + String.join(", ", overrides) + ".", String::concat);
-    }
-    int round = explanation.rounds().get(0);
-    return new CauseView(
-        explanation.formatTitle(),
-        paragraphs,
-        overrides,
-        RerunCommand.of(settings, seed, diagnosis)
-            .map(
-                command ->
-                    command
-                        .selectRound(round)
-                        .addOverrides(overrides)
-                        .formatCommand("test-" + attemptId + "-" + round))
-            .orElse(null));
-  }
+  private static final String CANCEL_DEPENDENCY =
+      "lossmeter's clients cancel a commit that times out, which is the default of load.on_timeout. That contributed to the loss of %s. If your applications only close the connection, test with load.on_timeout=close.";
 
   /** Returns the element of {@code causes} in {@code result.json}. */
   public static String summarizeExplanation(Diagnosis.Explanation explanation) {
-    return "Cause: "
-        + explanation.formatTitle()
-        + ". "
-        + String.join(" ", formatLines(listParagraphs(explanation)));
+    return new CauseView(explanation)
+        .listParagraphs().stream()
+            .map(Paragraph::formatLine)
+            .collect(Collectors.joining(" ", "Cause: " + explanation.formatTitle() + ". ", ""));
   }
 
-  public String getCommandLabel() {
-    return overrides.isEmpty() ? "Reproduce" : "Test the fix";
+  /** Says how much of the loss depends on a default of lossmeter's; empty if none does. */
+  static String describeDefaultDependency(List<Diagnosis.Explanation> explanations) {
+    long count =
+        explanations.stream()
+            .filter(
+                explanation ->
+                    explanation.causes().stream()
+                        .anyMatch(cause -> cause.mechanism() == LossMechanism.CANCELLED_COMMIT))
+            .mapToLong(Diagnosis.Explanation::missingAcks)
+            .sum();
+    return count == 0 ? "" : CANCEL_DEPENDENCY.formatted(formatCount(count, "write"));
   }
 
-  /** Returns each paragraph, and then the command, after its label. */
-  public List<String> listLines() {
-    List<String> lines = new ArrayList<>(formatLines(paragraphs));
-    if (command != null) {
-      lines.add(getCommandLabel() + ": " + command);
-    }
-    return lines;
-  }
-
-  CauseView addParagraph(String label, String text) {
-    Map<String, String> extended = new LinkedHashMap<>(paragraphs);
-    extended.put(label, text);
-    return new CauseView(title, extended, overrides, command);
-  }
-
-  private static Map<String, String> listParagraphs(Diagnosis.Explanation explanation) {
-    if (explanation.causes().isEmpty()) {
-      return Map.of("Observed", UNKNOWN);
-    }
-    Map<String, String> paragraphs = new LinkedHashMap<>();
-    BinaryOperator<String> join = (earlier, later) -> earlier + " " + later;
-    for (LossCause cause : explanation.causes()) {
-      paragraphs.merge("Observed", cause.observed(), join);
-      paragraphs.merge("Inferred", cause.inferred(), join);
-      paragraphs.merge("Fix", cause.remedy(), join);
-    }
+  /**
+   * @param extent how much was lost, and where
+   * @param command reruns the trial with {@code fix}; empty if it cannot be built
+   */
+  List<Paragraph> listParagraphs(String extent, Fix fix, String command) {
+    List<Paragraph> paragraphs = new ArrayList<>(List.of(Paragraph.of("Extent", extent)));
+    paragraphs.addAll(listParagraphs());
+    paragraphs.add(Paragraph.of("Settings", fix.describeSettings()));
+    paragraphs.add(
+        new Paragraph(
+            Paragraph.Kind.COMMAND,
+            fix.overrides().isEmpty() ? "Reproduce" : "Test the fix",
+            command));
     return paragraphs;
   }
 
-  private static List<String> formatLines(Map<String, String> paragraphs) {
-    return paragraphs.entrySet().stream()
-        .map(entry -> entry.getKey() + ": " + entry.getValue())
-        .toList();
+  private List<Paragraph> listParagraphs() {
+    return explanation.causes().isEmpty()
+        ? List.of(Paragraph.of("Observed", UNKNOWN))
+        : List.of(
+            joinCauses("Observed", LossCause::observed),
+            joinCauses("Inferred", LossCause::inferred),
+            joinCauses("Fix", LossCause::remedy));
+  }
+
+  private Paragraph joinCauses(String label, Function<LossCause, String> accessor) {
+    return Paragraph.of(
+        label, explanation.causes().stream().map(accessor).collect(Collectors.joining(" ")));
   }
 }

@@ -10,36 +10,28 @@ import java.util.function.BinaryOperator;
 import org.lossmeter.result.CampaignRow;
 import org.lossmeter.result.Expectation;
 
-/** Whether a control showed that a fault can expose loss. */
+/** Whether any profile, such as a control, showed that a fault can expose loss. */
 public enum ControlProof {
-  PROVEN("yes, a control lost writes"),
-  CONTROL_LOST_NOTHING("unproven: its control lost nothing"),
-  NO_CONTROL("unproven: no control ran it");
-
-  private final String description;
-
-  ControlProof(String description) {
-    this.description = description;
-  }
+  PROVEN,
+  CONTROL_LOST_NOTHING,
+  NO_CONTROL;
 
   /** Returns the proof for each fault of {@code rows}, in their order. */
   public static Map<String, ControlProof> indexFaults(List<CampaignRow> rows) {
     Map<String, ControlProof> proofs = new LinkedHashMap<>();
     for (CampaignRow row : rows) {
       ControlProof proof = NO_CONTROL;
-      if (row.expectation() == Expectation.LOSS
-          && !row.unplannedDatabaseFault()
-          && row.totals().countConclusive() > 0) {
-        proof = row.totals().countWithLoss() > 0 ? PROVEN : CONTROL_LOST_NOTHING;
+      if (row.expectation() != Expectation.CALIBRATION && !row.unplannedDatabaseFault()) {
+        if (row.totals().countWithLoss() > 0) {
+          proof = PROVEN;
+        } else if (row.expectation() == Expectation.LOSS && row.totals().countConclusive() > 0) {
+          proof = CONTROL_LOST_NOTHING;
+        }
       }
       proofs.merge(
           row.fault(), proof, BinaryOperator.minBy(Comparator.<ControlProof>naturalOrder()));
     }
     return proofs;
-  }
-
-  public String getDescription() {
-    return description;
   }
 
   /** Returns the lowercase name used in files. */

@@ -5,8 +5,11 @@ import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.lossmeter.common.Numbers;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Reason;
@@ -23,8 +26,7 @@ public final class Phrases {
    */
   public static final String NO_EVIDENCE = "no evidence";
 
-  /** Introduces the answers of the profiles under test. */
-  public static final String QUESTION = "Can we promise zero loss?";
+  private static final int MAX_NAMED_FAULTS = 4;
 
   private static final MathContext PERCENT_PRECISION = new MathContext(3, RoundingMode.CEILING);
   private static final Pattern UNPRINTABLE = Pattern.compile("[\\p{Cc}\\p{Cs}\\x{FFFE}\\x{FFFF}]");
@@ -48,10 +50,7 @@ public final class Phrases {
    * failovers, 1 unresolved attempt}.
    */
   public static String describeLoss(CampaignTotals totals) {
-    String unresolved =
-        totals.unresolvedAttempts() == 0
-            ? ""
-            : ", " + Numbers.formatCount(totals.unresolvedAttempts(), "unresolved attempt");
+    String unresolved = describeUnresolved(totals).map(text -> ", " + text).orElse("");
     if (totals.roundLoss() != null) {
       unresolved +=
           "; finished rounds of invalid attempts lost " + formatBounds(totals.roundLoss());
@@ -72,8 +71,39 @@ public final class Phrases {
         + (bounds.upper() > bounds.lower() ? " to " + Numbers.formatCount(bounds.upper()) : "");
   }
 
+  /** Returns, for example, {@code 1 write} or {@code 3 to 7 writes}. */
+  static String formatBounds(LossBounds bounds, String noun) {
+    return formatBounds(bounds) + " " + noun + (bounds.upper() == 1 ? "" : "s");
+  }
+
+  static Optional<String> describeUnresolved(CampaignTotals totals) {
+    return totals.unresolvedAttempts() == 0
+        ? Optional.empty()
+        : Optional.of(Numbers.formatCount(totals.unresolvedAttempts(), "unresolved attempt"));
+  }
+
+  /** Returns, for example, {@code the fault pause} or {@code 2 faults (kill-9, pause)}. */
+  static String describeFaults(List<String> faults) {
+    if (faults.size() == 1) {
+      return "the fault " + faults.get(0);
+    }
+    int omittedCount = faults.size() - MAX_NAMED_FAULTS;
+    return faults.stream()
+        .limit(MAX_NAMED_FAULTS)
+        .collect(
+            Collectors.joining(
+                ", ",
+                faults.size() + " faults (",
+                omittedCount > 0 ? " and " + omittedCount + " more)" : ")"));
+  }
+
+  /** Joins those of {@code sentences} that are not empty. */
+  static String joinSentences(String... sentences) {
+    return Stream.of(sentences).filter(text -> !text.isEmpty()).collect(Collectors.joining(" "));
+  }
+
   /** Returns, for example, {@code 22 failovers and 3 recoveries}. */
-  public static String describeSamples(int failoverCount, int recoveryCount) {
+  public static String describeSamples(long failoverCount, long recoveryCount) {
     String failovers = Numbers.formatCount(failoverCount, "failover");
     if (recoveryCount == 0) {
       return failovers;

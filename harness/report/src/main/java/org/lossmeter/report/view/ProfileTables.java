@@ -2,40 +2,41 @@ package org.lossmeter.report.view;
 
 import static org.lossmeter.common.Numbers.formatCount;
 
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Numbers;
 import org.lossmeter.report.view.Timings.Distribution;
 import org.lossmeter.result.CampaignRow;
 import org.lossmeter.result.Counts;
-import org.lossmeter.rules.trial.VerdictRules;
 
 /** A profile's tables by fault, which the text, Markdown and HTML reports share. */
-public final class ProfileTables {
-  public static final String TIMING_NOTE =
-      "Downtime: a round's longest time without an ack to any client; acks of writes that were later lost count as uptime. Latency: from send to ack, in the seconds before each fault; the median round is shown.";
-
-  public static final List<String> COLUMN_NOTES =
+final class ProfileTables {
+  static final List<String> TIMING_NOTES =
       List.of(
-          "Round: one injection of the fault. It is conclusive if it lost writes or proves that it lost none.",
-          "Recoveries: conclusive rounds in which the same node resumed as primary. The others are failovers.",
-          "Upper bound: lost writes, plus acknowledged or uncovered writes that no query returns.",
+          "Downtime: a round's total time without an ack to any client. Acks of writes that were later lost count as uptime.",
+          "Longest gap: the longest single time without an ack, in any round.",
+          "Latency: from send to ack, in the seconds before each fault. The median round is shown.");
+
+  static final List<String> COUNT_NOTES =
+      List.of(
+          "Failovers and recoveries: conclusive rounds, which lost writes or prove that they lost none. In a recovery, the same node resumed as primary.",
+          "Upper bound: lost writes, plus those that may have been acknowledged and that a new primary may lack.",
           "Indeterminate: absent writes that are not lost. Except for those in the upper bound, no client got an ack for them: they timed out or were rejected.",
           "Uncovered: writes with no certain outcome, because their client died, was cut off or may have discarded the reply.",
-          "Worst window: where the client that lost the most lost its writes. -760..+3 runs from 760 writes before its last one before the fault to 3 writes after it.",
-          "Unresolved: invalid or inconclusive attempts that may hide a loss, so that no rerun replaces them.",
-          "Risk: the 95% upper bound on the probability of any loss; what is unresolved counts as a loss. The risk per failover leaves out recoveries. The rounds of a trial share its processes, so the risk per trial is given too.",
-          "Needed: further rounds without loss that bring the risk per round to the target.",
-          TIMING_NOTE);
+          "Worst window: where the client that lost the most lost its writes. -760..+3 runs from 760 writes before its last one before the fault to 3 writes after it.");
+
+  static final List<String> EVIDENCE_NOTES =
+      List.of(
+          "Unresolved: may hide a loss, so that no rerun replaces it and the risk counts it as a loss.",
+          "The risk per failover leaves out recoveries. The rounds of a trial share its processes, so the risk per trial is given too.",
+          "Needed: further rounds without loss that bring the risk per round to the target.");
 
   private ProfileTables() {}
 
-  public static Table tabulateCounts(ProfileView view) {
+  static Table tabulateCounts(ProfileView view) {
     return createBuilder(view)
         .addNumbers("Failovers", row -> formatCount(row.totals().failovers()))
         .addNumbers("Recoveries", row -> formatCount(row.totals().recoveries()))
@@ -44,19 +45,22 @@ public final class ProfileTables {
         .addNumbers(
             "Lost",
             row ->
-                row.totals().counts() == null ? Phrases.NO_EVIDENCE : formatCell(row, Counts::lost))
+                row.lossBounds() == null
+                    ? Phrases.NO_EVIDENCE
+                    : formatCount(row.lossBounds().lower()))
         .addNumbers(
             "Upper bound",
-            row -> formatCell(row, counts -> VerdictRules.computeLossBounds(counts).upper()))
+            row ->
+                row.lossBounds() == null ? Table.NO_VALUE : formatCount(row.lossBounds().upper()))
         .addNumbers("Indeterminate", row -> formatCell(row, Counts::indeterminate))
         .addNumbers("Uncovered", row -> formatCell(row, Counts::countUncovered))
         .addNumbers(
             "Worst window",
-            row -> row.worstWindow() == null ? "-" : row.worstWindow().formatOffsets())
+            row -> row.worstWindow() == null ? Table.NO_VALUE : row.worstWindow().formatOffsets())
         .build();
   }
 
-  public static Table tabulateEvidence(ProfileView view) {
+  static Table tabulateEvidence(ProfileView view) {
     return createBuilder(view)
         .addNumbers("Invalid attempts", row -> formatCount(row.totals().invalidAttempts()))
         .addNumbers(
@@ -69,31 +73,46 @@ public final class ProfileTables {
         .addNumbers(
             "Needed (" + Phrases.formatPercent(view.getTargetBound()) + ")",
             row ->
-                Optional.ofNullable(view.countRoundsNeeded(row))
+                Optional.ofNullable(view.getForecast().countRoundsNeeded(row))
                     .map(Numbers::formatCount)
-                    .orElse("-"))
+                    .orElse(Table.NO_VALUE))
         .build();
   }
 
-  public static Table tabulateTimings(ProfileView view) {
-    Map<CampaignRow, Timings> cache = new HashMap<>();
-    Function<CampaignRow, Timings> timings =
-        row -> cache.computeIfAbsent(row, view::computeTimings);
-    return createBuilder(view)
-        .addNumbers("Downtime min", row -> timings.apply(row).formatDowntime(Distribution::min))
-        .addNumbers("Downtime median", row -> timings.apply(row).formatDowntime(Distribution::p50))
-        .addNumbers("Downtime p90", row -> timings.apply(row).formatDowntime(Distribution::p90))
-        .addNumbers("Downtime p99", row -> timings.apply(row).formatDowntime(Distribution::p99))
-        .addNumbers("Downtime max", row -> formatMaxDowntime(timings.apply(row)))
-        .addNumbers(
-            "Latency median", row -> timings.apply(row).formatMedianLatency(Distribution::p50))
-        .addNumbers("Latency p99", row -> timings.apply(row).formatTailLatency(Distribution::p50))
-        .addNumbers(
-            "Worst round's p99", row -> timings.apply(row).formatTailLatency(Distribution::max))
+  static Table tabulateTimings(ProfileView view) {
+    return createTimingTable(
+        "Fault",
+        view.getProfile().rows().stream()
+            .map(row -> Map.entry(Phrases.describeFault(row), view.computeTimings(row)))
+            .toList());
+  }
+
+  /** Compares the profiles that ran several faults, each over all of its faults. */
+  static Table compareTimings(List<ProfileView> views) {
+    return createTimingTable(
+        "Profile",
+        views.stream()
+            .filter(view -> view.getProfile().rows().size() > 1)
+            .map(view -> Map.entry(view.formatLabel(), view.computeTimings()))
+            .toList());
+  }
+
+  private static Table createTimingTable(String title, List<Map.Entry<String, Timings>> rows) {
+    return new Table.Builder<>(rows)
+        .addText(title, Map.Entry::getKey)
+        .addNumbers("Downtime min", row -> row.getValue().formatDowntime(Distribution::min))
+        .addNumbers("Downtime median", row -> row.getValue().formatDowntime(Distribution::p50))
+        .addNumbers("Downtime p90", row -> row.getValue().formatDowntime(Distribution::p90))
+        .addNumbers("Downtime p99", row -> row.getValue().formatDowntime(Distribution::p99))
+        .addNumbers("Downtime max", row -> formatMaxDowntime(row.getValue()))
+        .addNumbers("Longest gap", row -> row.getValue().formatLongestGap())
+        .addNumbers("Latency median", row -> row.getValue().formatMedianLatency(Distribution::p50))
+        .addNumbers("Latency p99", row -> row.getValue().formatTailLatency(Distribution::p50))
+        .addNumbers("Worst round's p99", row -> row.getValue().formatTailLatency(Distribution::max))
         .build();
   }
 
-  static String formatMaxDowntime(Timings timings) {
+  private static String formatMaxDowntime(Timings timings) {
     return timings.unrecoveredRounds() == 0
         ? timings.formatDowntime(Distribution::max)
         : formatCount(timings.unrecoveredRounds()) + " never resumed";
@@ -105,10 +124,10 @@ public final class ProfileTables {
 
   private static String formatCell(CampaignRow row, ToLongFunction<Counts> accessor) {
     Counts counts = row.totals().counts();
-    return counts == null ? "-" : formatCount(accessor.applyAsLong(counts));
+    return counts == null ? Table.NO_VALUE : formatCount(accessor.applyAsLong(counts));
   }
 
   private static String formatBound(@Nullable Double bound) {
-    return bound == null ? "-" : Phrases.formatPercent(bound);
+    return bound == null ? Table.NO_VALUE : Phrases.formatPercent(bound);
   }
 }

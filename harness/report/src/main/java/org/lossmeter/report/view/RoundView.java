@@ -26,8 +26,18 @@ public record RoundView(TrialResult result, TrialResult.Round round) {
         .addText("Verdict", view -> view.round.verdict().getLabel())
         .addNumbers("Lost", view -> Phrases.formatBounds(view.getBounds()))
         .addNumbers("Downtime", RoundView::formatDowntime)
-        .addText("Old primary", view -> Objects.requireNonNullElse(view.round.oldPrimary(), "-"))
-        .addText("New primary", view -> Objects.requireNonNullElse(view.round.newPrimary(), "-"))
+        .addNumbers(
+            "Longest gap",
+            view ->
+                view.findValue(view.result.diagnosis().writeDowntimeMillis())
+                    .map(Phrases::formatMillis)
+                    .orElse(Table.NO_VALUE))
+        .addText(
+            "Old primary",
+            view -> Objects.requireNonNullElse(view.round.oldPrimary(), Table.NO_VALUE))
+        .addText(
+            "New primary",
+            view -> Objects.requireNonNullElse(view.round.newPrimary(), Table.NO_VALUE))
         .addText("Cause or reason", RoundView::describeCause)
         .build();
   }
@@ -55,14 +65,17 @@ public record RoundView(TrialResult result, TrialResult.Round round) {
   private String formatDowntime() {
     return result.diagnosis().unrecoveredRounds().contains(round.number())
         ? "never resumed"
-        : findDowntime().map(Phrases::formatMillis).orElse("-");
+        : findDowntime().map(Phrases::formatMillis).orElse(Table.NO_VALUE);
   }
 
   private Optional<Long> findDowntime() {
-    List<@Nullable Long> downtimes = result.diagnosis().writeDowntimeMillis();
-    return round.number() > downtimes.size()
+    return findValue(result.diagnosis().totalDowntimeMillis());
+  }
+
+  private Optional<Long> findValue(List<@Nullable Long> valuesByRound) {
+    return round.number() > valuesByRound.size()
         ? Optional.empty()
-        : Optional.ofNullable(downtimes.get(round.number() - 1));
+        : Optional.ofNullable(valuesByRound.get(round.number() - 1));
   }
 
   private LossBounds getBounds() {

@@ -7,6 +7,9 @@ import java.util.function.Function;
 
 /** Formatted, unescaped cells that the text, Markdown and HTML formats lay out. */
 public record Table(List<Column> columns, List<List<String>> rows) {
+  static final Table EMPTY = new Table(List.of(), List.of());
+  static final String NO_VALUE = "-";
+
   /** A column's title and alignment. */
   public record Column(String title, boolean rightAligned) {
     public static Column ofText(String title) {
@@ -37,7 +40,14 @@ public record Table(List<Column> columns, List<List<String>> rows) {
       return this;
     }
 
+    /** Omits each column without a value, and returns no rows if only the row labels remain. */
     public Table build() {
+      formatters
+          .values()
+          .removeIf(formatter -> elements.stream().map(formatter).allMatch(NO_VALUE::equals));
+      if (formatters.size() <= 1) {
+        return EMPTY;
+      }
       return new Table(
           List.copyOf(formatters.keySet()),
           elements.stream()

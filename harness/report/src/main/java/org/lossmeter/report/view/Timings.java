@@ -16,10 +16,13 @@ import org.lossmeter.rules.campaign.AttemptRules;
  * The distributions of write downtime and steady latency over rounds. Each is null without a
  * sample.
  *
+ * @param writeDowntimeMillis of each round's longest gap in acks
+ * @param totalDowntimeMillis of the sum of each round's gaps
  * @param unrecoveredRounds rounds whose acks never resumed; the downtime leaves them out
  */
 public record Timings(
     @Nullable Distribution writeDowntimeMillis,
+    @Nullable Distribution totalDowntimeMillis,
     int unrecoveredRounds,
     @Nullable Distribution steadyLatencyP50Micros,
     @Nullable Distribution steadyLatencyP99Micros,
@@ -61,16 +64,24 @@ public record Timings(
   public static Timings of(List<Diagnosis> diagnoses) {
     return new Timings(
         Distribution.of(diagnoses, Diagnosis::writeDowntimeMillis),
+        Distribution.of(diagnoses, Diagnosis::totalDowntimeMillis),
         diagnoses.stream().mapToInt(diagnosis -> diagnosis.unrecoveredRounds().size()).sum(),
         Distribution.of(diagnoses, Diagnosis::steadyLatencyP50Micros),
         Distribution.of(diagnoses, Diagnosis::steadyLatencyP99Micros),
         Distribution.of(diagnoses, Diagnosis::commitsPerSecond));
   }
 
+  /** Formats a statistic of the rounds' total downtimes. */
   public String formatDowntime(ToLongFunction<Distribution> statistic) {
+    return totalDowntimeMillis == null
+        ? Table.NO_VALUE
+        : Phrases.formatMillis(statistic.applyAsLong(totalDowntimeMillis));
+  }
+
+  String formatLongestGap() {
     return writeDowntimeMillis == null
-        ? "-"
-        : Phrases.formatMillis(statistic.applyAsLong(writeDowntimeMillis));
+        ? Table.NO_VALUE
+        : Phrases.formatMillis(writeDowntimeMillis.max());
   }
 
   /** Formats a statistic of the rounds' median latencies. */
@@ -83,15 +94,18 @@ public record Timings(
     return formatMicros(steadyLatencyP99Micros, statistic);
   }
 
-  /** Returns up to four sentences; empty if nothing was measured. */
+  /** Returns a sentence for each figure; empty if nothing was measured. */
   public String describeTimings() {
     StringJoiner text = new StringJoiner(" ");
-    if (writeDowntimeMillis != null) {
+    if (totalDowntimeMillis != null) {
       text.add(
-          writeDowntimeMillis.count() == 1
+          totalDowntimeMillis.count() == 1
               ? "Writes were down for " + formatDowntime(Distribution::max) + "."
-              : "Writes were down for a median of %s per failover, and at most %s."
+              : "Writes were down for a median of %s per round, and at most %s."
                   .formatted(formatDowntime(Distribution::p50), formatDowntime(Distribution::max)));
+      if (!formatLongestGap().equals(formatDowntime(Distribution::max))) {
+        text.add("The longest single gap was " + formatLongestGap() + ".");
+      }
     }
     if (unrecoveredRounds > 0) {
       text.add("Writes never resumed in " + Numbers.formatCount(unrecoveredRounds, "round") + ".");
@@ -111,6 +125,6 @@ public record Timings(
 
   private static String formatMicros(
       @Nullable Distribution micros, ToLongFunction<Distribution> statistic) {
-    return micros == null ? "-" : Numbers.formatMicros(statistic.applyAsLong(micros));
+    return micros == null ? Table.NO_VALUE : Numbers.formatMicros(statistic.applyAsLong(micros));
   }
 }

@@ -1,8 +1,6 @@
 package org.lossmeter.report.view;
 
 import static org.lossmeter.common.Numbers.formatCount;
-import static org.lossmeter.report.view.Table.Column.ofNumbers;
-import static org.lossmeter.report.view.Table.Column.ofText;
 
 import java.util.Comparator;
 import java.util.List;
@@ -12,9 +10,12 @@ import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.TrialRecord;
+import org.lossmeter.report.campaign.RecordedSettings;
 import org.lossmeter.result.Anomaly;
 import org.lossmeter.result.Counts;
 import org.lossmeter.result.Diagnosis;
@@ -22,7 +23,6 @@ import org.lossmeter.result.LossWindow;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.result.Verdict;
 import org.lossmeter.result.WindowSummary;
-import org.lossmeter.rules.trial.VerdictRules;
 
 /** The sentences and tables that the text and HTML reports of a trial share. */
 public record TrialView(TrialResult result) {
@@ -37,7 +37,7 @@ public record TrialView(TrialResult result) {
               ? ""
               : " Its finished rounds lost " + Phrases.formatBounds(result.roundLoss()) + ".");
     }
-    LossBounds bounds = VerdictRules.computeLossBounds(counts);
+    LossBounds bounds = Objects.requireNonNull(result.lossBounds());
     return "Lost "
         + formatCount(counts.lost())
         + " of "
@@ -78,21 +78,37 @@ public record TrialView(TrialResult result) {
   }
 
   /** Returns the explanations of the loss, the largest first. */
-  public List<CauseView> listCauses() {
+  public List<Block> listCauses() {
     TrialRecord trial = result.trial();
-    return trial == null
-        ? List.of()
-        : result.diagnosis().explanations().stream()
+    if (trial == null) {
+      return List.of();
+    }
+    List<Diagnosis.Explanation> explanations = result.diagnosis().explanations();
+    Fix fix = Fix.of(explanations, RecordedSettings.flattenSettings(trial.settings()));
+    String command =
+        createRerunCommand()
             .map(
-                explanation ->
-                    CauseView.of(
-                        result.diagnosis(),
-                        explanation,
-                        describeExtent(explanation),
-                        trial.settings(),
-                        trial.seed(),
-                        trial.attemptId()))
-            .toList();
+                rerun ->
+                    rerun.addOverrides(fix.overrides()).formatCommand("test-" + trial.attemptId()))
+            .orElse("");
+    return explanations.stream()
+        .map(
+            explanation ->
+                new Block(
+                    "Cause: " + explanation.formatTitle(),
+                    Verdict.LOSS.getLabel(),
+                    new CauseView(explanation)
+                        .listParagraphs(describeExtent(explanation), fix, command),
+                    Table.EMPTY,
+                    null))
+        .toList();
+  }
+
+  /** Returns the sentences that stand beside the verdict. */
+  public List<String> listFindings() {
+    return Stream.of(CauseView.describeDefaultDependency(result.diagnosis().explanations()))
+        .filter(text -> !text.isEmpty())
+        .toList();
   }
 
   /** Returns the rounds by loss bounds, then verdict, then downtime: the worst first. */
@@ -223,7 +239,8 @@ public record TrialView(TrialResult result) {
         .addNumbers("Ranges", window -> formatCount(window.countRanges()))
         .addNumbers(
             "Resolution",
-            window -> window.resolution() == null ? "-" : formatCount(window.resolution()))
+            window ->
+                window.resolution() == null ? Table.NO_VALUE : formatCount(window.resolution()))
         .build();
   }
 
@@ -232,41 +249,42 @@ public record TrialView(TrialResult result) {
    * dash.
    */
   public static Table tabulateCounts(Counts counts) {
-    return new Table(
-        List.of(
-            ofText("Outcome"),
-            ofNumbers("Issued"),
-            ofNumbers("Present"),
-            ofNumbers("Lost"),
-            ofNumbers("Indeterminate")),
-        List.of(
+    record Row(String outcome, long present, @Nullable Long lost, long indeterminate) {}
+    return new Table.Builder<>(
             List.of(
-                Outcome.ACKNOWLEDGED.getLabel(),
-                formatCount(counts.countAcknowledged()),
-                formatCount(counts.acknowledgedPresent()),
-                formatCount(counts.lost()),
-                formatCount(counts.acknowledgedLogOnly())),
-            formatUnacknowledged(
-                Outcome.UNANSWERED, counts.unansweredPresent(), counts.unansweredAbsent()),
-            formatUnacknowledged(
-                Outcome.REJECTED, counts.rejectedPresent(), counts.rejectedAbsent()),
-            formatUnacknowledged(
-                Outcome.UNCOVERED, counts.uncoveredPresent(), counts.uncoveredAbsent()),
-            List.of(
-                "total",
-                formatCount(counts.issued()),
-                formatCount(counts.present()),
-                formatCount(counts.lost()),
-                formatCount(counts.indeterminate()))));
-  }
-
-  private static List<String> formatUnacknowledged(Outcome outcome, long present, long absent) {
-    return List.of(
-        outcome.getLabel(),
-        formatCount(present + absent),
-        formatCount(present),
-        "-",
-        formatCount(absent));
+                new Row(
+                    Outcome.ACKNOWLEDGED.getLabel(),
+                    counts.acknowledgedPresent(),
+                    counts.lost(),
+                    counts.acknowledgedLogOnly()),
+                new Row(
+                    Outcome.UNANSWERED.getLabel(),
+                    counts.unansweredPresent(),
+                    null,
+                    counts.unansweredAbsent()),
+                new Row(
+                    Outcome.REJECTED.getLabel(),
+                    counts.rejectedPresent(),
+                    null,
+                    counts.rejectedAbsent()),
+                new Row(
+                    Outcome.UNCOVERED.getLabel(),
+                    counts.uncoveredPresent(),
+                    null,
+                    counts.uncoveredAbsent()),
+                new Row("total", counts.present(), counts.lost(), counts.indeterminate())))
+        .addText("Outcome", Row::outcome)
+        .addNumbers(
+            "Issued",
+            row ->
+                formatCount(
+                    row.present()
+                        + Objects.requireNonNullElse(row.lost(), 0L)
+                        + row.indeterminate()))
+        .addNumbers("Present", row -> formatCount(row.present()))
+        .addNumbers("Lost", row -> row.lost() == null ? Table.NO_VALUE : formatCount(row.lost()))
+        .addNumbers("Indeterminate", row -> formatCount(row.indeterminate()))
+        .build();
   }
 
   private static String formatRange(long first, long last) {

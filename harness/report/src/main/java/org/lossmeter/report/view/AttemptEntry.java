@@ -1,14 +1,10 @@
-package org.lossmeter.report.html;
+package org.lossmeter.report.view;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.net.URLEncoder;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
-import org.lossmeter.common.Sha256;
-import org.lossmeter.report.TrialFiles;
-import org.lossmeter.report.view.ProfileView;
 import org.lossmeter.result.AttemptSummary;
+import org.lossmeter.result.Expectation;
 import org.lossmeter.result.TrialSummary;
 import org.lossmeter.result.Verdict;
 import org.lossmeter.rules.campaign.AttemptRules;
@@ -16,7 +12,7 @@ import org.lossmeter.rules.campaign.AttemptRules;
 /** An attempt with the planned trial that it belongs to. */
 public record AttemptEntry(TrialSummary trial, AttemptSummary attempt) {
   /** Orders by lost writes, upper bound, verdict and longest downtime. */
-  static final Comparator<AttemptEntry> WORST_FIRST =
+  public static final Comparator<AttemptEntry> WORST_FIRST =
       Comparator.comparing(
           AttemptEntry::attempt,
           Comparator.comparingLong(
@@ -32,22 +28,21 @@ public record AttemptEntry(TrialSummary trial, AttemptSummary attempt) {
                           .max()
                           .orElse(0)));
 
-  /** Returns the relative URL of the report in an attempt's {@code directory}. */
-  public static String formatReportUrl(String directory) {
-    return URLEncoder.encode(directory + "/" + TrialFiles.REPORT, UTF_8)
-        .replace("%2F", "/")
-        .replace("+", "%20");
+  static List<AttemptEntry> listEntries(List<TrialSummary> trials) {
+    return trials.stream()
+        .flatMap(
+            trial -> trial.attempts().stream().map(attempt -> new AttemptEntry(trial, attempt)))
+        .toList();
   }
 
-  /** Returns the ID of the attempt's section in the campaign's report. */
-  public String getAnchor() {
-    return "attempt-" + Sha256.computeHex(attempt.directory().getBytes(UTF_8)).substring(0, 12);
+  static String getLossStyle(Expectation expectation) {
+    return expectation == Expectation.ZERO_LOSS ? Verdict.LOSS.getLabel() : "expected";
   }
 
   /** Returns the CSS class of the attempt's verdict. */
   public String getStyle() {
     return attempt.verdict() == Verdict.LOSS
-        ? CampaignPage.getLossStyle(trial.expectation())
+        ? getLossStyle(trial.expectation())
         : attempt.verdict().getLabel();
   }
 }

@@ -1,0 +1,201 @@
+package org.lossmeter.report.view;
+
+import static org.lossmeter.common.Numbers.formatCount;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.StringJoiner;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.report.campaign.EvidenceForecast;
+import org.lossmeter.result.Answer;
+import org.lossmeter.result.CampaignRow;
+import org.lossmeter.result.CampaignTotals;
+import org.lossmeter.result.Counts;
+import org.lossmeter.result.ProfileSummary;
+import org.lossmeter.result.TrialSummary;
+import org.lossmeter.rules.campaign.AnswerRules;
+import org.lossmeter.rules.campaign.AttemptRules;
+
+/** Words the checker's answer for one profile. */
+record AnswerText(ProfileView view) {
+  String explainAnswer() {
+    return switch (view.findAnswer().orElseThrow()) {
+      case YES -> describeSample() + " " + describeBound();
+      case NOT_YET ->
+          Phrases.joinSentences(describeSample(), describeBound(), describeMissingEvidence());
+      case NO -> describeMissingAcks();
+    };
+  }
+
+  /** Returns the profile's clause of the report's first sentence. */
+  String summarizeResult() {
+    CampaignTotals totals = view.getProfile().totals();
+    if (totals.countConclusive() == 0 && view.sumLossBounds().upper() == 0) {
+      return view.formatLabel() + " has no conclusive round";
+    }
+    StringJoiner remarks = new StringJoiner("; ", " (", ")").setEmptyValue("");
+    if (view.findAnswer().filter(answer -> answer != Answer.NO).isPresent()) {
+      remarks.add(
+          formatHighestBound(CampaignRow::lossProbabilityBound)
+              .map(bound -> "chance of a loss so far bounded at " + bound + " per round")
+              .orElse("no bound yet"));
+    }
+    Phrases.describeUnresolved(totals).ifPresent(remarks::add);
+    return "%s lost %s%s%s"
+        .formatted(
+            view.formatLabel(),
+            Phrases.formatBounds(view.sumLossBounds(), "acknowledged write"),
+            totals.countConclusive() == 0
+                ? ""
+                : " in " + Phrases.describeSamples(totals.failovers(), totals.recoveries()),
+            remarks);
+  }
+
+  Block createBlock(List<Paragraph> causes, Map<String, ControlProof> controlProofs) {
+    List<Paragraph> paragraphs = new ArrayList<>(List.of(Paragraph.of("", explainAnswer())));
+    paragraphs.addAll(causes);
+    paragraphs.add(Paragraph.of("Caveat", describeCaveats(controlProofs)));
+    paragraphs.add(new Paragraph(Paragraph.Kind.NOTE, "Tested", view.describeTested() + "."));
+    paragraphs.add(new Paragraph(Paragraph.Kind.NOTE, "", view.computeTimings().describeTimings()));
+    return new Block(
+        "Profile " + view.getName() + ": " + view.formatAnswer(),
+        view.findAnswer().orElseThrow().getLabel(),
+        paragraphs,
+        Table.EMPTY,
+        AttemptEntry.listEntries(view.getProfile().trials()).stream()
+            .filter(
+                entry ->
+                    AttemptRules.hasMissingAck(entry.attempt())
+                        || AttemptRules.isUnresolved(entry.attempt()))
+            .min(AttemptEntry.WORST_FIRST)
+            .map(entry -> entry.attempt().directory())
+            .orElse(null));
+  }
+
+  private String describeCaveats(Map<String, ControlProof> controlProofs) {
+    List<String> unproven =
+        view.getProfile().rows().stream()
+            .map(CampaignRow::fault)
+            .distinct()
+            .filter(fault -> controlProofs.get(fault) != ControlProof.PROVEN)
+            .toList();
+    int uncountedCount = view.getProfile().totals().uncountedFaults();
+    return Phrases.joinSentences(
+        uncountedCount == 0
+            ? ""
+            : formatCount(uncountedCount, "injected fault") + " went uncounted.",
+        unproven.isEmpty() || view.findAnswer().orElseThrow() == Answer.NO
+            ? ""
+            : "No profile has shown that " + String.join(", ", unproven) + " can lose writes.");
+  }
+
+  private String describeSample() {
+    CampaignTotals totals = view.getProfile().totals();
+    long upperBound = view.sumLossBounds().upper();
+    return Phrases.joinSentences(
+        totals.countConclusive() == 0
+            ? "It has no conclusive round."
+            : "It lost nothing in "
+                + Phrases.describeSamples(totals.failovers(), totals.recoveries())
+                + ".",
+        upperBound == 0
+            ? ""
+            : "Other rounds may have lost up to "
+                + formatCount(upperBound, "write")
+                + ", and count as losses.");
+  }
+
+  private String describeBound() {
+    return formatHighestBound(CampaignRow::lossProbabilityBound)
+        .map(
+            bound ->
+                "With 95%% confidence, each fault's chance of losing any write is at most %s per round%s."
+                    .formatted(
+                        bound,
+                        formatHighestBound(CampaignRow::trialLossProbabilityBound)
+                            .filter(trialBound -> !trialBound.equals(bound))
+                            .map(trialBound -> ", and " + trialBound + " per trial")
+                            .orElse("")))
+        .orElse("");
+  }
+
+  private String describeMissingAcks() {
+    ProfileSummary profile = view.getProfile();
+    long logOnlyCount =
+        Objects.requireNonNullElse(profile.totals().counts(), Counts.ZERO).acknowledgedLogOnly();
+    StringJoiner text =
+        new StringJoiner(", and ").setEmptyValue("kept acknowledged writes only in its log");
+    if (view.sumLossBounds().lower() > 0) {
+      text.add("lost " + Phrases.formatBounds(view.sumLossBounds(), "acknowledged write"));
+    }
+    if (logOnlyCount > 0) {
+      text.add(
+          "kept "
+              + formatCount(logOnlyCount, "acknowledged write")
+              + " only in its log, which no query reads");
+    }
+    return profile.trials().stream()
+        .filter(trial -> trial.attempts().stream().anyMatch(AttemptRules::hasMissingAck))
+        .map(TrialSummary::fault)
+        .distinct()
+        .collect(Collectors.joining(", ", "Under ", ", the database " + text + "."));
+  }
+
+  private String describeMissingEvidence() {
+    List<String> unknownSettings = view.getServers().listUnknownSettings();
+    if (!unknownSettings.isEmpty()) {
+      return "The servers did not report "
+          + String.join(", ", unknownSettings)
+          + ", and a yes requires every setting to be known.";
+    }
+    ProfileSummary profile = view.getProfile();
+    AnswerRules rules = view.getForecast().rules();
+    if (!rules.canReachYes(profile)) {
+      return "A loss cannot be ruled out, and further nights do not change that; see the findings.";
+    }
+    return Phrases.joinSentences(
+        rules.listObjections(profile).isEmpty()
+            ? ""
+            : "The evidence is incomplete; see the findings.",
+        profile.hasLegacyFormat() ? "Format 1 recordings never support a yes." : "",
+        describeForecast());
+  }
+
+  private String describeForecast() {
+    EvidenceForecast forecast = view.getForecast();
+    Long nightCount = forecast.countNightsNeeded();
+    if (nightCount == null) {
+      List<String> faults = forecast.listFaultsWithoutEvidence();
+      return faults.isEmpty()
+          ? "A yes needs failovers, and every conclusive round was a recovery."
+          : "A bound or forecast needs a conclusive round of " + String.join(", ", faults) + ".";
+    }
+    long recoveryCount = forecast.countRecoveriesNeeded();
+    return nightCount == 0
+        ? ""
+        : "A yes needs at most %s, which takes %s%s, or %s of this campaign."
+            .formatted(
+                Phrases.formatPercent(view.getTargetBound()),
+                formatCount(forecast.countRoundsNeeded() - recoveryCount, "more clean failover"),
+                recoveryCount == 0 ? "" : " and " + Phrases.describeSamples(0, recoveryCount),
+                formatCount(nightCount, "more night"));
+  }
+
+  /** Returns empty unless every fault has a bound. */
+  private Optional<String> formatHighestBound(Function<CampaignRow, @Nullable Double> accessor) {
+    double highest = 0;
+    for (CampaignRow row : view.getProfile().rows()) {
+      Double bound = accessor.apply(row);
+      if (bound == null) {
+        return Optional.empty();
+      }
+      highest = Math.max(highest, bound);
+    }
+    return Optional.of(Phrases.formatPercent(highest));
+  }
+}

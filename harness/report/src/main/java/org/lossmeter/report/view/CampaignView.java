@@ -1,0 +1,202 @@
+package org.lossmeter.report.view;
+
+import static org.lossmeter.common.Numbers.formatCount;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.lossmeter.report.CampaignReport;
+import org.lossmeter.report.CampaignResult;
+import org.lossmeter.report.Finding;
+import org.lossmeter.report.campaign.CalibrationCheck;
+import org.lossmeter.result.AttemptSummary;
+import org.lossmeter.result.CampaignRow;
+import org.lossmeter.result.CampaignTotals;
+import org.lossmeter.result.TrialSummary;
+import org.lossmeter.result.Verdict;
+import org.lossmeter.rules.campaign.AttemptRules;
+
+/** The first sentence and the sections that every format of a campaign's report shows. */
+public record CampaignView(CampaignReport report, List<ProfileView> profiles) {
+  /** The ID of the section that HTML draws as a chart. */
+  public static final String LOSS_BY_FAULT = "matrix";
+
+  /** The ID of the section whose table has an attempt's directory in its first column. */
+  public static final String UNUSABLE_ATTEMPTS = "unusable";
+
+  public static CampaignView of(CampaignReport report) {
+    return new CampaignView(
+        report,
+        report.result().describeProfiles().stream()
+            .sorted(Comparator.comparing(view -> !view.getProfile().isUnderTest()))
+            .toList());
+  }
+
+  /** Returns one sentence with the faults, and each profile's loss and current bound. */
+  public String summarizeCampaign() {
+    List<String> faults =
+        report.result().rows().stream().map(CampaignRow::fault).distinct().toList();
+    return profiles.stream()
+        .map(view -> new AnswerText(view).summarizeResult())
+        .collect(Collectors.joining("; ", "Under " + Phrases.describeFaults(faults) + ", ", "."));
+  }
+
+  /** Returns the leading sections, which the terminal prints. */
+  public List<Section> listSummarySections() {
+    return List.of(
+        new Section("answers", "Can we promise zero loss?", listAnswers(), List.of()),
+        new Section(
+            LOSS_BY_FAULT,
+            "Lost writes by fault",
+            List.of(
+                Block.ofTable("", FaultResult.tabulateResults(FaultResult.listResults(profiles)))),
+            FaultResult.NOTES),
+        createVerdictSection());
+  }
+
+  /** Returns every section that has content, in order. */
+  public List<Section> listSections() {
+    List<Section> sections = new ArrayList<>(listSummarySections());
+    sections.add(
+        new Section(
+            "causes",
+            "Causes and fixes",
+            profiles.stream()
+                .flatMap(view -> createCauses(view).listBlocks(profiles).stream())
+                .toList(),
+            List.of()));
+    sections.add(
+        new Section(
+            "timings",
+            "Downtime and latency",
+            Stream.concat(
+                    Stream.of(Block.ofTable("All faults", ProfileTables.compareTimings(profiles))),
+                    tabulateProfiles(ProfileTables::tabulateTimings).stream())
+                .toList(),
+            ProfileTables.TIMING_NOTES));
+    sections.add(
+        new Section(
+            "rows",
+            "Counts",
+            tabulateProfiles(ProfileTables::tabulateCounts),
+            ProfileTables.COUNT_NOTES));
+    sections.add(
+        new Section(
+            "evidence",
+            "Strength of the evidence",
+            tabulateProfiles(ProfileTables::tabulateEvidence),
+            ProfileTables.EVIDENCE_NOTES));
+    sections.add(
+        new Section(
+            UNUSABLE_ATTEMPTS,
+            "Invalid and inconclusive attempts",
+            List.of(Block.ofTable("", tabulateUnusableAttempts())),
+            List.of()));
+    sections.add(
+        new Section(
+            "settings",
+            "Settings that ran",
+            profiles.stream()
+                .map(view -> Block.ofLines(view.formatLabel(), view.listSettings()))
+                .toList(),
+            List.of()));
+    sections.removeIf(section -> section.blocks().isEmpty());
+    return sections;
+  }
+
+  private List<Block> listAnswers() {
+    List<Block> answers =
+        profiles.stream()
+            .filter(view -> view.getProfile().isUnderTest())
+            .map(
+                view ->
+                    new AnswerText(view)
+                        .createBlock(
+                            createCauses(view).summarizeCauses(), report.result().controlProofs()))
+            .toList();
+    return answers.isEmpty()
+        ? List.of(Block.ofLines("", List.of("Not from this campaign: no profile is under test.")))
+        : answers;
+  }
+
+  /** Omits the findings of loss, which the preceding section shows. */
+  private Section createVerdictSection() {
+    CampaignResult result = report.result();
+    return new Section(
+        "findings",
+        "Verdict: " + result.verdict().getLabel(),
+        List.of(
+            Block.ofLines("", List.of(describeTotals(), describeCalibration())),
+            Block.ofLines(
+                "Findings",
+                result.findings().stream()
+                    .filter(finding -> finding.verdict() != Verdict.LOSS)
+                    .map(Finding::message)
+                    .toList()),
+            Block.ofLines("Warnings", result.warnings()),
+            Block.ofLines("Since the previous campaign", report.changes())),
+        List.of());
+  }
+
+  private ProfileCauses createCauses(ProfileView view) {
+    return new ProfileCauses(view, report.result().settings());
+  }
+
+  private List<Block> tabulateProfiles(Function<ProfileView, Table> tabulator) {
+    return profiles.stream()
+        .map(view -> Block.ofTable(view.formatLabel(), tabulator.apply(view)))
+        .toList();
+  }
+
+  private String describeTotals() {
+    CampaignTotals totals = report.result().totals();
+    int campaignCount = report.result().campaigns().size();
+    return String.format(
+        Locale.ROOT,
+        "%s%s, %s: %,d conclusive, %,d inconclusive, %,d invalid.",
+        formatCount(totals.plannedTrials(), "planned trial"),
+        campaignCount > 1 ? " in " + formatCount(campaignCount, "campaign") : "",
+        formatCount(totals.attempts(), "attempt"),
+        totals.countConclusiveAttempts(),
+        totals.inconclusiveAttempts(),
+        totals.invalidAttempts());
+  }
+
+  /** Sums the calibration outcomes of all attempts; empty if no attempt has one. */
+  private String describeCalibration() {
+    return TrialSummary.listAttempts(report.result().trials()).stream()
+        .map(AttemptSummary::calibration)
+        .filter(Objects::nonNull)
+        .reduce(CalibrationCheck::addCalibrations)
+        .map(
+            outcome ->
+                "Calibration %s: %s."
+                    .formatted(outcome.status().getLabel(), Phrases.describeCalibration(outcome)))
+        .orElse("");
+  }
+
+  private Table tabulateUnusableAttempts() {
+    return new Table.Builder<>(
+            AttemptEntry.listEntries(report.result().trials()).stream()
+                .filter(entry -> !entry.attempt().verdict().isConclusive())
+                .toList())
+        .addText("Directory", entry -> entry.attempt().directory())
+        .addText("Profile", entry -> entry.trial().profile())
+        .addText("Fault", entry -> entry.trial().fault())
+        .addText("Verdict", entry -> entry.attempt().verdict().getLabel())
+        .addText("Unresolved", entry -> AttemptRules.isUnresolved(entry.attempt()) ? "yes" : "no")
+        .addText(
+            "Reasons",
+            entry ->
+                String.join(
+                    "; ",
+                    Phrases.describeReasons(
+                        entry.attempt().reasons(), entry.attempt().reasonDetails())))
+        .build();
+  }
+}
