@@ -21,17 +21,7 @@ public record StepEvidence(
   /** Describes a step that had {@code count} effects, and none on {@code missed}. */
   public static StepEvidence of(
       StepObservation step, boolean effective, long count, List<String> missed) {
-    String unit =
-        switch (step.action()) {
-          case "switchover" -> "promotions";
-          case "load-burst" -> "extra writes offered";
-          case "external" -> "targets with an observed change";
-          case "link-stall", "link-delay", "link-limit" -> "bytes held";
-          case "link-reset" -> "connections reset";
-          case "disk-stall", "disk-delay", "disk-full" -> "disk operations affected";
-          case "apply-stall" -> "nodes with an unapplied backlog";
-          default -> "processes affected";
-        };
+    String unit = step.resolveProperties().evidence().getUnit();
     return of(
         step,
         effective,

@@ -26,6 +26,8 @@ public enum Deficiency {
   LOAD_UNOBSERVED(Reason.UNDER_LOAD, "the load around the fault was not observed"),
   CLIENTS_DISCONNECTED(
       Reason.UNDER_LOAD, "a harness fault cut %s off from the database around the fault"),
+  NO_CLIENT_AT_FAULT(
+      Reason.UNDER_LOAD, "no client was seen to reach %s from step '%s' until step '%s'"),
   FEW_OFFERED(
       Reason.UNDER_LOAD,
       "the harness offered %,d of the %,d writes scheduled around the fault; %d%% are required"),

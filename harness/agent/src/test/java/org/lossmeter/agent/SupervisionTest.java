@@ -19,6 +19,7 @@ import org.lossmeter.control.BoundStep;
 import org.lossmeter.control.EventTransfer;
 import org.lossmeter.process.EventLog;
 import org.lossmeter.recording.observation.StepEffect;
+import org.lossmeter.recording.observation.UnplannedFault;
 import org.lossmeter.settings.Action;
 import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.Signal;
@@ -40,7 +41,7 @@ class SupervisionTest extends AgentFixture {
 
     applyFault("kill", KILL);
 
-    assertThat(awaitIncarnation(3).unplannedExits()).isEqualTo(1);
+    assertThat(awaitIncarnation(3).getUnplannedCount(UnplannedFault.Kind.EXITED)).isEqualTo(1);
     assertThat(getProcess().cpuNanos()).isPositive();
     assertThat(getProcess().peakResidentBytes()).isPositive();
     assertThat(new EventTransfer(api, ATTEMPT_ID).readEvents().join())
@@ -202,7 +203,7 @@ class SupervisionTest extends AgentFixture {
     Path log = getRuntimeDirectory("database-3").resolve("output.log");
     waitUntil(() -> log.toFile().length() > 0);
     assertThat(log).hasContent("cannot start database-3: the server binary is missing");
-    assertThat(getProcess().unplannedExits()).isEqualTo(1);
+    assertThat(getProcess().getUnplannedCount(UnplannedFault.Kind.EXITED)).isEqualTo(1);
   }
 
   @Test
@@ -252,6 +253,6 @@ class SupervisionTest extends AgentFixture {
 
     restartAgent();
 
-    assertThat(awaitIncarnation(2).unplannedExits()).isEqualTo(1);
+    assertThat(awaitIncarnation(2).getUnplannedCount(UnplannedFault.Kind.EXITED)).isEqualTo(1);
   }
 }

@@ -1,13 +1,15 @@
 package org.lossmeter.control;
 
+import java.util.Map;
 import org.lossmeter.common.Endpoint;
+import org.lossmeter.recording.observation.UnplannedFault;
 import org.lossmeter.settings.Role;
 
 /**
  * A supervised process. CPU time and peak memory cover all its incarnations.
  *
- * @param unplannedExits exits that neither a fault step nor the agent caused
- * @param unplannedStop whether an incarnation was seen stopped without a fault step
+ * @param unplannedCounts for each kind of failure that no step caused, a counter that increases
+ *     with every occurrence, and periodically while one lasts
  * @param stoppedMillis a lower bound on the length of the current stop; 0 unless stopped
  */
 public record ProcessStatus(
@@ -19,8 +21,11 @@ public record ProcessStatus(
     int incarnation,
     boolean running,
     boolean ready,
-    int unplannedExits,
-    boolean unplannedStop,
+    Map<UnplannedFault.Kind, Long> unplannedCounts,
     long stoppedMillis,
     long cpuNanos,
-    long peakResidentBytes) {}
+    long peakResidentBytes) {
+  public long getUnplannedCount(UnplannedFault.Kind kind) {
+    return unplannedCounts.getOrDefault(kind, 0L);
+  }
+}

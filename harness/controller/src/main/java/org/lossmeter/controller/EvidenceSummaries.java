@@ -16,6 +16,7 @@ import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.rules.trial.RoleHistory;
 import org.lossmeter.rules.trial.RoundRules;
 import org.lossmeter.rules.trial.StepRules;
+import org.lossmeter.rules.trial.TrialFacts;
 
 /**
  * Condenses observations into the {@code fault_evidence}, {@code failover} and {@code load} of a
@@ -37,7 +38,7 @@ public final class EvidenceSummaries {
         trial.placement(),
         trial.invalidity(),
         trial.seal(),
-        summarizeFault(trial.hasExternalManager(), observed),
+        summarizeFault(trial, observed),
         summarizeFailover(observed),
         summarizeLoad(observed),
         trial.logReadable(),
@@ -45,12 +46,11 @@ public final class EvidenceSummaries {
         observed);
   }
 
-  public static FaultEvidence summarizeFault(boolean externalManager, Observations observations) {
-    RoleHistory history = new RoleHistory(observations.roles());
+  public static FaultEvidence summarizeFault(TrialRecord trial, Observations observations) {
+    TrialFacts facts = TrialFacts.of(trial, observations, new RoleHistory(observations.roles()));
     List<FaultEvidence> rounds =
         IntStream.rangeClosed(1, Math.max(1, observations.rounds().size()))
-            .mapToObj(
-                number -> RoundRules.assessFault(externalManager, observations, history, number))
+            .mapToObj(number -> RoundRules.assessFault(facts, observations, number))
             .toList();
     return new FaultEvidence(
         rounds.stream().allMatch(FaultEvidence::completed),
@@ -59,8 +59,7 @@ public final class EvidenceSummaries {
             .flatMap(round -> round.unplannedDatabaseFaults().stream())
             .distinct()
             .toList(),
-        new StepRules(externalManager, history, observations.harnessSteps(), Long.MAX_VALUE)
-            .assessSteps());
+        new StepRules(facts, observations.harnessSteps(), Long.MAX_VALUE).assessSteps());
   }
 
   /** Describes the first round. Returns null if its old or new primary is unknown. */

@@ -62,7 +62,11 @@ final class LoadPhase {
    * @param takeover whether one of them finished set-up
    */
   CompletableFuture<Result> runLoad(long publishedMillis, boolean takeover) {
-    Runnable startMonitor = () -> context.monitor().startPolling(setup.statuses(), takeover);
+    Runnable startMonitor =
+        () -> {
+          context.monitor().startPolling(setup.statuses(), takeover);
+          context.processWatch().startRecording();
+        };
     metrics.markLoadStart();
     return loadStart
         .recoverPosition()

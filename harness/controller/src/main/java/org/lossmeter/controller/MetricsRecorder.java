@@ -25,23 +25,28 @@ final class MetricsRecorder {
   /** Does not wait for the agents, because a lost one must not delay a successor. */
   void markLoadStart() {
     endPhase("setup");
-    context.agents().listProcesses().thenAccept(processes -> processesAtLoadStart = processes);
+    context
+        .processWatch()
+        .requestReport()
+        .thenAccept(report -> processesAtLoadStart = report.processes());
   }
 
   CompletableFuture<Void> markLoadEnd() {
     endPhase("load");
     return context
-        .agents()
-        .listProcesses()
+        .processWatch()
+        .requestReport()
         .thenAccept(
-            processes ->
-                processes.forEach(
-                    (name, status) -> {
-                      ProcessStatus start = processesAtLoadStart.get(name);
-                      if (start != null) {
-                        loadCpuNanos.put(name, status.cpuNanos() - start.cpuNanos());
-                      }
-                    }));
+            report ->
+                report
+                    .processes()
+                    .forEach(
+                        (name, status) -> {
+                          ProcessStatus start = processesAtLoadStart.get(name);
+                          if (start != null) {
+                            loadCpuNanos.put(name, status.cpuNanos() - start.cpuNanos());
+                          }
+                        }));
   }
 
   void endPhase(String phase) {

@@ -95,7 +95,8 @@ final class RecordingPhase {
     CompletableFuture<List<Event>> events =
         context.agents().readEvents(context.clock().getMillis());
     return context
-        .requestProcessReport()
+        .processWatch()
+        .requestReport()
         .thenApply(processes -> createRecord(seal, read, roles, processes))
         .thenCompose(
             trial ->
@@ -123,13 +124,14 @@ final class RecordingPhase {
             load.report().harnessSteps(),
             Stream.concat(
                     rounds.stream().flatMap(round -> round.unplannedFaults().stream()),
-                    processes.findUnplannedFaults(listSteps()).stream())
+                    context.processWatch().listFaults().stream())
                 .toList(),
             setup.servers(),
             finalRead.servers(),
             plan.settings().load().autoRate(),
             load.totalLoad(),
-            load.report().end().earlyEnd());
+            load.report().end().earlyEnd(),
+            settings.createProcessGraph());
     Invalidity failure =
         read.failure() == null ? null : attributeFailure(read.failure(), processes);
     return EvidenceSummaries.addObservations(

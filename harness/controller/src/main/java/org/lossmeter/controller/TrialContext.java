@@ -1,9 +1,8 @@
 package org.lossmeter.controller;
 
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.lossmeter.controller.agents.AgentGroup;
-import org.lossmeter.controller.agents.ProcessReport;
+import org.lossmeter.controller.agents.ProcessWatch;
 import org.lossmeter.controller.agents.ProgressReporter;
 import org.lossmeter.controller.async.LoadClock;
 import org.lossmeter.controller.async.Timers;
@@ -22,6 +21,7 @@ public record TrialContext(
     LoadClock clock,
     ControllerLog log,
     AgentGroup agents,
+    ProcessWatch processWatch,
     WorkerGroup workers,
     ClusterPort cluster,
     RoleMonitor monitor,
@@ -33,12 +33,14 @@ public record TrialContext(
     LoadClock clock = new LoadClock(timers);
     ControllerLog log = new ControllerLog(ports.ledger(), clock);
     WorkerGroup workers = new WorkerGroup(plan, timers, clock, ports.workers());
+    AgentGroup agents = new AgentGroup(plan, timers, ports.agents());
     return new TrialContext(
         plan,
         timers,
         clock,
         log,
-        new AgentGroup(plan, timers, ports.agents()),
+        agents,
+        new ProcessWatch(plan, agents, timers, clock, log),
         workers,
         ports.cluster(),
         new RoleMonitor(plan, ports.cluster(), timers, clock, log),
@@ -48,9 +50,5 @@ public record TrialContext(
 
   public FailoverSettings getFailoverSettings() {
     return plan.settings().failover();
-  }
-
-  public CompletableFuture<ProcessReport> requestProcessReport() {
-    return agents.listProcesses().thenApply(processes -> new ProcessReport(plan, processes));
   }
 }

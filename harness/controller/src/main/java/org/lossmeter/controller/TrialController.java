@@ -26,7 +26,7 @@ import org.lossmeter.settings.AttemptPlan;
  */
 public final class TrialController {
   private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(500);
-  private static final Duration LEASE_RENEWAL_INTERVAL = Duration.ofSeconds(10);
+
   private static final LogKey<ClusterSetup.Result> SETUP_END =
       new LogKey<>("setup/end", ClusterSetup.Result.class);
   private static final LogKey<String> CHECKSUMS = new LogKey<>("recording", String.class);
@@ -54,17 +54,10 @@ public final class TrialController {
   public CompletableFuture<AttemptProgress> runAttempt() {
     Timers timers = context.timers();
     timers.superviseTask(ports.ledger().awaitMajorityLoss().thenAccept(this::reportMajorityLoss));
-    timers.superviseTask(
-        timers.repeatUntil(
-            LEASE_RENEWAL_INTERVAL,
-            () ->
-                context
-                    .requestProcessReport()
-                    .thenApply(
-                        processes -> {
-                          processes.findMajorityLoss().ifPresent(this::reportMajorityLoss);
-                          return false;
-                        })));
+    context
+        .processWatch()
+        .startPolling(
+            processes -> processes.findMajorityLoss().ifPresent(this::reportMajorityLoss));
     timers.superviseTask(
         readPublishedMillis().thenCompose(this::runPhases).thenRun(() -> outcome.complete(null)));
     return outcome.handle(

@@ -19,6 +19,7 @@ import org.lossmeter.controller.port.AgentPort;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.recording.observation.StepEffect;
+import org.lossmeter.recording.observation.UnplannedFault;
 import org.lossmeter.settings.Action;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessPlan;
@@ -184,8 +185,7 @@ final class FakeAgent implements AgentPort {
         1,
         !exited,
         !exited,
-        exited ? 1 : 0,
-        false,
+        Map.of(UnplannedFault.Kind.EXITED, exited ? 1L : 0L),
         0,
         0,
         0);

@@ -188,7 +188,8 @@ class FinalReadTest {
     trial.runToRecording();
 
     assertThat(trial.getObservations().unplannedFaults())
-        .containsExactly(new UnplannedFault(UnplannedFault.Kind.EXITED, "database-3", ""));
+        .extracting(UnplannedFault::describeFault)
+        .containsExactly("database-3 exited without a fault step");
   }
 
   private static Invalidity assertOutcomesRecordedWith(FakeTrial trial, Reason expectedReason) {

@@ -4,6 +4,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.recording.observation.ActionProperties;
+import org.lossmeter.recording.observation.ActionProperties.Evidence;
+import org.lossmeter.recording.observation.ActionProperties.Impact;
 
 /**
  * One primitive of a fault, with its targets still unbound.
@@ -35,7 +38,8 @@ public record FaultStep(
     @Nullable Integer factor,
     @Nullable Integer bytes,
     @Nullable String setting,
-    @Nullable String value) {
+    @Nullable String value,
+    @Nullable ExpectedEffect expect) {
   /** Returns a step with default values and no targets. */
   public static FaultStep of(Action action) {
     return new FaultStep(
@@ -50,6 +54,7 @@ public record FaultStep(
         null,
         true,
         WipeMode.EMPTY,
+        null,
         null,
         null,
         null,
@@ -82,7 +87,8 @@ public record FaultStep(
         factor,
         bytes,
         setting,
-        value);
+        value,
+        expect);
   }
 
   /** Returns false for a step that only ends a failure. */
@@ -96,5 +102,34 @@ public record FaultStep(
 
   public String requireValue() {
     return Objects.requireNonNull(value, "value");
+  }
+
+  public ActionProperties describeAction() {
+    return switch (action) {
+      case WAIT, HEAL -> new ActionProperties(Impact.NONE, Evidence.NONE);
+      case SNAPSHOT -> new ActionProperties(Impact.NONE, Evidence.PROCESSES);
+      case SIGNAL ->
+          new ActionProperties(
+              switch (Objects.requireNonNull(signal)) {
+                case KILL, TERM -> Impact.EXIT;
+                case STOP -> Impact.PAUSE;
+                case CONT -> Impact.RESUMPTION;
+              },
+              Evidence.PROCESSES);
+      case POWER_CUT -> new ActionProperties(Impact.EXIT, Evidence.PROCESSES);
+      case RESTART -> new ActionProperties(Impact.RESUMPTION, Evidence.PROCESSES);
+      case WIPE, PROMOTE, REPOINT, PURGE_RELAY_LOG, CHANGE_SETTING ->
+          new ActionProperties(Impact.DISRUPTION, Evidence.PROCESSES);
+      case LINK_STALL -> new ActionProperties(Impact.LINK_OUTAGE, Evidence.HELD_BYTES);
+      case LINK_RESET -> new ActionProperties(Impact.LINK_OUTAGE, Evidence.RESET_CONNECTIONS);
+      case LINK_DELAY, LINK_LIMIT -> new ActionProperties(Impact.SLOWDOWN, Evidence.HELD_BYTES);
+      case DISK_STALL, DISK_FULL ->
+          new ActionProperties(Impact.DISRUPTION, Evidence.DISK_OPERATIONS);
+      case DISK_DELAY -> new ActionProperties(Impact.SLOWDOWN, Evidence.DISK_OPERATIONS);
+      case APPLY_STALL -> new ActionProperties(Impact.SLOWDOWN, Evidence.BACKLOG);
+      case LOAD_BURST -> new ActionProperties(Impact.SLOWDOWN, Evidence.EXTRA_WRITES);
+      case SWITCHOVER -> new ActionProperties(Impact.DISRUPTION, Evidence.PROMOTIONS);
+      case EXTERNAL -> Objects.requireNonNullElse(expect, ExpectedEffect.CHANGE).describeAction();
+    };
   }
 }

@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.UsageException;
-import org.lossmeter.recording.observation.ProcessNames;
+import org.lossmeter.settings.topology.Topology;
 
 /** Resolves the selectors in the steps of one fault to process names. Not thread-safe. */
 public final class TargetBinding {
@@ -40,7 +40,8 @@ public final class TargetBinding {
         listNames(Role.DATABASE).stream().filter(node -> !node.equals(primary)).toList();
     List<String> workers = listNames(Role.WORKER);
     // A router is a client of the database servers.
-    List<String> endpoints = settings.describeTopology().clientEndpoints();
+    Topology topology = settings.describeTopology();
+    List<String> endpoints = topology.clientEndpoints();
     List<String> routers =
         listNames(Role.FAILOVER_MANAGER).stream().filter(endpoints::contains).toList();
     List<String> managers =
@@ -65,20 +66,20 @@ public final class TargetBinding {
       namesBySelector.put(Role.FAILOVER_MANAGER.getLabel(), managers);
     }
     namesBySelector.put("clients", Stream.concat(workers.stream(), routers.stream()).toList());
-    namesBySelector.put("odd-workers", selectWorkers(workers, 0, routers));
-    namesBySelector.put("even-workers", selectWorkers(workers, 1, routers));
+    namesBySelector.put("odd-workers", selectWorkers(workers, 0, topology));
+    namesBySelector.put("even-workers", selectWorkers(workers, 1, topology));
     namesBySelector.put("ledgers", listNames(Role.LEDGER));
     namesBySelector.put("all", List.copyOf(roles.keySet()));
   }
 
   /** Returns every second worker from {@code firstIndex}, each with its own router, if any. */
   private static List<String> selectWorkers(
-      List<String> workers, int firstIndex, List<String> routers) {
+      List<String> workers, int firstIndex, Topology topology) {
     return IntStream.range(0, workers.size())
         .filter(index -> index % 2 == firstIndex)
         .mapToObj(workers::get)
-        .flatMap(worker -> Stream.of(worker, ProcessNames.formatRouter(worker)))
-        .filter(process -> ProcessNames.isWorker(process) || routers.contains(process))
+        .flatMap(
+            worker -> Stream.concat(Stream.of(worker), topology.findOwnRouter(worker).stream()))
         .toList();
   }
 

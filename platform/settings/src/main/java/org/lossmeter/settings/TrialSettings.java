@@ -8,6 +8,7 @@ import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.lossmeter.recording.observation.ProcessGraph;
 import org.lossmeter.settings.topology.ProcessSpec;
 import org.lossmeter.settings.topology.Topology;
 
@@ -112,5 +113,11 @@ public record TrialSettings(
         new SplittableRandom(seed)
             .nextLong(Math.min(WARM_UP_MILLIS, loadMillis / 2), loadMillis * 4 / 5 + 1);
     return Objects.requireNonNullElse(fault.at(), Duration.ofMillis(drawnMillis));
+  }
+
+  public ProcessGraph createProcessGraph() {
+    return describeTopology()
+        .createGraph(
+            listProcesses().stream().filter(process -> !process.role().isUnderTest()).toList());
   }
 }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param rateMeasured whether the recorded {@code load.rate} was chosen by {@code auto}
  * @param totalLoad the workers' counters at the end of the load
  * @param earlyEnd why fewer than {@code fault.count} rounds ran, or null
+ * @param topology null in format 2, for which {@link Format2Facts} derives it
  */
 public record Observations(
     List<RoleObservation> roles,
@@ -26,7 +27,8 @@ public record Observations(
     List<ServerObservation> finalServers,
     boolean rateMeasured,
     LoadObservation totalLoad,
-    @Nullable String earlyEnd) {
+    @Nullable String earlyEnd,
+    @Nullable ProcessGraph topology) {
   public static final Observations NONE =
       new Observations(
           List.of(),
@@ -47,6 +49,30 @@ public record Observations(
     servers = List.copyOf(servers);
     finalServers = List.copyOf(finalServers);
     Objects.requireNonNull(totalLoad, "totalLoad");
+  }
+
+  /** Creates observations as format 2 recorded them. */
+  public Observations(
+      List<RoleObservation> roles,
+      List<RoundObservation> rounds,
+      List<StepObservation> harnessSteps,
+      List<UnplannedFault> unplannedFaults,
+      List<ServerObservation> servers,
+      List<ServerObservation> finalServers,
+      boolean rateMeasured,
+      LoadObservation totalLoad,
+      @Nullable String earlyEnd) {
+    this(
+        roles,
+        rounds,
+        harnessSteps,
+        unplannedFaults,
+        servers,
+        finalServers,
+        rateMeasured,
+        totalLoad,
+        earlyEnd,
+        null);
   }
 
   /** {@code number} counts from 1. An attempt without rounds has {@link RoundObservation#NONE}. */

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * @param count the processes, disk operations, backlogs, or bytes and connections affected
  */
 public record StepEffect(String target, @Nullable String peer, long count) {
+  /** The target of an effect on the load as a whole. */
+  public static final String CLIENTS = "clients";
+
   public StepEffect {
     Objects.requireNonNull(target, "target");
   }

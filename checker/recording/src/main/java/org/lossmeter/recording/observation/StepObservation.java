@@ -10,10 +10,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * One step of a fault.
  *
- * @param action the action's name in the settings
+ * @param action the action's name in the settings; no rule reads it
  * @param startMillis a time before the injection began
  * @param endMillis when the step's effect had ended; null if that was not observed
  * @param detail the error of a failed step, or else a remark that may be empty
+ * @param properties null in format 2; see {@link #resolveProperties}
  */
 public record StepObservation(
     String name,
@@ -24,7 +25,8 @@ public record StepObservation(
     @Nullable Long endMillis,
     Status status,
     String detail,
-    List<StepEffect> effects) {
+    List<StepEffect> effects,
+    @Nullable ActionProperties properties) {
   public enum Status {
     /** The agents, hook or operator reported that they applied the step. This is no effect. */
     @JsonProperty("applied")
@@ -45,6 +47,44 @@ public record StepObservation(
     targets = List.copyOf(targets);
     peers = List.copyOf(peers);
     effects = List.copyOf(effects);
+    if (properties == null) {
+      Format2Facts.describeAction(action);
+    }
+  }
+
+  /** Creates a step as format 2 recorded it. */
+  public StepObservation(
+      String name,
+      String action,
+      List<String> targets,
+      List<String> peers,
+      long startMillis,
+      @Nullable Long endMillis,
+      Status status,
+      String detail,
+      List<StepEffect> effects) {
+    this(name, action, targets, peers, startMillis, endMillis, status, detail, effects, null);
+  }
+
+  public ActionProperties resolveProperties() {
+    return properties == null ? Format2Facts.describeAction(action) : properties;
+  }
+
+  public boolean hasImpact(ActionProperties.Impact... impacts) {
+    return !wasSkipped() && List.of(impacts).contains(resolveProperties().impact());
+  }
+
+  /** Returns whether the step's effect was not seen to end by {@code millis}. */
+  public boolean lastsBeyond(long millis) {
+    return endMillis == null || endMillis > millis;
+  }
+
+  /** Returns whether the step acts on the link between the two processes. */
+  public boolean affectsLink(String first, String second) {
+    return !wasSkipped()
+        && resolveProperties().affectsLinks()
+        && ((targets.contains(first) && peers.contains(second))
+            || (targets.contains(second) && peers.contains(first)));
   }
 
   public boolean wasSkipped() {
@@ -91,21 +131,13 @@ public record StepObservation(
     return effects.contains(StepEffect.ofProcess(process, 0));
   }
 
-  public boolean maySilence(String node) {
-    return mayCauseElection()
-        && targets.contains(node)
-        && Set.of("signal", "power-cut").contains(action);
-  }
-
   public boolean mayCauseElection() {
-    return injectsFault()
-        && !Set.of("link-delay", "link-limit", "disk-delay", "apply-stall", "load-burst")
-            .contains(action);
+    return injectsFault() && !hasImpact(ActionProperties.Impact.SLOWDOWN);
   }
 
   /** Returns false for a step that cannot disturb a running process. */
   public boolean injectsFault() {
-    return status != Status.SKIPPED && injectsFault(action);
+    return !wasSkipped() && resolveProperties().injectsFault();
   }
 
   public static boolean injectsFault(String action) {

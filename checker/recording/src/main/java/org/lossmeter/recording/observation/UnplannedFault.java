@@ -2,9 +2,21 @@ package org.lossmeter.recording.observation;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** A failure of {@code process} that no step caused. {@code detail} may be empty. */
-public record UnplannedFault(Kind kind, String process, String detail) {
+/**
+ * A failure of {@code process} that no agent caused. {@code detail} may be empty. The times are
+ * those of the controller's polls, and null in format 2, which recorded none.
+ *
+ * @param startMillis the last poll before the failure
+ * @param endMillis the last poll that reported it
+ */
+public record UnplannedFault(
+    Kind kind,
+    String process,
+    String detail,
+    @Nullable Long startMillis,
+    @Nullable Long endMillis) {
   public enum Kind {
     @JsonProperty("replication_down")
     REPLICATION_DOWN("did not replicate as configured before the fault"),
@@ -12,8 +24,13 @@ public record UnplannedFault(Kind kind, String process, String detail) {
     EXITED("exited without a fault step"),
     @JsonProperty("stopped")
     STOPPED("was stopped without a fault step"),
+    /** The agent refused a poll or did not reply to it. It may only have been slow. */
     @JsonProperty("agent_unreachable")
-    AGENT_UNREACHABLE("is on a machine whose agent is unreachable");
+    AGENT_UNREACHABLE("is on a machine whose agent is unreachable"),
+    @JsonProperty("agent_restarted")
+    AGENT_RESTARTED("is on a machine whose agent restarted"),
+    @JsonProperty("disk_full")
+    DISK_FULL("is on a machine whose disk was full");
 
     private final String description;
 
@@ -25,6 +42,17 @@ public record UnplannedFault(Kind kind, String process, String detail) {
   public UnplannedFault {
     Objects.requireNonNull(kind, "kind");
     Objects.requireNonNull(detail, "detail");
+  }
+
+  /** Creates a failure at an unknown time. */
+  public UnplannedFault(Kind kind, String process, String detail) {
+    this(kind, process, detail, null, null);
+  }
+
+  /** Returns whether the failure may have happened between the two times. */
+  public boolean overlaps(long afterMillis, long untilMillis) {
+    return (startMillis == null || startMillis < untilMillis)
+        && (endMillis == null || endMillis > afterMillis);
   }
 
   public String describeFault() {

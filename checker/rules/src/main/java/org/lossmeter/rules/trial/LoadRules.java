@@ -1,96 +1,188 @@
 package org.lossmeter.rules.trial;
 
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Marker;
+import org.lossmeter.recording.observation.ActionProperties;
 import org.lossmeter.recording.observation.LoadInterval;
 import org.lossmeter.recording.observation.LoadObservation;
-import org.lossmeter.recording.observation.ProcessNames;
+import org.lossmeter.recording.observation.ProcessGraph;
+import org.lossmeter.recording.observation.ProcessKind;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.result.Deficiency;
 import org.lossmeter.result.Reasons;
 
 /** Decides whether a round's fault hit a primary under load. */
-record LoadRules(RoundRules round, Reasons reasons) {
+public record LoadRules(RoundRules round, TrialFacts facts, Reasons reasons) {
+  /** The load that a primary may leave unacknowledged before an external step takes effect. */
+  public static final long MAX_IDLE_MILLIS = 500;
+
   private static final int MIN_ACK_PERCENT = 90;
   private static final int MIN_OFFERED_PERCENT = 97;
-  private static final long MAX_IDLE_MILLIS = 500;
+
+  /** Returns whether the harness was ready for too few of the scheduled writes. */
+  public static boolean hasOfferShortfall(long offeredCount, long scheduledCount) {
+    return offeredCount * 100 < scheduledCount * MIN_OFFERED_PERCENT;
+  }
+
+  /** Returns whether {@code ackCount} is too small a share of the writes in {@code interval}. */
+  public static boolean hasAckShortfall(long ackCount, LoadInterval interval) {
+    return ackCount * 100 < interval.countExpectedAcks() * MIN_ACK_PERCENT;
+  }
+
+  /**
+   * Returns the latest time at which an external step may have partitioned the primary. The end of
+   * the acks is that time only if the election followed it after the detection timeout. Otherwise
+   * the primary may have been idle until the step's confirmation.
+   */
+  public static long estimatePartitionMillis(
+      long lastAckMillis, long confirmationMillis, long electionMillis, long detectionMillis) {
+    long impliedMillis = electionMillis - detectionMillis;
+    return lastAckMillis - impliedMillis <= MAX_IDLE_MILLIS
+        ? Math.max(lastAckMillis, impliedMillis)
+        : Math.max(lastAckMillis, Math.min(confirmationMillis, electionMillis));
+  }
 
   /** The primary must have acknowledged the writes between the window's marker and the step's. */
   void checkAcks(StepObservation firstStep) {
-    LoadObservation start = round.observed().windowStart();
-    LoadObservation end = round.observed().faultStart();
-    RoleObservation primary =
-        round.rounds().history.findLastPrimary(firstStep.startMillis()).orElse(null);
-    if (primary == null || start == null || end == null) {
+    LoadInterval window = findInterval(round.observed().faultStart()).orElse(null);
+    String primary = findPrimary(firstStep).orElse(null);
+    if (primary == null || window == null) {
       reasons.add(primary == null ? Deficiency.NO_OLD_PRIMARY : Deficiency.WINDOW_UNOBSERVED);
       return;
     }
-    if (end.countAcknowledgedBy(primary.node()) <= 0) {
+    if (window.end().countAcknowledgedBy(primary) <= 0) {
       reasons.add(Deficiency.NO_EARLIER_ACK);
     }
-    Map<Integer, Marker> windowStarts = round.getMarkers(Marker.WINDOW_STEP);
-    IdentitySet window = new IdentitySet();
-    for (Marker marker : round.getMarkers(firstStep.name()).values()) {
-      Marker windowStart = windowStarts.get(marker.clientId());
-      if (windowStart != null && windowStart.before() < marker.before()) {
-        window.add(marker.clientId(), windowStart.before() + 1, marker.before());
-      }
-    }
-    long ackCount = round.getAcks(primary.node()).intersect(window).getCardinality();
-    checkAckShare(primary.node(), ackCount, start, end);
-    // An external step takes effect at any time after its marker.
-    LoadInterval external = round.observed().externalWindow();
-    if (firstStep.action().equals("external")
-        && (external == null || external.computeIdleMillis(primary.node()) > MAX_IDLE_MILLIS)) {
-      reasons.add(Deficiency.IDLE_BEFORE_EXTERNAL_STEP, primary.node());
+    checkAckShare(
+        primary, countAcks(primary, Marker.WINDOW_STEP, Marker::before, firstStep), window);
+    if (firstStep.resolveProperties().external() && !hasAcksUntilExternalEffect(primary)) {
+      reasons.add(Deficiency.IDLE_BEFORE_EXTERNAL_STEP, primary);
     }
   }
 
   /** A round whose fault was withheld has no markers, so its counters show a shortfall of acks. */
   void checkAcksWithoutFault() {
-    LoadObservation start = round.observed().windowStart();
-    LoadObservation end = round.observed().faultStart();
-    if (start != null && end != null) {
-      checkAckShare(
-          "the database", end.countAcknowledged() - start.countAcknowledged(), start, end);
-    }
+    findInterval(round.observed().faultStart())
+        .ifPresent(
+            window ->
+                checkAckShare(
+                    "the database",
+                    window.countIncrease(LoadObservation::countAcknowledged),
+                    window));
   }
 
-  private void checkAckShare(String node, long acks, LoadObservation start, LoadObservation end) {
-    long scheduled = end.scheduled() - start.scheduled() - (end.stalled() - start.stalled());
-    if (acks <= 0 || acks * 100 < scheduled * MIN_ACK_PERCENT) {
-      long millis = end.millis() - start.millis();
-      reasons.add(Deficiency.FEW_ACKS, node, acks, scheduled, millis, MIN_ACK_PERCENT);
+  /**
+   * The steps before {@code reference} must leave the primary some client. Each one on a client's
+   * path counts as an obstacle, unless it is not blocking and a later write was acknowledged.
+   */
+  void checkClientAccess(StepObservation reference) {
+    String primary = findPrimary(reference).orElse(null);
+    if (primary == null) {
+      return;
+    }
+    ClientAccess access = new ClientAccess(facts.topology(), primary);
+    List<StepObservation> obstacles =
+        round.observed().steps().stream()
+            .takeWhile(step -> !step.equals(reference))
+            .filter(access::affectsAnyWorker)
+            .filter(
+                step ->
+                    ClientAccess.blocksAt(step, reference.startMillis())
+                        || countAcks(primary, step.name(), Marker::after, reference) == 0)
+            .toList();
+    if (access.affectsAllWorkers(obstacles)) {
+      String names =
+          obstacles.stream().map(StepObservation::name).collect(Collectors.joining("', '"));
+      reasons.add(Deficiency.NO_CLIENT_AT_FAULT, primary, names, reference.name());
     }
   }
 
   /** The harness must keep up and stay connected from the window's start to the promotion. */
   void checkHarness() {
-    LoadObservation start = round.observed().windowStart();
-    LoadObservation end = round.observed().promotion();
-    if (start == null || end == null) {
+    LoadInterval interval = findInterval(round.observed().promotion()).orElse(null);
+    if (interval == null) {
       reasons.add(Deficiency.LOAD_UNOBSERVED);
       return;
     }
-    for (StepObservation step : round.rounds().observations.harnessSteps()) {
-      if (Set.of("link-stall", "link-reset").contains(step.action())
-          && step.targets().stream().anyMatch(ProcessNames::isWorker)
-          && step.peers().stream().anyMatch(round.rounds().history.listNodes()::contains)
-          && step.startMillis() < end.millis()
-          && (step.endMillis() == null || step.endMillis() > start.millis())) {
-        reasons.add(Deficiency.CLIENTS_DISCONNECTED, String.join(", ", step.targets()));
-      }
-    }
+    round.rounds().observations.harnessSteps().stream()
+        .filter(step -> disconnectsWorker(step) && overlaps(step, interval))
+        .forEach(
+            step ->
+                reasons.add(Deficiency.CLIENTS_DISCONNECTED, String.join(", ", step.targets())));
     checkOffered(
-        end.countOffered() - start.countOffered(), end.scheduled() - start.scheduled(), reasons);
+        interval.countIncrease(LoadObservation::countOffered),
+        interval.countIncrease(LoadObservation::scheduled),
+        reasons);
   }
 
   static void checkOffered(long offered, long scheduled, Reasons reasons) {
-    if (scheduled <= 0 || offered * 100 < scheduled * MIN_OFFERED_PERCENT) {
+    if (scheduled <= 0 || hasOfferShortfall(offered, scheduled)) {
       reasons.add(Deficiency.FEW_OFFERED, offered, scheduled, MIN_OFFERED_PERCENT);
     }
+  }
+
+  private void checkAckShare(String node, long ackCount, LoadInterval window) {
+    if (ackCount <= 0 || hasAckShortfall(ackCount, window)) {
+      long millis = window.countIncrease(LoadObservation::millis);
+      reasons.add(
+          Deficiency.FEW_ACKS, node, ackCount, window.countExpectedAcks(), millis, MIN_ACK_PERCENT);
+    }
+  }
+
+  /** An external step takes effect at any time after its marker. */
+  private boolean hasAcksUntilExternalEffect(String primary) {
+    LoadInterval external = round.observed().externalWindow();
+    return external != null && external.computeIdleMillis(primary) <= MAX_IDLE_MILLIS;
+  }
+
+  private boolean disconnectsWorker(StepObservation step) {
+    ProcessGraph topology = facts.topology();
+    return step.hasImpact(
+            ActionProperties.Impact.LINK_OUTAGE,
+            ActionProperties.Impact.PAUSE,
+            ActionProperties.Impact.EXIT)
+        && topology.listProcesses(ProcessKind.DATABASE).stream()
+            .anyMatch(node -> new ClientAccess(topology, node).affectsAnyWorker(step));
+  }
+
+  private static boolean overlaps(StepObservation step, LoadInterval interval) {
+    return step.startMillis() < interval.end().millis()
+        && step.lastsBeyond(interval.start().millis());
+  }
+
+  /** Counts the acks of the writes from the marker {@code startName} to that of {@code endStep}. */
+  private long countAcks(
+      String node,
+      String startName,
+      ToLongFunction<Marker> startSequence,
+      StepObservation endStep) {
+    Map<Integer, Marker> starts = round.getMarkers(startName);
+    IdentitySet writes = new IdentitySet();
+    for (Marker end : round.getMarkers(endStep.name()).values()) {
+      Marker start = starts.get(end.clientId());
+      if (start != null && startSequence.applyAsLong(start) < end.before()) {
+        writes.add(end.clientId(), startSequence.applyAsLong(start) + 1, end.before());
+      }
+    }
+    return round.getAcks(node).intersect(writes).getCardinality();
+  }
+
+  /** Returns the interval from the window's start to {@code end}, if both were observed. */
+  private Optional<LoadInterval> findInterval(@Nullable LoadObservation end) {
+    LoadObservation start = round.observed().windowStart();
+    return start == null || end == null
+        ? Optional.empty()
+        : Optional.of(new LoadInterval(start, end));
+  }
+
+  private Optional<String> findPrimary(StepObservation step) {
+    return facts.history().findLastPrimary(step.startMillis()).map(RoleObservation::node);
   }
 }

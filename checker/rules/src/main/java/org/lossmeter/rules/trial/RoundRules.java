@@ -1,6 +1,5 @@
 package org.lossmeter.rules.trial;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -9,7 +8,6 @@ import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.observation.Observations;
 import org.lossmeter.recording.observation.RoundObservation;
-import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.result.Deficiency;
 import org.lossmeter.result.Reasons;
@@ -18,17 +16,15 @@ import org.lossmeter.result.Reasons;
 public record RoundRules(Rounds rounds, int number, RoundObservation observed) {
 
   void checkEvidence(Reasons reasons) {
-    boolean external = rounds.recording.trial().hasExternalManager();
-    checkFault(assessFault(external, rounds.observations, rounds.history, number), reasons);
+    TrialFacts facts = TrialFacts.of(rounds.recording.trial(), rounds.observations, rounds.history);
+    checkFault(assessFault(facts, rounds.observations, number), reasons);
     if (rounds.observations.rounds().isEmpty()) {
       return;
     }
-    for (String node : rounds.history.listNodes()) {
-      if (rounds.observations.servers().stream().noneMatch(server -> server.node().equals(node))) {
-        reasons.add(Deficiency.SERVER_UNOBSERVED, node);
-      }
-    }
-    LoadRules load = new LoadRules(this, reasons);
+    rounds.history.listNodes().stream()
+        .filter(node -> !wasDescribed(node))
+        .forEach(node -> reasons.add(Deficiency.SERVER_UNOBSERVED, node));
+    LoadRules load = new LoadRules(this, facts, reasons);
     load.checkHarness();
     StepObservation first = observed.findFirstInjection().orElse(null);
     if (first == null) {
@@ -37,32 +33,22 @@ public record RoundRules(Rounds rounds, int number, RoundObservation observed) {
       load.checkAcksWithoutFault();
     } else {
       load.checkAcks(first);
+      load.checkClientAccess(observed.findReferenceStep().orElseThrow());
       new FailoverRules(this, rounds.history, reasons).checkFailover(first.startMillis());
     }
   }
 
-  public static FaultEvidence assessFault(
-      boolean externalManager, Observations observed, RoleHistory history, int number) {
+  private boolean wasDescribed(String node) {
+    return rounds.observations.servers().stream().anyMatch(server -> server.node().equals(node));
+  }
+
+  public static FaultEvidence assessFault(TrialFacts facts, Observations observed, int number) {
     RoundObservation round = observed.getRound(number);
-    List<String> unplanned = new ArrayList<>();
-    observed.unplannedFaults().forEach(fault -> unplanned.add(fault.describeFault()));
-    // The primary must be the initial one, or the one that the previous round read.
-    long faultMillis =
-        round.findFirstInjection().map(StepObservation::startMillis).orElse(round.findEndMillis());
-    long startMillis = number == 1 ? Long.MIN_VALUE : observed.getRound(number - 1).findEndMillis();
-    if (number == 1
-        || !history.listPrimaries(startMillis).equals(history.listPrimaries(faultMillis))) {
-      history.listPromotions(startMillis, faultMillis).stream()
-          .skip(number == 1 ? 1 : 0)
-          .forEach(promotion -> unplanned.add(promotion.node() + " was promoted before the fault"));
-    }
-    for (ServerObservation server : observed.finalServers()) {
-      if (!observed.servers().contains(server)) {
-        unplanned.add("the version or settings of " + server.node() + " changed after set-up");
-      }
-    }
-    StepRules steps = new StepRules(externalManager, history, round.steps(), round.findEndMillis());
-    return new FaultEvidence(round.completed(), steps.assessSteps(), unplanned, List.of());
+    return new FaultEvidence(
+        round.completed(),
+        new StepRules(facts, round.steps(), round.findEndMillis()).assessSteps(),
+        new UnplannedRules(facts, observed, number).describeEvents(),
+        List.of());
   }
 
   static void checkFault(@Nullable FaultEvidence fault, Reasons reasons) {

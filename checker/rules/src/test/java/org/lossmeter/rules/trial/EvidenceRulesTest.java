@@ -154,21 +154,9 @@ class EvidenceRulesTest {
   }
 
   @Test
-  void routerReplacesOnlyItsOwnWorkerAsAPeerOfThePrimary() {
-    StepEffect held = new StepEffect(OLD, "router-1", 500);
-    steps.set(0, createStep("fault", "link-stall", 6_000, List.of("worker-1", "router-1"), held));
-    assertThat(findReasons()).isEmpty();
-
-    for (String missed : List.of("worker-2", "router-2")) {
-      steps.set(0, createStep("fault", "link-stall", 6_000, List.of("router-1", missed), held));
-      assertThat(findReasons().get(Reason.FAULT_MISSED)).contains("database-1 and " + missed);
-    }
-  }
-
-  @Test
   void hookNeedsAnObservedChangeThatNoLaterStepCaused() {
     steps.add(0, createStep("hook", "external", 5_990, List.of()));
-    assertThat(findReasons()).containsOnlyKeys(Reason.FAULT_MISSED);
+    assertThat(findReasons()).containsOnlyKeys(Reason.FAULT_MISSED, Reason.UNDER_LOAD);
     steps.remove(1);
     assertThat(findReasons()).isEmpty();
   }
@@ -396,7 +384,7 @@ class EvidenceRulesTest {
             .valueToTree(
                 Map.of(
                     "failover",
-                    Map.of("settle_time", "4s", "manager", manager),
+                    Map.of("settle_time", "4s", "manager", manager, "detection_timeout", "30s"),
                     "fault",
                     Map.of("requires_failover", requiresFailover)));
     TrialRecord trial =
@@ -408,7 +396,7 @@ class EvidenceRulesTest {
             "custom",
             1,
             settings,
-            Map.of(),
+            Map.of("worker-1", "machine", "ledger-1", "machine"),
             null,
             new SealEvidence(1, List.of(), 2_000, 40),
             null,

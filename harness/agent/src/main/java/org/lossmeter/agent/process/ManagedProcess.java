@@ -1,5 +1,6 @@
 package org.lossmeter.agent.process;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
@@ -9,7 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.lossmeter.adapter.NodeLauncher;
 import org.lossmeter.common.EventKinds;
@@ -17,6 +18,7 @@ import org.lossmeter.control.ProcessFailure;
 import org.lossmeter.control.ProcessStatus;
 import org.lossmeter.process.BlockingTasks;
 import org.lossmeter.process.EventLog;
+import org.lossmeter.recording.observation.UnplannedFault;
 import org.lossmeter.settings.ProcessConfiguration;
 import org.lossmeter.settings.Role;
 import org.lossmeter.storage.StorageControl;
@@ -34,6 +36,9 @@ public final class ManagedProcess {
 
   private static final Duration DEPENDENCY_POLL_INTERVAL = Duration.ofMillis(50);
 
+  /** With less free space, the machine's disk counts as full. */
+  private static final long MIN_FREE_BYTES = 4 << 20;
+
   private final ProcessLauncher launcher;
   private final Consumer<Incarnation> startListener;
   private final Consumer<ProcessConfiguration> exitListener;
@@ -42,7 +47,8 @@ public final class ManagedProcess {
   private final FailureTracker failures;
   private final int inheritedCount;
   private final List<Incarnation> incarnations = new CopyOnWriteArrayList<>();
-  private final AtomicInteger unplannedExits = new AtomicInteger();
+  private final AtomicLong unplannedExits = new AtomicLong();
+  private final AtomicLong fullDiskSampleCount = new AtomicLong();
   private final Object restoreLock = new Object();
   private volatile boolean autoRestart;
   private volatile boolean retired;
@@ -154,6 +160,7 @@ public final class ManagedProcess {
 
   /** Detects SIGSTOP, which Java does not report to the parent. Call it periodically. */
   public void checkProcessState() {
+    sampleFreeSpace();
     findRunning()
         .ifPresent(
             incarnation -> {
@@ -178,10 +185,7 @@ public final class ManagedProcess {
         getIncarnationNumber(),
         latest.filter(Incarnation::isAlive).isPresent(),
         latest.filter(Incarnation::isReady).isPresent(),
-        unplannedExits.get(),
-        incarnations.stream()
-            .map(Incarnation::getStops)
-            .anyMatch(StopTracker::wasUnplannedStopObserved),
+        countUnplannedFaults(),
         findRunning().map(running -> running.getStops().getStopDuration().toMillis()).orElse(0L),
         incarnations.stream().mapToLong(Incarnation::getCpuNanos).sum(),
         incarnations.stream().mapToLong(Incarnation::getPeakResidentBytes).max().orElse(0));
@@ -225,6 +229,29 @@ public final class ManagedProcess {
     return incarnations.stream().anyMatch(incarnation -> incarnation.findLinkControl().isEmpty());
   }
 
+  private Map<UnplannedFault.Kind, Long> countUnplannedFaults() {
+    return Map.of(
+        UnplannedFault.Kind.EXITED,
+        unplannedExits.get(),
+        UnplannedFault.Kind.STOPPED,
+        incarnations.stream()
+            .map(Incarnation::getStops)
+            .mapToLong(StopTracker::getUnplannedSampleCount)
+            .sum(),
+        UnplannedFault.Kind.AGENT_RESTARTED,
+        (long) inheritedCount,
+        UnplannedFault.Kind.DISK_FULL,
+        fullDiskSampleCount.get());
+  }
+
+  /** Both sizes are 0 for a directory that has been deleted. */
+  private void sampleFreeSpace() {
+    File directory = getFiles().runtimeDirectory().toFile();
+    if (directory.getUsableSpace() < MIN_FREE_BYTES && directory.getTotalSpace() > 0) {
+      fullDiskSampleCount.incrementAndGet();
+    }
+  }
+
   private Optional<Incarnation> findLatest() {
     return incarnations.stream().reduce((earlier, later) -> later);
   }
@@ -235,6 +262,7 @@ public final class ManagedProcess {
 
   private void handleExit(Incarnation incarnation, ProcessConfiguration configuration) {
     if (!incarnation.isExitPlanned()) {
+      sampleFreeSpace();
       failures.recordExit(incarnation.getExitCode());
       unplannedExits.incrementAndGet();
     }

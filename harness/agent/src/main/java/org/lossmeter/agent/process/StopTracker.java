@@ -6,7 +6,7 @@ import java.time.Duration;
 final class StopTracker {
   private boolean stopped;
   private boolean unplanned;
-  private boolean unplannedStopObserved;
+  private long unplannedSampleCount;
   private long firstSampleNanos;
   private long lastSampleNanos;
 
@@ -19,7 +19,7 @@ final class StopTracker {
     lastSampleNanos = nowNanos;
     stopped = stoppedNow;
     unplanned = stillStopped && !plannedNow;
-    unplannedStopObserved |= unplanned;
+    unplannedSampleCount += unplanned ? 1 : 0;
   }
 
   /** Returns a lower bound on the length of the current stop; zero if the process runs. */
@@ -32,8 +32,8 @@ final class StopTracker {
     return unplanned ? getStopDuration() : Duration.ZERO;
   }
 
-  /** Returns whether a stop that no fault step caused has ever spanned two samples. */
-  synchronized boolean wasUnplannedStopObserved() {
-    return unplannedStopObserved;
+  /** Returns how often a stop that no fault step caused has spanned two samples. */
+  synchronized long getUnplannedSampleCount() {
+    return unplannedSampleCount;
   }
 }

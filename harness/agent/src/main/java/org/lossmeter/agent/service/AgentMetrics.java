@@ -19,6 +19,7 @@ import org.lossmeter.agent.attempt.Attempt;
 import org.lossmeter.control.AttemptProgress;
 import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.control.ProcessStatus;
+import org.lossmeter.recording.observation.UnplannedFault;
 
 /** Formats an agent's state for Prometheus. */
 public final class AgentMetrics {
@@ -40,7 +41,9 @@ public final class AgentMetrics {
     metrics.addProcesses("process_running", process -> process.running() ? 1 : 0);
     metrics.addProcesses("process_cpu_seconds_total", process -> process.cpuNanos() / 1e9);
     metrics.addProcesses("process_peak_resident_bytes", ProcessStatus::peakResidentBytes);
-    metrics.addProcesses("process_unplanned_exits_total", ProcessStatus::unplannedExits);
+    metrics.addProcesses(
+        "process_unplanned_exits_total",
+        process -> process.getUnplannedCount(UnplannedFault.Kind.EXITED));
     ByteArrayOutputStream text = new ByteArrayOutputStream();
     Uncheck.run(() -> PrometheusTextFormatWriter.create().write(text, metrics.families.build()));
     return text.toString(StandardCharsets.UTF_8);

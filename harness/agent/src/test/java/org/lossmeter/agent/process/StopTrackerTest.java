@@ -14,7 +14,7 @@ class StopTrackerTest {
 
     assertThat(tracker.getStopDuration()).hasNanos(500);
     assertThat(tracker.getUnplannedStopDuration()).isZero();
-    assertThat(tracker.wasUnplannedStopObserved()).isFalse();
+    assertThat(tracker.getUnplannedSampleCount()).isZero();
   }
 
   @Test
@@ -26,6 +26,6 @@ class StopTrackerTest {
 
     tracker.recordSample(false, false, 1_600);
     assertThat(tracker.getStopDuration()).isZero();
-    assertThat(tracker.wasUnplannedStopObserved()).isTrue();
+    assertThat(tracker.getUnplannedSampleCount()).isOne();
   }
 }

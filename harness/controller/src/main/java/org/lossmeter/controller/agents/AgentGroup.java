@@ -2,17 +2,19 @@ package org.lossmeter.controller.agents;
 
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Event;
 import org.lossmeter.control.AttemptStatus;
-import org.lossmeter.control.ProcessStatus;
+import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.async.Timers;
 import org.lossmeter.controller.port.AgentPort;
 import org.lossmeter.recording.LossBounds;
@@ -20,14 +22,25 @@ import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.Role;
 
-/** The agents that host the attempt's processes. */
+/**
+ * The agents that host the attempt's processes. An attempt outlasts a minority of its ledger nodes,
+ * so no call depends on an agent that hosts nothing else, unless it targets such a node.
+ */
 public final class AgentGroup {
   /** How long an agent may take before the controller carries on without its reply. */
   public static final Duration REPLY_TIMEOUT = Duration.ofSeconds(10);
 
+  /** How long a call waits for an optional agent once the required ones have replied. */
+  private static final Duration OPTIONAL_REPLY_TIMEOUT = Duration.ofSeconds(2);
+
   private final AttemptPlan plan;
   private final Timers timers;
   private final Map<Endpoint, AgentPort> agents = new LinkedHashMap<>();
+
+  /**
+   * The optional agents that have missed a timeout and not replied since. No call waits for them.
+   */
+  private final Set<AgentPort> silentAgents = new HashSet<>();
 
   public AgentGroup(AttemptPlan plan, Timers timers, Function<Endpoint, AgentPort> connector) {
     this.plan = plan;
@@ -56,24 +69,44 @@ public final class AgentGroup {
     return timers.awaitReply(getLocalAgent().getAttempt(), REPLY_TIMEOUT);
   }
 
+  public List<String> listNonLedgerProcesses() {
+    return listNames(process -> process.role() != Role.LEDGER);
+  }
+
+  List<String> listHostedProcesses(AgentPort agent) {
+    return listNames(process -> agent.equals(agents.get(process.agent())));
+  }
+
+  /** Like {@link #callAgents}, for every agent. Those that host only ledger nodes are optional. */
+  public <T> CompletableFuture<Map<AgentPort, CompletableFuture<T>>> callAll(
+      Function<AgentPort, CompletableFuture<T>> request) {
+    return callAgents(getHosts(listNonLedgerProcesses()), getAll(), REPLY_TIMEOUT, request);
+  }
+
   /**
-   * Returns the processes of every agent that replies, by name, and renews the attempt's leases.
+   * Sends {@code request} to each of {@code recipients}. Waits up to {@code timeout} for those that
+   * are {@code required}, and briefly for the others. Returns the replies, which may have failed
+   * and, if optional, may be pending.
    */
-  public CompletableFuture<Map<String, ProcessStatus>> listProcesses() {
-    return timers
-        .collectReplies(getAll(), REPLY_TIMEOUT, AgentPort::getAttempt)
-        .thenApply(
-            replies -> {
-              Map<String, ProcessStatus> processes = new TreeMap<>();
-              replies
-                  .values()
-                  .forEach(
-                      status ->
-                          status
-                              .processes()
-                              .forEach(process -> processes.put(process.name(), process)));
-              return processes;
-            });
+  public <T> CompletableFuture<Map<AgentPort, CompletableFuture<T>>> callAgents(
+      List<AgentPort> required,
+      List<AgentPort> recipients,
+      Duration timeout,
+      Function<AgentPort, CompletableFuture<T>> request) {
+    Map<AgentPort, CompletableFuture<T>> replies = new LinkedHashMap<>();
+    for (AgentPort agent : recipients) {
+      CompletableFuture<T> reply = request.apply(agent);
+      reply.thenRun(() -> silentAgents.remove(agent));
+      replies.put(agent, timers.awaitReply(reply, timeout));
+    }
+    return Futures.awaitAll(required.stream().map(replies::get))
+        .exceptionally(failure -> null)
+        .thenCompose(
+            unused ->
+                Futures.awaitAll(
+                    replies.entrySet().stream()
+                        .map(reply -> awaitOptionalReply(reply.getKey(), reply.getValue()))))
+        .thenApply(unused -> replies);
   }
 
   /** Tells the coordinator, through the local agent, that a fault step may follow. */
@@ -86,8 +119,7 @@ public final class AgentGroup {
 
   /** Leaves {@code loss} with every reachable agent. */
   public CompletableFuture<?> recordRoundLoss(LossBounds loss) {
-    return timers.collectConfirmations(
-        getAll(), REPLY_TIMEOUT, agent -> agent.recordRoundLoss(loss));
+    return callAll(agent -> agent.recordRoundLoss(loss));
   }
 
   /** Has every reachable agent kill its workers and release their unsent reservations. */
@@ -98,13 +130,24 @@ public final class AgentGroup {
 
   /** Returns the events of every agent that replies, on the clock that reads {@code nowMillis}. */
   public CompletableFuture<List<Event>> readEvents(long nowMillis) {
-    return timers
-        .collectReplies(getAll(), REPLY_TIMEOUT, AgentPort::readEvents)
+    return callAll(AgentPort::readEvents)
         .thenApply(
             replies ->
-                replies.values().stream()
+                Futures.streamSuccessful(replies.values())
                     .flatMap(List::stream)
                     .map(event -> event.shiftMillis(nowMillis))
                     .toList());
+  }
+
+  private CompletableFuture<?> awaitOptionalReply(AgentPort agent, CompletableFuture<?> reply) {
+    return silentAgents.contains(agent)
+        ? Futures.createCompleted()
+        : timers
+            .awaitReply(reply.handle((value, failure) -> true), OPTIONAL_REPLY_TIMEOUT)
+            .exceptionally(timeout -> silentAgents.add(agent));
+  }
+
+  private List<String> listNames(Predicate<ProcessPlan> condition) {
+    return plan.processes().stream().filter(condition).map(ProcessPlan::name).toList();
   }
 }

@@ -1,6 +1,5 @@
 package org.lossmeter.controller.agents;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -11,7 +10,6 @@ import java.util.stream.Stream;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.control.ProcessStatus;
 import org.lossmeter.recording.observation.StepObservation;
-import org.lossmeter.recording.observation.UnplannedFault;
 import org.lossmeter.settings.Action;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.LedgerSettings;
@@ -42,26 +40,6 @@ public record ProcessReport(AttemptPlan plan, Map<String, ProcessStatus> process
         : Optional.of(
             String.join(", ", failedNodes)
                 + " are dead, or stopped for longer than ledger.quorum_timeout");
-  }
-
-  /** Returns the failures of database nodes that none of {@code steps} caused. */
-  public List<UnplannedFault> findUnplannedFaults(List<StepObservation> steps) {
-    List<UnplannedFault> faults = new ArrayList<>();
-    Set<String> externalTargets = findExternalTargets(steps);
-    for (ProcessPlan node : listSupervised(Role.DATABASE)) {
-      if (externalTargets.contains(node.name())) {
-        continue;
-      }
-      ProcessStatus status = processes.get(node.name());
-      if (status == null) {
-        faults.add(new UnplannedFault(UnplannedFault.Kind.AGENT_UNREACHABLE, node.name(), ""));
-      } else if (status.unplannedExits() > 0) {
-        faults.add(new UnplannedFault(UnplannedFault.Kind.EXITED, node.name(), ""));
-      } else if (status.unplannedStop()) {
-        faults.add(new UnplannedFault(UnplannedFault.Kind.STOPPED, node.name(), ""));
-      }
-    }
-    return faults;
   }
 
   /**

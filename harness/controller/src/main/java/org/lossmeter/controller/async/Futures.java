@@ -1,5 +1,6 @@
 package org.lossmeter.controller.async;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -22,6 +23,13 @@ public final class Futures {
   public static <T> CompletableFuture<List<T>> collectResults(List<CompletableFuture<T>> futures) {
     return awaitAll(futures.stream())
         .thenApply(unused -> futures.stream().map(CompletableFuture::join).toList());
+  }
+
+  /** Returns the results of those of {@code futures} that have succeeded so far. */
+  public static <T> Stream<T> streamSuccessful(Collection<CompletableFuture<T>> futures) {
+    return futures.stream()
+        .filter(future -> future.isDone() && !future.isCompletedExceptionally())
+        .map(CompletableFuture::join);
   }
 
   /** Runs {@code task} for each of {@code items} in turn. */

@@ -1,7 +1,6 @@
 package org.lossmeter.controller.fault;
 
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -11,7 +10,9 @@ import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
 import org.lossmeter.common.Durations;
 import org.lossmeter.control.BoundStep;
+import org.lossmeter.control.ProcessStatus;
 import org.lossmeter.controller.TrialContext;
+import org.lossmeter.recording.observation.UnplannedFault;
 import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.Role;
 
@@ -56,38 +57,35 @@ final class ExternalStep {
 
   /**
    * Returns the state of each target that has no role history, such as the failover manager, as far
-   * as its agent reports it.
+   * as its agent reports it. The poll also separates the earlier failures of every target from
+   * those that the step causes.
    */
   static CompletableFuture<Map<String, ProcessState>> observeProcesses(
       TrialContext context, BoundStep bound) {
-    List<String> targets =
-        bound.targets().stream()
-            .filter(target -> context.plan().getProcess(target).role() != Role.DATABASE)
-            .toList();
-    if (targets.isEmpty()) {
-      return CompletableFuture.completedFuture(Map.of());
-    }
     return context
-        .agents()
-        .listProcesses()
+        .processWatch()
+        .pollProcesses(bound.targets())
         .thenApply(
-            processes -> {
-              Map<String, ProcessState> states = new TreeMap<>();
-              processes.forEach(
-                  (name, status) ->
-                      states.put(
-                          name,
-                          new ProcessState(
-                              status.incarnation(),
-                              status.running(),
-                              status.unplannedStop(),
-                              status.stoppedMillis() > 0)));
-              states.keySet().retainAll(targets);
-              return states;
-            });
+            statuses ->
+                statuses.stream()
+                    .filter(status -> status.role() != Role.DATABASE)
+                    .collect(
+                        Collectors.toMap(
+                            ProcessStatus::name,
+                            ProcessState::of,
+                            (first, second) -> first,
+                            TreeMap::new)));
   }
 
-  record ProcessState(int incarnation, boolean running, boolean everStopped, boolean stopped) {}
+  record ProcessState(int incarnation, boolean running, boolean everStopped, boolean stopped) {
+    static ProcessState of(ProcessStatus status) {
+      return new ProcessState(
+          status.incarnation(),
+          status.running(),
+          status.getUnplannedCount(UnplannedFault.Kind.STOPPED) > 0,
+          status.stoppedMillis() > 0);
+    }
+  }
 
   private static CompletableFuture<Void> awaitConfirmation(
       TrialContext context, String step, Duration timeout) {

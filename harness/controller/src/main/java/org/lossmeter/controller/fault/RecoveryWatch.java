@@ -1,8 +1,8 @@
 package org.lossmeter.controller.fault;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.lossmeter.control.ProcessStatus;
 import org.lossmeter.controller.TrialContext;
 import org.lossmeter.controller.async.Futures;
 
@@ -26,14 +26,12 @@ record RecoveryWatch(TrialContext context, String node, long restartMillis) {
       return Futures.createCompleted();
     }
     return context
-        .agents()
-        .listProcesses()
+        .processWatch()
+        .pollProcesses(List.of(node))
         .thenCompose(
-            processes -> {
-              ProcessStatus status = processes.get(node);
-              return status != null && !status.running()
-                  ? Futures.createCompleted()
-                  : CompletableFuture.failedFuture(new IOException(node + " reports no role"));
-            });
+            statuses ->
+                statuses.stream().anyMatch(status -> !status.running())
+                    ? Futures.createCompleted()
+                    : CompletableFuture.failedFuture(new IOException(node + " reports no role")));
   }
 }

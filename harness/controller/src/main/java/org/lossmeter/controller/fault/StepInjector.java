@@ -2,18 +2,19 @@ package org.lossmeter.controller.fault;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.lossmeter.common.Failures;
 import org.lossmeter.control.BoundStep;
 import org.lossmeter.control.ProcessStatus;
 import org.lossmeter.controller.TrialContext;
 import org.lossmeter.controller.agents.AgentGroup;
+import org.lossmeter.controller.agents.ProcessWatch;
 import org.lossmeter.controller.async.Futures;
-import org.lossmeter.controller.async.Timers;
 import org.lossmeter.controller.port.AgentPort;
 import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.settings.Action;
@@ -23,7 +24,10 @@ import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.Role;
 import org.lossmeter.settings.Signal;
 
-/** Applies and reverts single fault steps through the agents. */
+/**
+ * Applies and reverts single fault steps through the agents. A step needs the agents of its
+ * targets, and those of its peers other than ledger nodes.
+ */
 public final class StepInjector {
   /** An agent that a real fault has cut off must not delay the next step for long. */
   private static final Duration APPLY_TIMEOUT = Duration.ofSeconds(5);
@@ -33,12 +37,12 @@ public final class StepInjector {
 
   private final AttemptPlan plan;
   private final AgentGroup agents;
-  private final Timers timers;
+  private final ProcessWatch processWatch;
 
   public StepInjector(TrialContext context) {
     this.plan = context.plan();
     this.agents = context.agents();
-    this.timers = context.timers();
+    this.processWatch = context.processWatch();
   }
 
   /** Applies a step that agents implement, and fails unless every agent concerned confirms it. */
@@ -59,30 +63,37 @@ public final class StepInjector {
 
   /**
    * Ends the link, disk and SIGSTOP effects of every step whose ID starts with {@code idPrefix}.
-   * Fails unless the agent of each of {@code processes} confirms it.
+   * Fails unless the agent of each of {@code targets} confirms it.
    */
-  public CompletableFuture<Void> healProcesses(String idPrefix, Collection<String> processes) {
-    return revertEffects(idPrefix)
+  public CompletableFuture<Void> healProcesses(String idPrefix, List<String> targets) {
+    return callHosts(
+            targets, listAllProcesses(), APPLY_TIMEOUT, agent -> agent.revertFaults(idPrefix))
         .thenCompose(
-            confirmed -> {
-              List<String> unconfirmed =
-                  processes.stream()
-                      .filter(process -> !confirmed.contains(agents.getHost(process)))
-                      .toList();
-              return unconfirmed.isEmpty()
-                  ? Futures.createCompleted()
-                  : CompletableFuture.failedFuture(
-                      new IOException(
-                          "the agents of " + unconfirmed + " did not confirm the heal"));
-            });
+            replies -> Futures.awaitAll(agents.getHosts(targets).stream().map(replies::get)));
+  }
+
+  /** Ends the effects of one step, and fails unless every agent that it needs confirms it. */
+  CompletableFuture<Void> revertStep(BoundStep bound) {
+    return requireConfirmations(bound, APPLY_TIMEOUT, agent -> agent.revertFaults(bound.id()))
+        .exceptionallyCompose(
+            failure ->
+                CompletableFuture.failedFuture(
+                    new IOException(
+                        Failures.describeFailure(failure)
+                            + ", so the agents of step "
+                            + bound.step().name()
+                            + " did not confirm the heal")));
   }
 
   /** Returns what the reachable agents observed of the step. */
   CompletableFuture<List<StepEffect>> listEffects(BoundStep bound) {
-    return timers
-        .collectReplies(
-            findHosts(bound), APPLY_TIMEOUT, agent -> agent.listFaultEffects(bound.id()))
-        .thenApply(replies -> replies.values().stream().flatMap(List::stream).toList());
+    return callHosts(
+            bound.targets(),
+            bound.peers(),
+            APPLY_TIMEOUT,
+            agent -> agent.listFaultEffects(bound.id()))
+        .thenApply(
+            replies -> Futures.streamSuccessful(replies.values()).flatMap(List::stream).toList());
   }
 
   /**
@@ -90,7 +101,8 @@ public final class StepInjector {
    * {@code idPrefix} did not kill.
    */
   CompletableFuture<Void> cancelPowerCuts(String idPrefix, List<String> targets) {
-    return revertEffects(idPrefix)
+    return healProcesses(idPrefix, targets)
+        .exceptionally(failure -> null)
         .thenCompose(unused -> filterProcesses(targets, ProcessStatus::running))
         .thenCompose(this::restoreLinks);
   }
@@ -103,10 +115,11 @@ public final class StepInjector {
   }
 
   /**
-   * Ends every effect under {@code idPrefix}, reconnects {@code targets}, and restarts the dead
+   * Ends every effect under {@code idPrefix}, reconnects {@code stepTargets}, and restarts the dead
    * ones except database nodes, which their adapter restores.
    */
-  public CompletableFuture<Void> prepareRestore(String idPrefix, List<String> targets) {
+  public CompletableFuture<Void> prepareRestore(String idPrefix, List<String> stepTargets) {
+    List<String> targets = stepTargets.stream().filter(this::isUnderTest).toList();
     return healProcesses(idPrefix, targets)
         .thenCompose(
             unused ->
@@ -124,25 +137,17 @@ public final class StepInjector {
 
   private CompletableFuture<List<String>> filterProcesses(
       List<String> names, Predicate<ProcessStatus> condition) {
-    return agents
-        .listProcesses()
+    return processWatch
+        .pollProcesses(names)
         .thenApply(
-            statuses ->
-                statuses.values().stream()
-                    .filter(condition)
-                    .map(ProcessStatus::name)
-                    .filter(names::contains)
-                    .toList());
-  }
-
-  private CompletableFuture<Set<AgentPort>> revertEffects(String idPrefix) {
-    return timers.collectConfirmations(
-        agents.getAll(), APPLY_TIMEOUT, agent -> agent.revertFaults(idPrefix));
+            statuses -> statuses.stream().filter(condition).map(ProcessStatus::name).toList());
   }
 
   private CompletableFuture<Void> restoreLinks(List<String> processes) {
     return Futures.awaitAll(
-        processes.stream().map(process -> revertEffects(formatSilenceId(process))));
+            processes.stream()
+                .map(process -> healProcesses(formatSilenceId(process), List.of(process))))
+        .exceptionally(failure -> null);
   }
 
   /**
@@ -169,11 +174,7 @@ public final class StepInjector {
   }
 
   private BoundStep bindSilence(String target) {
-    List<String> others =
-        plan.processes().stream()
-            .map(ProcessPlan::name)
-            .filter(name -> !name.equals(target))
-            .toList();
+    List<String> others = listAllProcesses().stream().filter(name -> !name.equals(target)).toList();
     return new BoundStep(
         formatSilenceId(target), FaultStep.of(Action.LINK_STALL), List.of(target), others);
   }
@@ -187,8 +188,11 @@ public final class StepInjector {
         senders.stream()
             .map(
                 sender ->
-                    timers.collectConfirmations(
-                        agents.getAll(), APPLY_TIMEOUT, agent -> agent.discardFrom(sender))));
+                    callHosts(
+                        List.of(sender),
+                        listAllProcesses(),
+                        APPLY_TIMEOUT,
+                        agent -> agent.discardFrom(sender))));
   }
 
   private CompletableFuture<Void> sendStep(BoundStep bound) {
@@ -198,12 +202,42 @@ public final class StepInjector {
               RESTART_TIMEOUT;
           default -> APPLY_TIMEOUT;
         };
-    return timers.awaitReply(
-        Futures.awaitAll(findHosts(bound).stream().map(agent -> agent.applyFault(bound))), timeout);
+    return requireConfirmations(bound, timeout, agent -> agent.applyFault(bound));
   }
 
-  private List<AgentPort> findHosts(BoundStep bound) {
+  private CompletableFuture<Void> requireConfirmations(
+      BoundStep bound, Duration timeout, Function<AgentPort, CompletableFuture<Void>> request) {
+    List<AgentPort> required = findRequiredHosts(bound.targets(), bound.peers());
+    return callHosts(bound.targets(), bound.peers(), timeout, request)
+        .thenCompose(replies -> Futures.awaitAll(required.stream().map(replies::get)));
+  }
+
+  /** Only harness processes have links to ledger nodes, so other targets do not involve those. */
+  private <T> CompletableFuture<Map<AgentPort, CompletableFuture<T>>> callHosts(
+      List<String> targets,
+      List<String> peers,
+      Duration timeout,
+      Function<AgentPort, CompletableFuture<T>> request) {
+    List<AgentPort> required = findRequiredHosts(targets, peers);
+    List<AgentPort> recipients =
+        targets.stream().allMatch(this::isUnderTest)
+            ? required
+            : agents.getHosts(Stream.concat(targets.stream(), peers.stream()).toList());
+    return agents.callAgents(required, recipients, timeout, request);
+  }
+
+  private List<AgentPort> findRequiredHosts(List<String> targets, List<String> peers) {
     return agents.getHosts(
-        Stream.concat(bound.targets().stream(), bound.peers().stream()).toList());
+        Stream.concat(
+                targets.stream(), peers.stream().filter(agents.listNonLedgerProcesses()::contains))
+            .toList());
+  }
+
+  private boolean isUnderTest(String process) {
+    return plan.getProcess(process).role().isUnderTest();
+  }
+
+  private List<String> listAllProcesses() {
+    return plan.processes().stream().map(ProcessPlan::name).toList();
   }
 }

@@ -7,7 +7,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.control.BoundStep;
 import org.lossmeter.controller.TrialContext;
@@ -16,6 +15,7 @@ import org.lossmeter.controller.log.LogKey;
 import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.settings.Action;
+import org.lossmeter.settings.ExpectedEffect;
 import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.Signal;
 import org.lossmeter.settings.TargetBinding;
@@ -33,6 +33,7 @@ final class StepRun {
   private final Set<String> affectedTargets = new TreeSet<>();
 
   private Map<String, ExternalStep.ProcessState> processesBefore = Map.of();
+  private Map<String, Long> lagBefore = Map.of();
   private BoundStep bound;
   private boolean triggerFired = true;
 
@@ -96,7 +97,7 @@ final class StepRun {
   }
 
   boolean injectsFault() {
-    return StepObservation.injectsFault(step.action().getLabel());
+    return step.describeAction().injectsFault();
   }
 
   boolean hasBegun() {
@@ -191,6 +192,13 @@ final class StepRun {
       case EXTERNAL ->
           ExternalStep.observeProcesses(context, bound)
               .thenAccept(states -> processesBefore = states)
+              .thenCompose(
+                  unused ->
+                      step.expect() == ExpectedEffect.LAG
+                          ? new LagProbe(context)
+                              .measureBaseline()
+                              .thenAccept(lags -> lagBefore = lags)
+                          : Futures.createCompleted())
               .thenCompose(unused -> ExternalStep.runStep(context, bound));
       case LOAD_BURST -> startBurst();
       default -> injector.applyStep(bound);
@@ -207,7 +215,7 @@ final class StepRun {
             .thenAccept(
                 writeCount -> {
                   observedEffects =
-                      List.of(StepEffect.ofProcess("clients", Math.max(0, writeCount)));
+                      List.of(StepEffect.ofProcess(StepEffect.CLIENTS, Math.max(0, writeCount)));
                   endMillis = context.clock().getMillis();
                 });
     return Futures.createCompleted();
@@ -218,6 +226,15 @@ final class StepRun {
    * effect.
    */
   CompletableFuture<Void> observeExternalEffects() {
+    if (step.expect() == ExpectedEffect.LAG) {
+      Map<String, Long> baseline = lagBefore;
+      lagBefore = Map.of();
+      return baseline.isEmpty()
+          ? Futures.createCompleted()
+          : new LagProbe(context)
+              .listIncreases(baseline, bound.targets())
+              .thenAccept(effects -> observedEffects = effects);
+    }
     Map<String, ExternalStep.ProcessState> before = processesBefore;
     processesBefore = Map.of();
     return before.isEmpty()
@@ -243,9 +260,7 @@ final class StepRun {
     CompletableFuture<Void> lifted =
         step.action() == Action.APPLY_STALL
             ? Futures.awaitAll(applyStalls.stream().map(ApplyStall::endStall))
-            : injector.healProcesses(
-                bound.id(),
-                Stream.concat(bound.targets().stream(), bound.peers().stream()).toList());
+            : injector.revertStep(bound);
     return lifted.thenRun(() -> recordEffectEnd(bound.targets()));
   }
 
@@ -320,6 +335,7 @@ final class StepRun {
         endMillis,
         Objects.requireNonNull(status),
         detail,
-        effects);
+        effects,
+        step.describeAction());
   }
 }

@@ -13,6 +13,7 @@ import org.lossmeter.controller.TrialContext;
 import org.lossmeter.recording.observation.LoadInterval;
 import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.StepObservation;
+import org.lossmeter.rules.trial.LoadRules;
 
 /**
  * Follows the load from the marker of an external step until its effect, which an operator or a
@@ -81,21 +82,21 @@ final class ExternalWindow {
     return new LoadInterval(findSample(end.millis() - LoadWindow.LENGTH_MILLIS), end);
   }
 
-  /**
-   * A partition changes no target. It shows in the election that follows its detection, or in the
-   * end of the acks if that is later, as with an overstated {@code failover.detection_timeout}.
-   */
+  /** Where the observations leave a choice, the result is the latest possible time. */
   private long estimateEffectMillis(StepObservation step) {
+    long confirmationMillis = Objects.requireNonNullElse(step.endMillis(), Long.MAX_VALUE);
     if (change == null) {
-      return Objects.requireNonNullElse(step.endMillis(), Long.MAX_VALUE);
+      return confirmationMillis;
     }
     if (change.millis() - unchangedMillis > MAX_SAMPLE_GAP_MILLIS) {
       return Objects.requireNonNullElse(samples.ceilingKey(change.millis()), Long.MAX_VALUE);
     }
     return Collections.disjoint(change.nodes(), step.targets())
-        ? Math.max(
-            unchangedMillis - context.getFailoverSettings().detectionTimeout().toMillis(),
-            findLastAckMillis())
+        ? LoadRules.estimatePartitionMillis(
+            findLastAckMillis(),
+            confirmationMillis,
+            unchangedMillis,
+            context.getFailoverSettings().detectionTimeout().toMillis())
         : unchangedMillis;
   }
 

@@ -259,7 +259,7 @@ final class FaultStage {
         .injectBetweenMarkers(
             Marker.qualifyStep(round.number(), step.name()),
             marked -> {
-              if (StepObservation.injectsFault(step.action().getLabel())) {
+              if (step.describeAction().injectsFault()) {
                 recordInjection(step, marked);
               }
               if (step.name().equals(Marker.REFERENCE_STEP)) {

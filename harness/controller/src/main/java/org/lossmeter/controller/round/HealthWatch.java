@@ -11,19 +11,16 @@ import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Failures;
 import org.lossmeter.controller.TrialContext;
 import org.lossmeter.controller.async.Timers;
+import org.lossmeter.recording.observation.LoadInterval;
 import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.UnplannedFault;
+import org.lossmeter.rules.trial.LoadRules;
 
 /** Detects that a trial is degraded before its fault, so that it can end and queue again. */
 final class HealthWatch {
   private static final Duration LOAD_CHECK_INTERVAL = Duration.ofSeconds(1);
   private static final Duration CLUSTER_CHECK_INTERVAL = Duration.ofSeconds(10);
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(10);
-
-  /** The shares of the scheduled writes that the verdict requires around the fault. */
-  private static final int MIN_OFFERED_PERCENT = 97;
-
-  private static final int MIN_ACKNOWLEDGED_PERCENT = 90;
 
   private static final long HISTORY_MILLIS = 20_000;
 
@@ -102,6 +99,7 @@ final class HealthWatch {
    * Returns a value, as {@link #awaitDegradation} does, if the cluster is not fit for the fault.
    */
   CompletableFuture<Optional<List<UnplannedFault>>> checkCluster() {
+    long startMillis = context.clock().getMillis();
     CompletableFuture<List<UnplannedFault>> replication =
         context
             .timers()
@@ -122,7 +120,9 @@ final class HealthWatch {
                             new UnplannedFault(
                                 UnplannedFault.Kind.REPLICATION_DOWN,
                                 primary,
-                                Failures.describeFailure(failure))));
+                                Failures.describeFailure(failure),
+                                startMillis,
+                                context.clock().getMillis())));
     return replication.thenApply(
         faults ->
             faults.isEmpty() && !hasUnplannedPromotion() ? Optional.empty() : Optional.of(faults));
@@ -169,11 +169,11 @@ final class HealthWatch {
   }
 
   private boolean hasShortfall(LoadObservation start, LoadObservation end) {
-    long scheduled = end.scheduled() - start.scheduled();
-    long expectedAcks = scheduled - (end.stalled() - start.stalled());
-    long acknowledged = end.countAcknowledgedBy(primary) - start.countAcknowledgedBy(primary);
-    return (end.countOffered() - start.countOffered()) * 100 < scheduled * MIN_OFFERED_PERCENT
-        || (canQueueAgain() && acknowledged * 100 < expectedAcks * MIN_ACKNOWLEDGED_PERCENT);
+    LoadInterval interval = new LoadInterval(start, end);
+    return LoadRules.hasOfferShortfall(
+            interval.countIncrease(LoadObservation::countOffered),
+            interval.countIncrease(LoadObservation::scheduled))
+        || (canQueueAgain() && LoadRules.hasAckShortfall(interval.countAcks(primary), interval));
   }
 
   /**

@@ -138,7 +138,13 @@ public final class RoundSequence {
                             Round.createSettleCondition(context, report.observation()))
                         .thenApply(rows -> report.withRead(end, rows)))
             .thenCompose(
-                result -> context.monitor().saveObservations().thenApply(unused -> result));
+                result ->
+                    CompletableFuture.allOf(
+                            context.monitor().saveObservations(),
+                            context
+                                .processWatch()
+                                .saveCheckpoint(result.observation().findEndMillis()))
+                        .thenApply(unused -> result));
     return decideOrEnd(
         read,
         getResultKey(),

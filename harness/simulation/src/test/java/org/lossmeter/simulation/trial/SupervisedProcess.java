@@ -1,5 +1,6 @@
 package org.lossmeter.simulation.trial;
 
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import org.lossmeter.control.ProcessStatus;
@@ -71,8 +72,7 @@ final class SupervisedProcess {
         incarnation,
         running,
         running,
-        0,
-        false,
+        Map.of(),
         0,
         0,
         0);

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Json;
 import org.lossmeter.settings.Action;
 import org.lossmeter.settings.Direction;
+import org.lossmeter.settings.ExpectedEffect;
 import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.Signal;
 import org.lossmeter.settings.TargetBinding;
@@ -32,6 +33,7 @@ final class StepReader {
           "delay",
           "direction",
           "duration",
+          "expect",
           "factor",
           "hook",
           "peers",
@@ -82,7 +84,11 @@ final class StepReader {
             findNumber(fields, "factor", 2, MAX_BURST_FACTOR),
             findNumber(fields, "bytes", 1, Integer.MAX_VALUE),
             fields.findValue("setting").map(Value::asName).orElse(null),
-            fields.findValue("value").map(Value::asText).orElse(null));
+            fields.findValue("value").map(Value::asText).orElse(null),
+            fields
+                .findValue("expect")
+                .map(expect -> expect.asChoice(ExpectedEffect.values()))
+                .orElse(null));
     fields.refuseUnknownNames();
     checkFields(value, step);
     checkTrigger(value, step);
@@ -117,7 +123,7 @@ final class StepReader {
           case DISK_DELAY -> List.of("target", "delay", "duration?");
           case WAIT -> step.until() == null ? List.of("duration") : List.of("until", "duration?");
           case SWITCHOVER, HEAL -> List.of();
-          case EXTERNAL -> List.of("target", "hook?", "duration?");
+          case EXTERNAL -> List.of("target", "hook?", "expect?", "duration?");
         };
     for (String field : ACTION_FIELDS) {
       boolean isPresent = present.has(field.equals("target") ? "targets" : field);

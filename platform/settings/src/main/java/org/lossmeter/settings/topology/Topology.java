@@ -1,13 +1,17 @@
 package org.lossmeter.settings.topology;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.lossmeter.recording.observation.ProcessNames;
+import org.lossmeter.recording.observation.ProcessGraph;
+import org.lossmeter.recording.observation.ProcessKind;
 import org.lossmeter.settings.Role;
 
 /**
@@ -80,7 +84,7 @@ public record Topology(
     List<ProcessSpec> extended = new ArrayList<>(processes);
     List<String> routers = new ArrayList<>();
     for (int number = 1; number <= workerCount; number++) {
-      String router = ProcessNames.formatRouter(Role.WORKER.formatName(number));
+      String router = formatRouter(Role.WORKER.formatName(number));
       routers.add(router);
       extended.add(ProcessSpec.of(Role.FAILOVER_MANAGER, managerCount + number, router));
     }
@@ -89,8 +93,12 @@ public record Topology(
 
   /** Returns the processes to which {@code worker} connects. */
   public List<String> listEndpoints(String worker) {
-    String router = ProcessNames.formatRouter(worker);
-    return clientEndpoints.contains(router) ? List.of(router) : clientEndpoints;
+    return findOwnRouter(worker).map(List::of).orElse(clientEndpoints);
+  }
+
+  /** Returns the router that {@link #addRouters} added for {@code worker}. */
+  public Optional<String> findOwnRouter(String worker) {
+    return Optional.of(formatRouter(worker)).filter(clientEndpoints::contains);
   }
 
   /** Adds the process {@code failover-manager}, which connects to every database server. */
@@ -104,6 +112,54 @@ public record Topology(
         .filter(process -> process.role() == role)
         .map(ProcessSpec::name)
         .toList();
+  }
+
+  /** Returns the facts that a recording holds of this topology and of the {@code harness}. */
+  public ProcessGraph createGraph(List<ProcessSpec> harness) {
+    Map<String, ProcessKind> kinds = new HashMap<>();
+    Map<String, List<String>> links = new HashMap<>();
+    for (ProcessSpec process : Stream.concat(harness.stream(), processes.stream()).toList()) {
+      kinds.put(process.name(), resolveKind(process));
+      links.put(
+          process.name(),
+          streamServers(process)
+              .filter(server -> !server.equals(process.name()))
+              .distinct()
+              .toList());
+    }
+    return new ProcessGraph(kinds, links);
+  }
+
+  private ProcessKind resolveKind(ProcessSpec process) {
+    return process.role() != Role.DATABASE && clientEndpoints.contains(process.name())
+        ? ProcessKind.ROUTER
+        : process.kind();
+  }
+
+  /** A process that discovers its peers declares no links to them, so its kind implies those. */
+  private Stream<String> streamServers(ProcessSpec process) {
+    if (process.role() == Role.WORKER) {
+      return listEndpoints(process.name()).stream();
+    }
+    Set<ProcessKind> discovered =
+        switch (resolveKind(process)) {
+          case DATABASE, STORE_MEMBER -> Set.of(ProcessKind.STORE_MEMBER);
+          case MONITOR -> Set.of(ProcessKind.DATABASE, ProcessKind.MONITOR);
+          case ROUTER -> Set.of(ProcessKind.DATABASE);
+          case CONTROLLER, LEDGER, WORKER -> Set.of();
+        };
+    return Stream.concat(
+        process.links().stream().map(Link::target),
+        processes.stream()
+            .filter(
+                server ->
+                    (discoversPeers || process.links().isEmpty())
+                        && discovered.contains(resolveKind(server)))
+            .map(ProcessSpec::name));
+  }
+
+  private static String formatRouter(String worker) {
+    return worker.replace(Role.WORKER.getLabel(), "router");
   }
 
   private static ProcessSpec linkProcess(ProcessSpec process, List<String> targets) {

@@ -1,0 +1,86 @@
+package org.lossmeter.recording.observation;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Locale;
+import java.util.Objects;
+
+/**
+ * What a step does and how its effect shows. The rules know an action only by these facts.
+ *
+ * @param external whether a hook or an operator applies the step, at an unknown time after its
+ *     start
+ */
+public record ActionProperties(Impact impact, Evidence evidence, boolean external) {
+  /** What the step does to its targets. */
+  public enum Impact {
+    /** It cannot disturb a running process. */
+    NONE,
+    /** Its targets go on working, but slower. */
+    SLOWDOWN,
+    /** Its targets and its peers cannot reach each other while its effect lasts. */
+    LINK_OUTAGE,
+    /** Its targets do not run while its effect lasts. */
+    PAUSE,
+    /** Its targets exit. */
+    EXIT,
+    /** It ends a pause, or restarts its targets. */
+    RESUMPTION,
+    /** It may cause an election, although clients still reach its targets. */
+    DISRUPTION,
+    /** It may do any of the above. */
+    UNKNOWN;
+
+    @JsonValue
+    public String getLabel() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  /** What shows that the step took effect. */
+  public enum Evidence {
+    /** The step's confirmation suffices. */
+    NONE(""),
+    PROCESSES("processes affected"),
+    HELD_BYTES("bytes held"),
+    RESET_CONNECTIONS("connections reset"),
+    DISK_OPERATIONS("disk operations affected"),
+    BACKLOG("nodes with an unapplied backlog"),
+    LAG("targets with increased replication lag"),
+    EXTRA_WRITES("extra writes offered"),
+    PROMOTIONS("promotions"),
+    STATE_CHANGES("targets with an observed change");
+
+    private final String unit;
+
+    Evidence(String unit) {
+      this.unit = unit;
+    }
+
+    public String getUnit() {
+      return unit;
+    }
+
+    @JsonValue
+    public String getLabel() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  public ActionProperties {
+    Objects.requireNonNull(impact, "impact");
+    Objects.requireNonNull(evidence, "evidence");
+  }
+
+  /** Describes a step that lossmeter applies itself. */
+  public ActionProperties(Impact impact, Evidence evidence) {
+    this(impact, evidence, /* external= */ false);
+  }
+
+  public boolean injectsFault() {
+    return impact != Impact.NONE;
+  }
+
+  public boolean affectsLinks() {
+    return evidence == Evidence.HELD_BYTES || evidence == Evidence.RESET_CONNECTIONS;
+  }
+}

@@ -1,0 +1,134 @@
+package org.lossmeter.rules.trial;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.lossmeter.recording.StepEvidence;
+import org.lossmeter.recording.observation.ActionProperties.Impact;
+import org.lossmeter.recording.observation.NodeRole;
+import org.lossmeter.recording.observation.ProcessKind;
+import org.lossmeter.recording.observation.RoleIndex;
+import org.lossmeter.recording.observation.RoleObservation;
+import org.lossmeter.recording.observation.StepObservation;
+
+/**
+ * Decides which observed changes an external step caused. Its exit code is no evidence, and neither
+ * is a change that an earlier step, or the failover tool's reaction to one, explains.
+ */
+record HookRules(StepRules rules, StepObservation hook) {
+  /** A hook that is the failover tool promotes before it returns, give or take one probe. */
+  private static final long PROBE_MILLIS = 1_000;
+
+  boolean hasChanged(String target) {
+    return hook.countEffects(target) > 0
+        || hasChangedProcess(target)
+        || hasChangedRole(target)
+        || hasDeposed(target)
+        || hasPromotedBeforeDetection(target);
+  }
+
+  /** Counts the promotions of any node, for a step that is expected to cause one. */
+  long countOwnPromotions() {
+    if (streamEarlierCauses().noneMatch(this::mayDeposePrimary)) {
+      return rules.listPromotions(hook).size();
+    }
+    return streamPromotionsAsTool().count();
+  }
+
+  /** Says so if a miss may be an effect that cannot be told from that of an earlier step. */
+  StepEvidence explainMiss(StepEvidence evidence) {
+    return evidence.effective() || streamEarlierCauses().findAny().isEmpty()
+        ? evidence
+        : StepEvidence.of(
+            hook,
+            false,
+            evidence.detail()
+                + "; lossmeter cannot tell this step's effect from that of an earlier step, so state it with expect, or apply both in one step");
+  }
+
+  /** The target went silent, returned or restarted. */
+  private boolean hasChangedProcess(String target) {
+    StepObservation outage = findLastOutage(target).orElse(null);
+    return getRoles()
+        .listProcessChanges(target, hook.startMillis(), rules.findNextStart(hook))
+        .stream()
+        .anyMatch(role -> outage == null || !explainsProcessChange(outage, role));
+  }
+
+  /** A node may go silent while an outage lasts, and returns by itself from any but an exit. */
+  private boolean explainsProcessChange(StepObservation outage, NodeRole role) {
+    return role == NodeRole.UNREACHABLE
+        ? outage.hasImpact(Impact.EXIT) || outage.lastsBeyond(hook.startMillis())
+        : !outage.hasImpact(Impact.EXIT);
+  }
+
+  /** Returns the last earlier step that changed whether the controller reaches {@code target}. */
+  private Optional<StepObservation> findLastOutage(String target) {
+    List<String> controllers = rules.facts().topology().listProcesses(ProcessKind.CONTROLLER);
+    return streamEarlierCauses()
+        .filter(
+            step ->
+                (step.hasImpact(Impact.EXIT, Impact.PAUSE, Impact.RESUMPTION)
+                        && step.targets().contains(target))
+                    || controllers.stream()
+                        .anyMatch(controller -> step.affectsLink(target, controller)))
+        .reduce((earlier, later) -> later);
+  }
+
+  /** The target's role, term or upstream changed, and no election explains that. */
+  private boolean hasChangedRole(String target) {
+    return getRoles().hasChanged(target, hook.startMillis(), rules.findNextStart(hook))
+        && (streamEarlierCauses().findAny().isEmpty() || mayHaveReleased(target));
+  }
+
+  /** The user's tool has reacted to every earlier step, one of which isolated {@code target}. */
+  private boolean mayHaveReleased(String target) {
+    return rules.facts().externalManager()
+        && streamEarlierCauses().anyMatch(cause -> cause.targets().contains(target))
+        && streamEarlierCauses().noneMatch(cause -> rules.listPromotions(cause).isEmpty());
+  }
+
+  /** A partition may leave the primary unchanged, and show only in its successor's promotion. */
+  private boolean hasDeposed(String target) {
+    return rules.facts().isPrimary(hook, target)
+        && !rules.listPromotions(hook).isEmpty()
+        && streamEarlierCauses().noneMatch(this::mayDeposePrimary);
+  }
+
+  private boolean mayDeposePrimary(StepObservation cause) {
+    return Stream.concat(cause.targets().stream(), cause.peers().stream())
+        .anyMatch(process -> rules.facts().isPrimary(hook, process));
+  }
+
+  /** The target gained or lost the primary's role before any other tool could have reacted. */
+  private boolean hasPromotedBeforeDetection(String target) {
+    long detectionMillis = rules.facts().detectionMillis();
+    return streamPromotionsAsTool()
+        .filter(
+            promotion -> promotion.node().equals(target) || rules.facts().isPrimary(hook, target))
+        .anyMatch(
+            promotion ->
+                streamEarlierCauses()
+                    .filter(this::mayDeposePrimary)
+                    .allMatch(cause -> promotion.millis() - cause.startMillis() < detectionMillis));
+  }
+
+  /** Returns the promotions that the hook may have made itself, as the user's failover tool. */
+  private Stream<RoleObservation> streamPromotionsAsTool() {
+    Long returnMillis = hook.endMillis();
+    return rules.facts().externalManager() && returnMillis != null
+        ? rules.listPromotions(hook).stream()
+            .filter(promotion -> promotion.millis() <= returnMillis + PROBE_MILLIS)
+        : Stream.empty();
+  }
+
+  private Stream<StepObservation> streamEarlierCauses() {
+    return rules.steps().stream()
+        .limit(rules.steps().indexOf(hook))
+        .filter(StepObservation::mayCauseElection);
+  }
+
+  private RoleIndex getRoles() {
+    return rules.facts().history().roles;
+  }
+}
