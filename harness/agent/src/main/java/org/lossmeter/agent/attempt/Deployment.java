@@ -34,6 +34,7 @@ import org.lossmeter.agent.process.LogTextScanner;
 import org.lossmeter.agent.process.ManagedProcess;
 import org.lossmeter.agent.process.OrphanWatchdog;
 import org.lossmeter.agent.process.ProcessLauncher;
+import org.lossmeter.agent.process.StartLimiter;
 import org.lossmeter.agent.service.AgentContext;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.EventKinds;
@@ -127,7 +128,13 @@ public final class Deployment {
     network.startLinks(plan);
     // Lines from before a restart of the agent must not get the current time.
     processes.values().forEach(process -> logScanner.findNewTexts(process.getFiles().getLogFile()));
-    processes.values().forEach(ManagedProcess::startSupervision);
+    for (ManagedProcess process : processes.values()) {
+      if (process.getRole() == Role.LEDGER) {
+        StartLimiter.startLedgerNode(process);
+      } else {
+        process.startSupervision();
+      }
+    }
     checkProcessStates();
     ClassArchive.startPendingDump();
   }

@@ -3,6 +3,7 @@ package org.lossmeter.agent.process;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -109,6 +110,11 @@ public final class Incarnation {
       ready = portCheck.getAsBoolean();
     }
     return ready && isAlive();
+  }
+
+  /** Completes when a role process reports that it is ready, and fails if it exits first. */
+  CompletableFuture<Void> awaitControlReady() {
+    return Objects.requireNonNull(control).awaitReady();
   }
 
   void killProcess() {
