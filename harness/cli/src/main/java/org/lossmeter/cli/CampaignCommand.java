@@ -14,6 +14,7 @@ import org.lossmeter.report.CampaignResult;
 import org.lossmeter.report.CampaignText;
 import org.lossmeter.report.view.Phrases;
 import org.lossmeter.settings.CampaignLoader;
+import org.lossmeter.settings.CampaignSettings;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Help.Visibility;
@@ -68,22 +69,31 @@ final class CampaignCommand implements Callable<Integer> {
     if (outputDirectory == null && !dryRun) {
       throw new ParameterException(spec.commandLine(), "Missing required option: '--output=DIR'");
     }
-    return ShutdownGuard.runCommand(this::runCampaign);
-  }
-
-  private int runCampaign(Cancellation cancellation) throws IOException, InterruptedException {
     Path directory = Objects.requireNonNullElse(outputDirectory, Path.of("."));
-    CampaignRun run =
-        new CampaignRun(
-            CampaignLoader.load(
-                campaignFile, runOptions.getSizingCores(), runOptions.createReplicationResolver()),
-            runOptions.createOptions(directory, cancellation, spec.commandLine().getErr()),
-            new CampaignLimits(maxParallel, deadline));
+    CampaignSettings settings =
+        CampaignLoader.load(
+            campaignFile, runOptions.getSizingCores(), runOptions.createReplicationResolver());
     if (dryRun) {
-      run.estimateCampaign().forEach(spec.commandLine().getOut()::println);
+      createRun(settings, directory, new Cancellation())
+          .estimateCampaign()
+          .forEach(spec.commandLine().getOut()::println);
       return ExitCode.OK;
     }
-    CampaignResult result = run.runCampaign(resume);
+    return ShutdownGuard.runCommand(
+        cancellation ->
+            printResult(
+                createRun(settings, directory, cancellation).runCampaign(resume), directory));
+  }
+
+  private CampaignRun createRun(
+      CampaignSettings settings, Path directory, Cancellation cancellation) throws IOException {
+    return new CampaignRun(
+        settings,
+        runOptions.createOptions(directory, cancellation, spec.commandLine().getErr()),
+        new CampaignLimits(maxParallel, deadline));
+  }
+
+  private int printResult(CampaignResult result, Path directory) {
     // The summary is longer than a terminal, so its end repeats the answers.
     String answers =
         result.describeProfiles().stream()

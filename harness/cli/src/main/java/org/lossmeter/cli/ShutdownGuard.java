@@ -12,8 +12,11 @@ import picocli.CommandLine.ExitCode;
  * its trials and written their results, and with the command's own exit code.
  */
 final class ShutdownGuard {
+  /** How long running trials may take to finish their current round. */
+  private static final Duration GRACE_PERIOD = Duration.ofMinutes(2);
+
   /** After this time the JVM exits anyway, and the agents' leases end the processes. */
-  private static final Duration SHUTDOWN_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration SHUTDOWN_TIMEOUT = GRACE_PERIOD.plusMinutes(2);
 
   interface CancellableCommand {
     int execute(Cancellation cancellation) throws IOException, InterruptedException;
@@ -27,7 +30,7 @@ final class ShutdownGuard {
     Runnable hook =
         () -> {
           if (!exitCode.isDone()) {
-            cancellation.cancel("a signal");
+            cancellation.cancel("a signal", GRACE_PERIOD);
             Runtime.getRuntime()
                 .halt(
                     exitCode

@@ -84,7 +84,11 @@ public interface AgentApi {
 
   CompletableFuture<Void> confirmExternalStep(String attemptId, String step);
 
-  CompletableFuture<Void> publishProgress(String attemptId, AttemptProgress progress);
+  /** Returns whether {@link #requestStop} was called. */
+  CompletableFuture<Boolean> publishProgress(String attemptId, AttemptProgress progress);
+
+  /** Asks the local controller to finish the attempt after its current round. Not durable. */
+  CompletableFuture<Void> requestStop(long generation, String attemptId);
 
   /**
    * Durably records that the trial's fault begins. The controller awaits this on its own agent

@@ -54,6 +54,7 @@ public final class Attempt {
   private volatile @Nullable AttemptProgress progress;
   private volatile long leaseEndNanos = System.nanoTime();
   private volatile boolean retentionDecided;
+  private volatile boolean stopRequested;
   private volatile LossBounds roundLoss = LossBounds.ZERO;
 
   /**
@@ -226,6 +227,14 @@ public final class Attempt {
           "attempt " + attemptId + " is not waiting for step \"" + step + "\" on this agent");
     }
     confirmedSteps.add(step);
+  }
+
+  public void requestStop() {
+    stopRequested = true;
+  }
+
+  public boolean isStopRequested() {
+    return stopRequested;
   }
 
   public boolean isActive() {

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.lossmeter.adapter.Adapters;
@@ -216,9 +217,15 @@ public final class AgentService implements AgentApi {
 
   /** Runs on the event loop, so that reports keep their order. */
   @Override
-  public CompletableFuture<Void> publishProgress(String attemptId, AttemptProgress progress) {
-    attempts.findAttempt(attemptId).ifPresent(attempt -> attempt.setProgress(progress));
-    return CompletableFuture.completedFuture(null);
+  public CompletableFuture<Boolean> publishProgress(String attemptId, AttemptProgress progress) {
+    Optional<Attempt> attempt = attempts.findAttempt(attemptId);
+    attempt.ifPresent(found -> found.setProgress(progress));
+    return CompletableFuture.completedFuture(attempt.filter(Attempt::isStopRequested).isPresent());
+  }
+
+  @Override
+  public CompletableFuture<Void> requestStop(long generation, String attemptId) {
+    return runAsync(() -> checkGeneration(generation).getAttempt(attemptId).requestStop());
   }
 
   @Override

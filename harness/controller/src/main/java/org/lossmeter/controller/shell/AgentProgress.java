@@ -1,6 +1,7 @@
 package org.lossmeter.controller.shell;
 
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.lossmeter.control.AgentApi;
 import org.lossmeter.control.AttemptProgress;
 import org.lossmeter.controller.port.ProgressPort;
@@ -15,8 +16,10 @@ final class AgentProgress implements ProgressPort {
   private final AgentApi agent;
   private final String attemptId;
   private final EventLog eventLog;
+  private final CompletableFuture<Void> stopRequest = new CompletableFuture<>();
   private String loggedActivity = "";
 
+  /** The futures of {@code agent} must complete on the controller's thread. */
   AgentProgress(AgentApi agent, String attemptId, EventLog eventLog) {
     this.agent = agent;
     this.attemptId = attemptId;
@@ -29,7 +32,19 @@ final class AgentProgress implements ProgressPort {
       loggedActivity = progress.activity();
       LOGGER.info("{}: {}", progress.phase(), loggedActivity);
     }
-    agent.publishProgress(attemptId, progress);
+    agent
+        .publishProgress(attemptId, progress)
+        .thenAccept(
+            stopRequested -> {
+              if (stopRequested) {
+                stopRequest.complete(null);
+              }
+            });
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitStopRequest() {
+    return stopRequest;
   }
 
   @Override

@@ -13,6 +13,7 @@ import org.lossmeter.adapter.Adapters;
 import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapter.ManagerClient;
 import org.lossmeter.common.Endpoint;
+import org.lossmeter.control.AgentApi;
 import org.lossmeter.control.AgentClient;
 import org.lossmeter.control.Credentials;
 import org.lossmeter.controller.port.AgentPort;
@@ -84,7 +85,8 @@ public final class ProcessPorts {
                 new RowStream(plan, dialer, group.next(), controllerId),
                 stagingDirectory)),
         new AgentProgress(
-            agents.apply(plan.getProcess(context.getName()).agent()).getApi(),
+            thread.confineReplies(
+                AgentApi.class, agents.apply(plan.getProcess(context.getName()).agent()).getApi()),
             plan.attemptId(),
             context.getEventLog()));
   }

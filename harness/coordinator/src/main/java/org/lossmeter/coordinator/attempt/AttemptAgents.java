@@ -98,10 +98,17 @@ public final class AttemptAgents {
   }
 
   /** Leaves {@code invalidity} with the agents, for a later coordinator that adopts the attempt. */
-  Replies<Void> publishAbort(Invalidity invalidity) {
+  Replies<Boolean> publishAbort(Invalidity invalidity) {
     AttemptProgress progress =
         new AttemptProgress(Phase.ABORTED, 0, 0, 0, 0, "", null, invalidity, null, 0);
     return callApi(agents, STATUS_TIMEOUT, api -> api.publishProgress(attemptId, progress));
+  }
+
+  Replies<Void> requestStop(Endpoint controllerAgent) {
+    return callApi(
+        List.of(controllerAgent),
+        STATUS_TIMEOUT,
+        api -> api.requestStop(fleet.getGeneration(), attemptId));
   }
 
   Replies<Void> confirmExternalStep(String step) {

@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -40,6 +39,7 @@ final class AttemptMonitor {
   private final Set<String> reportedProcesses = new HashSet<>();
   private AttemptPlan plan;
   private long changeCount;
+  private boolean stopRequested;
   private @Nullable Long controllerMissingSinceMillis;
   private @Nullable String announcedStep;
 
@@ -68,7 +68,7 @@ final class AttemptMonitor {
   Invalidity awaitEnd(Invalidity stopped, Consumer<AttemptProgress> listener)
       throws IOException, InterruptedException {
     AttemptDeadline deadline = new AttemptDeadline(plan.settings());
-    do {
+    while (true) {
       AttemptPoll poll = pollStatuses();
       reportFailures(poll);
       AttemptProgress progress = state.getProgress();
@@ -100,8 +100,11 @@ final class AttemptMonitor {
       forwardConfirmation();
       superviseController(activeAgents, poll.lostAgents());
       distributePlan(activeAgents);
-    } while (awaitNextPoll());
-    return Interruptions.createInvalidity(context.cancellation().getCause());
+      if (context.cancellation().isCancelled() && !requestStop(poll)) {
+        return Interruptions.createInvalidity(context.cancellation().getCause());
+      }
+      awaitNextPoll();
+    }
   }
 
   /** Keeps the processes alive and {@code processes.json} current until the run is cancelled. */
@@ -149,16 +152,35 @@ final class AttemptMonitor {
     }
   }
 
-  /**
-   * Returns false if the run was cancelled. A change on the controller's agent ends the wait early.
-   */
-  private boolean awaitNextPoll() throws InterruptedException {
+  /** Returns whether the attempt has a round to finish, and may use more time for it. */
+  private boolean requestStop(AttemptPoll poll) {
+    Duration gracePeriod = context.cancellation().getRemainingGracePeriod();
+    if (gracePeriod.isNegative()
+        || state.getAwaitedExternalStep() != null
+        || !(stopRequested || poll.hasFaultBegun())) {
+      return false;
+    }
+    if (!stopRequested) {
+      stopRequested = true;
+      context
+          .log()
+          .accept("Finishing the current round, for at most " + gracePeriod.toSeconds() + " s.");
+    }
+    agents.requestStop(AttemptPlans.getControllerAgent(plan));
+    return true;
+  }
+
+  /** A change on the controller's agent ends the wait early. */
+  private void awaitNextPoll() throws InterruptedException {
     Long newCount =
         controllerMissingSinceMillis == null
             ? agents.awaitChange(AttemptPlans.getControllerAgent(plan), changeCount)
             : null;
-    changeCount = Objects.requireNonNullElse(newCount, changeCount);
-    return !context.cancellation().await(newCount == null ? POLL_INTERVAL : Duration.ZERO);
+    if (newCount == null) {
+      Thread.sleep(POLL_INTERVAL.toMillis());
+    } else {
+      changeCount = newCount;
+    }
   }
 
   private void forwardConfirmation() throws IOException {

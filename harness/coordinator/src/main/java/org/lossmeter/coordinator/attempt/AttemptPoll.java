@@ -37,6 +37,10 @@ record AttemptPoll(
         .toList();
   }
 
+  boolean hasFaultBegun() {
+    return statuses.values().stream().anyMatch(AttemptStatus::faultBegan);
+  }
+
   /** Returns, once the controller has finished, the result if no recording can be fetched. */
   Optional<Invalidity> findCompletion() {
     Invalidity undelivered =

@@ -10,7 +10,9 @@ import java.util.concurrent.atomic.AtomicReference;
 
 /** A request to stop all attempts in an orderly way. Thread-safe; the first cause is kept. */
 public final class Cancellation {
-  private final AtomicReference<String> cause = new AtomicReference<>();
+  private record Request(String cause, long gracePeriodEndNanos) {}
+
+  private final AtomicReference<Request> request = new AtomicReference<>();
   private final CountDownLatch latch = new CountDownLatch(1);
 
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
@@ -20,8 +22,12 @@ public final class Cancellation {
     listeners.add(listener);
   }
 
-  public void cancel(String newCause) {
-    if (cause.compareAndSet(null, newCause)) {
+  /**
+   * Running attempts have {@code gracePeriod} to finish their current round and their recording.
+   */
+  public void cancel(String cause, Duration gracePeriod) {
+    if (request.compareAndSet(
+        null, new Request(cause, System.nanoTime() + gracePeriod.toNanos()))) {
       listeners.forEach(Runnable::run);
     }
     latch.countDown();
@@ -33,7 +39,13 @@ public final class Cancellation {
 
   /** Requires {@link #isCancelled()}. */
   public String getCause() {
-    return Objects.requireNonNull(cause.get());
+    return Objects.requireNonNull(request.get()).cause();
+  }
+
+  /** Requires {@link #isCancelled()}. Negative once the grace period has ended. */
+  Duration getRemainingGracePeriod() {
+    return Duration.ofNanos(
+        Objects.requireNonNull(request.get()).gracePeriodEndNanos() - System.nanoTime());
   }
 
   /** Returns true if cancelled within {@code timeout}. */

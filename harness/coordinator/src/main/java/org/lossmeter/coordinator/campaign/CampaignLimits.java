@@ -1,6 +1,9 @@
 package org.lossmeter.coordinator.campaign;
 
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.UsageException;
 
@@ -13,10 +16,27 @@ import org.lossmeter.common.UsageException;
 public record CampaignLimits(int maxParallel, @Nullable Duration deadline) {
   public static final CampaignLimits NONE = new CampaignLimits(Integer.MAX_VALUE, null);
 
+  /** Covers a round and the final read of a full-size trial. */
+  private static final Duration MAX_GRACE_PERIOD = Duration.ofMinutes(3);
+
+  /** The grace period is at most this fraction of the deadline. */
+  private static final int GRACE_PERIOD_DIVISOR = 4;
+
   public CampaignLimits {
     if (maxParallel < 1) {
       throw new UsageException("--parallel is " + maxParallel + "; expected at least 1");
     }
+  }
+
+  /** Returns the time left, once running trials need it to finish their current round. */
+  Optional<Duration> findGracePeriod(Duration elapsed) {
+    if (deadline == null) {
+      return Optional.empty();
+    }
+    Duration limit =
+        Collections.min(List.of(MAX_GRACE_PERIOD, deadline.dividedBy(GRACE_PERIOD_DIVISOR)));
+    return Optional.of(deadline.minus(elapsed))
+        .filter(remaining -> remaining.compareTo(limit) <= 0);
   }
 
   boolean exceedsDeadline(Duration elapsed) {

@@ -58,9 +58,11 @@ public final class CampaignScheduler {
     Duration lastBusy = getElapsed();
     while (true) {
       context.getFleet().requireControl();
-      if (limits.exceedsDeadline(getElapsed())) {
-        context.getCancellation().cancel("the campaign's deadline");
-      }
+      limits
+          .findGracePeriod(getElapsed())
+          .ifPresent(
+              gracePeriod ->
+                  context.getCancellation().cancel("the campaign's deadline", gracePeriod));
       List<CampaignTrial> trials = listStartableTrials();
       startTrials(trials);
       if (running.countAttempts() > 0) {
@@ -68,7 +70,9 @@ public final class CampaignScheduler {
       } else if (trials.isEmpty()) {
         return;
       } else if (getElapsed().minus(lastBusy).compareTo(IDLE_TIMEOUT) > 0) {
-        context.getCancellation().cancel("a lack of reachable machines with free memory and disk");
+        context
+            .getCancellation()
+            .cancel("a lack of reachable machines with free memory and disk", Duration.ZERO);
       }
       publisher.publishProgress(getElapsed());
       Optional<Completion> completion = running.awaitCompletion(TICK_INTERVAL);
