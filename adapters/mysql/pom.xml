@@ -25,12 +25,17 @@
       <artifactId>mysql-binlog-connector-java</artifactId>
       <version>0.40.2</version>
       <exclusions>
-        <!-- Only the logs of started servers are read, and they never compress transactions. -->
+        <!-- BinlogDecoder decompresses transactions without a native library. -->
         <exclusion>
           <groupId>com.github.luben</groupId>
           <artifactId>zstd-jni</artifactId>
         </exclusion>
       </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>io.airlift</groupId>
+      <artifactId>aircompressor</artifactId>
+      <version>2.0.3</version>
     </dependency>
     <dependency>
       <groupId>org.lossmeter</groupId>

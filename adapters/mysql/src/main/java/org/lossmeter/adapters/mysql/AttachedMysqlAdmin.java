@@ -32,8 +32,7 @@ final class AttachedMysqlAdmin implements ClusterObserver {
     this.context = context;
     this.flavor = flavor;
     plan = context.plan();
-    SqlConnector connector =
-        new MysqlConnector(context, context::resolveEndpoint, NodeSchema.ADMIN_USER);
+    SqlConnector connector = MysqlConnector.forAdmin(context);
     pool = new SqlSessionPool(connector, MysqlErrors::isPermanent);
     checks = new ClusterChecks(context, flavor, connector);
   }
@@ -57,6 +56,8 @@ final class AttachedMysqlAdmin implements ClusterObserver {
       }
       throw new IOException("expected one node without read_only, found " + primaries);
     }
+    String firstLogFiles =
+        new MysqlRowReader(context, flavor).createLogReader().formatFirstFiles(checks.listNodes());
     pool.runUpdate(
         primaries.get(0),
         CREATE_TIMEOUT,
@@ -66,7 +67,8 @@ final class AttachedMysqlAdmin implements ClusterObserver {
                   .queryRows(
                       "SHOW VARIABLES WHERE variable_name IN ('sql_require_primary_key', 'innodb_force_primary_key', 'sql_generate_invisible_primary_key') AND value = 'ON'")
                   .isEmpty();
-          session.executeStatement(NodeSchema.formatProbeTable(plan, keyRequired));
+          session.executeStatement(
+              NodeSchema.formatProbeTable(plan, keyRequired, "COMMENT ?"), firstLogFiles);
           session.executeStatement(
               "EXPLAIN " + ProbeTable.forAttempt(plan.attemptId()).formatPrivilegeCheck());
         });

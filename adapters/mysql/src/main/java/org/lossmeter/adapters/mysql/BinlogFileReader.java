@@ -1,17 +1,18 @@
 package org.lossmeter.adapters.mysql;
 
 import com.github.shyiko.mysql.binlog.BinaryLogClient;
+import com.github.shyiko.mysql.binlog.event.ByteArrayEventData;
 import com.github.shyiko.mysql.binlog.event.Event;
-import com.github.shyiko.mysql.binlog.event.EventData;
 import com.github.shyiko.mysql.binlog.event.EventHeaderV4;
-import com.github.shyiko.mysql.binlog.event.TableMapEventData;
-import com.github.shyiko.mysql.binlog.event.WriteRowsEventData;
+import com.github.shyiko.mysql.binlog.event.EventType;
 import com.github.shyiko.mysql.binlog.event.deserialization.EventDeserializer;
+import com.github.shyiko.mysql.binlog.io.ByteArrayInputStream;
 import com.github.shyiko.mysql.binlog.network.SSLMode;
 import com.github.shyiko.mysql.binlog.network.ServerException;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.logging.Level;
 import java.util.logging.Logger;
@@ -20,6 +21,8 @@ import org.agrona.CloseHelper;
 import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.AdapterContext;
+import org.lossmeter.adapter.DatabaseLogin;
+import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapters.ClientTls;
 import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.common.Endpoint;
@@ -38,7 +41,7 @@ final class BinlogFileReader extends BinaryLogClient.AbstractLifecycleListener {
       Logger.getLogger(BinaryLogClient.class.getPackageName());
 
   private static final int READ_TIMEOUT_MILLIS = 60_000;
-  private static final int FIRST_EVENT_OFFSET = 4;
+  static final int FIRST_EVENT_OFFSET = 4;
   private static final Pattern TORN_FILE_ERROR =
       Pattern.compile("bogus data in log event|binlog truncated in the middle of event");
   private static final Duration SYNC_TIMEOUT = Duration.ofSeconds(1);
@@ -49,19 +52,22 @@ final class BinlogFileReader extends BinaryLogClient.AbstractLifecycleListener {
 
   private final AttemptPlan plan;
   private final @Nullable ClientTls tls;
-  private final String tableName;
+  private final DatabaseLogin login;
   private final String fileName;
   private final long fileBytes;
-  private long nextOffset = FIRST_EVENT_OFFSET;
-  private long probeTableId = -1;
+  private final BinlogDecoder decoder;
   private @Nullable Exception failure;
+  private @Nullable IOException decodingFailure;
 
-  BinlogFileReader(AdapterContext context, String fileName, long fileBytes) {
+  BinlogFileReader(AdapterContext context, String fileName, long startOffset, long fileBytes) {
     this.plan = context.plan();
     this.tls = ClientTls.of(context);
     this.fileName = fileName;
     this.fileBytes = fileBytes;
-    tableName = ProbeTable.forAttempt(plan.attemptId()).name();
+    login =
+        context.resolveLogin(
+            new DatabaseLogin(NodeSchema.ADMIN_USER, NodeSchema.derivePassword(plan)));
+    decoder = new BinlogDecoder(ProbeTable.forAttempt(plan.attemptId()), startOffset);
   }
 
   /** Returns whether the server wrote no file before this one. */
@@ -74,13 +80,9 @@ final class BinlogFileReader extends BinaryLogClient.AbstractLifecycleListener {
    * {@code sync_binlog=0}.
    */
   boolean isTorn() {
-    return failure instanceof ServerException error
-        && TORN_FILE_ERROR.matcher(String.valueOf(error.getMessage())).find();
-  }
-
-  /** Makes the read start at the event at {@code offset}. */
-  void skipTo(long offset) {
-    nextOffset = offset;
+    return fileBytes < FIRST_EVENT_OFFSET
+        || (failure instanceof ServerException error
+            && TORN_FILE_ERROR.matcher(String.valueOf(error.getMessage())).find());
   }
 
   /**
@@ -88,11 +90,17 @@ final class BinlogFileReader extends BinaryLogClient.AbstractLifecycleListener {
    * short read is continued.
    */
   void readRows(String node, RowSink sink) throws IOException {
-    if (!Polling.waitUntil(
-            SYNC_TIMEOUT, () -> nextOffset == fileBytes || readAvailableRows(node, sink))
+    if (!Polling.waitUntil(SYNC_TIMEOUT, () -> isComplete() || readAvailableRows(node, sink))
         && !readAvailableRows(node, sink)) {
       throw new IOException(
-          "read " + nextOffset + " of " + fileBytes + " bytes of " + fileName + " on " + node,
+          "read "
+              + decoder.getNextOffset()
+              + " of "
+              + fileBytes
+              + " bytes of "
+              + fileName
+              + " on "
+              + node,
           failure);
     }
   }
@@ -117,7 +125,15 @@ final class BinlogFileReader extends BinaryLogClient.AbstractLifecycleListener {
           });
       client.connect();
     }
-    return nextOffset == fileBytes || isTorn();
+    if (failure instanceof ServerException error
+        && error.getErrorCode() == MysqlErrors.MISSING_PRIVILEGE) {
+      throw new PermanentSetupException(
+          "cannot read the binary log of " + node + ": " + error.getMessage(), error);
+    }
+    if (decodingFailure != null) {
+      throw decodingFailure;
+    }
+    return isComplete() || isTorn();
   }
 
   @Override
@@ -132,44 +148,44 @@ final class BinlogFileReader extends BinaryLogClient.AbstractLifecycleListener {
 
   private BinaryLogClient createClient(Endpoint address) {
     BinaryLogClient client =
-        new BinaryLogClient(
-            address.host(), address.port(), NodeSchema.ADMIN_USER, NodeSchema.derivePassword(plan));
-    EventDeserializer deserializer = new EventDeserializer();
-    deserializer.setCompatibilityMode(
-        EventDeserializer.CompatibilityMode.CHAR_AND_BINARY_AS_BYTE_ARRAY);
-    client.setEventDeserializer(deserializer);
+        new BinaryLogClient(address.host(), address.port(), login.user(), login.password());
+    client.setEventDeserializer(new RawEventDeserializer());
     client.setBlocking(false);
     client.setKeepAlive(false);
     client.setConnectTimeout(READ_TIMEOUT_MILLIS);
     client.setUseSendAnnotateRowsEvent(true);
     client.setBinlogFilename(fileName);
-    client.setBinlogPosition(nextOffset);
+    client.setBinlogPosition(decoder.getNextOffset());
     return client;
   }
 
-  /** Returns false at the end of the file or at a gap. */
+  private boolean isComplete() {
+    return decoder.getNextOffset() >= fileBytes;
+  }
+
+  /** Returns false at the end of the file, or if {@code event} cannot be decoded. */
   private boolean consumeEvent(Event event, RowSink sink) {
-    EventHeaderV4 header = event.getHeader();
-    if (header.getNextPosition() == 0) {
-      // The server generated this event for the stream; it is not in the file.
-      return true;
-    }
-    if (header.getPosition() != nextOffset) {
+    try {
+      decoder.decodeEvent(event.<ByteArrayEventData>getData().getData(), sink);
+      return !isComplete();
+    } catch (IOException | RuntimeException e) {
+      decodingFailure = new IOException("cannot decode " + fileName + ": " + e, e);
       return false;
     }
-    EventData data = event.getData();
-    if (data instanceof TableMapEventData table) {
-      if (table.getDatabase().equals(NodeSchema.DATABASE) && table.getTable().equals(tableName)) {
-        probeTableId = table.getTableId();
-      }
-    } else if (data instanceof WriteRowsEventData write && write.getTableId() == probeTableId) {
-      for (Object[] row : write.getRows()) {
-        byte[] key = (byte[]) row[0];
-        byte[] value = (byte[]) row[1];
-        sink.acceptRow(key, 0, key.length, value, 0, value.length);
-      }
+  }
+
+  /** Leaves each event to {@link BinlogDecoder}. The library lacks MariaDB's compressed types. */
+  private static final class RawEventDeserializer extends EventDeserializer {
+    @Override
+    public Event nextEvent(ByteArrayInputStream input) throws IOException {
+      byte[] headerBytes = input.read(BinlogDecoder.HEADER_BYTES);
+      byte[] bytes = Arrays.copyOf(headerBytes, BinlogDecoder.readEventLength(headerBytes));
+      input.fill(bytes, headerBytes.length, bytes.length - headerBytes.length);
+      EventHeaderV4 header = new EventHeaderV4();
+      header.setEventType(EventType.UNKNOWN);
+      ByteArrayEventData data = new ByteArrayEventData();
+      data.setData(bytes);
+      return new Event(header, data);
     }
-    nextOffset = header.getNextPosition();
-    return nextOffset < fileBytes;
   }
 }

@@ -102,7 +102,7 @@ final class LoadSessions {
     return loadSessions.size();
   }
 
-  private static void killSession(SqlSession session, long sessionId) throws SQLException {
+  static void killSession(SqlSession session, long sessionId) throws SQLException {
     try {
       session.executeStatement("KILL CONNECTION ?", sessionId);
     } catch (SQLException e) {

@@ -114,7 +114,7 @@ final class MariadbFlavor implements Flavor {
         queryApplied(session).limitTo(primaryPosition).formatList());
     session.executeStatement(
         "CHANGE MASTER TO MASTER_HOST = ?, MASTER_PORT = ?, MASTER_USER = ?, MASTER_PASSWORD = ?,"
-            + " MASTER_CONNECT_RETRY = 1, MASTER_USE_GTID = slave_pos, MASTER_SSL = ?",
+            + " MASTER_USE_GTID = slave_pos, MASTER_SSL = ?",
         source.host(),
         source.port(),
         NodeSchema.ADMIN_USER,

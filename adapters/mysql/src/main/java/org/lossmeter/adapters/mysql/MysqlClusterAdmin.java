@@ -38,8 +38,7 @@ final class MysqlClusterAdmin implements ClusterAdmin {
   MysqlClusterAdmin(AdapterContext context, Flavor flavor) {
     this.context = context;
     this.flavor = flavor;
-    SqlConnector connector =
-        new MysqlConnector(context, context::resolveEndpoint, NodeSchema.ADMIN_USER);
+    SqlConnector connector = MysqlConnector.forAdmin(context);
     pool = new SqlSessionPool(connector);
     checks = new ClusterChecks(context, flavor, connector);
     mode = context.plan().settings().replication().mode();

@@ -19,17 +19,74 @@ import org.lossmeter.common.Endpoint;
  * Connects through MariaDB Connector/J. With one host and no HA mode, it never replays a statement.
  */
 final class MysqlConnector implements SqlConnector {
+  /**
+   * Ends a transaction that init_connect left open, and sets what an ack depends on. A load session
+   * keeps the server's other defaults, as an application's does.
+   */
+  private static final String LOAD_SESSION_SQL =
+      """
+      COMMIT AND NO CHAIN NO RELEASE;
+      SET SESSION TRANSACTION READ WRITE;
+      SET SESSION autocommit = 1, completion_type = 'NO_CHAIN', sql_select_limit = 18446744073709551615\
+      """;
+
+  /**
+   * Also sets every option that can change, truncate or abort a read or an administrative
+   * statement.
+   */
+  private static final String ADMIN_SESSION_SQL =
+      LOAD_SESSION_SQL
+          + """
+      , sql_mode = 'STRICT_ALL_TABLES,NO_ENGINE_SUBSTITUTION', sql_safe_updates = 0, sql_auto_is_null = 0,
+        sql_big_selects = 1, default_storage_engine = InnoDB, lock_wait_timeout = 86400,
+        innodb_lock_wait_timeout = 50, wait_timeout = 28800, net_write_timeout = 60
+        /*!80000 , max_execution_time = 0 */
+        /*M! , max_statement_time = 0, query_cache_type = OFF, idle_transaction_timeout = 0,
+          idle_readonly_transaction_timeout = 0, idle_write_transaction_timeout = 0 */;
+      SET SESSION TRANSACTION ISOLATION LEVEL REPEATABLE READ;
+      SET NAMES utf8mb4\
+      """;
+
+  private final String sessionSql;
   private final Function<String, Endpoint> endpoints;
   private final DatabaseLogin login;
   private final @Nullable ClientTls tls;
 
   /** {@code defaultUser} applies unless an attached cluster names its own user. */
-  MysqlConnector(AdapterContext context, Function<String, Endpoint> endpoints, String defaultUser) {
+  private MysqlConnector(
+      AdapterContext context,
+      Function<String, Endpoint> endpoints,
+      String defaultUser,
+      String sessionSql) {
+    this.sessionSql = sessionSql;
     this.endpoints = endpoints;
     tls = ClientTls.of(context);
     login =
         context.resolveLogin(
             new DatabaseLogin(defaultUser, NodeSchema.derivePassword(context.plan())));
+  }
+
+  static MysqlConnector forLoad(AdapterContext context) {
+    boolean attached = context.plan().settings().database().cluster() != null;
+    return new MysqlConnector(
+        context,
+        context::resolveEndpoint,
+        attached ? NodeSchema.ADMIN_USER : NodeSchema.LOAD_USER,
+        LOAD_SESSION_SQL);
+  }
+
+  static MysqlConnector forAdmin(AdapterContext context) {
+    return new MysqlConnector(
+        context, context::resolveEndpoint, NodeSchema.ADMIN_USER, ADMIN_SESSION_SQL);
+  }
+
+  /** Like {@link #forAdmin}, but no link fault affects the connections. */
+  static MysqlConnector forReads(AdapterContext context) {
+    return new MysqlConnector(
+        context,
+        node -> context.plan().getProcess(node).address(),
+        NodeSchema.ADMIN_USER,
+        ADMIN_SESSION_SQL);
   }
 
   @Override
@@ -40,8 +97,7 @@ final class MysqlConnector implements SqlConnector {
     options.setProperty("allowPublicKeyRetrieval", "true");
     // Without this option, the driver keeps the server's default or init_connect's value.
     options.setProperty("autocommit", "true");
-    // Ends a transaction that init_connect left open, whatever completion_type is.
-    options.setProperty("initSql", "COMMIT AND NO CHAIN NO RELEASE");
+    options.setProperty("initSql", sessionSql);
     options.setProperty("allowLocalInfile", "false");
     options.setProperty("socketFactory", ProvidedSocketFactory.class.getName());
     options.setProperty("connectTimeout", Long.toString(timeout.toMillis()));

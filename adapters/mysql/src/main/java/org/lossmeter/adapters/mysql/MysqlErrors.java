@@ -6,6 +6,7 @@ import java.util.Set;
 /** The server errors that the administration tells apart. */
 final class MysqlErrors {
   static final int NO_SUCH_THREAD = 1094;
+  static final int MISSING_PRIVILEGE = 1227;
 
   private static final Set<Integer> PERMANENT_CODES =
       Set.of(

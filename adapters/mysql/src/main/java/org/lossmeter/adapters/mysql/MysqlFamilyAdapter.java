@@ -149,14 +149,8 @@ abstract class MysqlFamilyAdapter implements DatabaseAdapter {
 
   @Override
   public WriteClient createWriteClient(AdapterContext context) {
-    String user =
-        context.plan().settings().database().cluster() == null
-            ? NodeSchema.LOAD_USER
-            : NodeSchema.ADMIN_USER;
     return new SqlWriteClient(
-        context,
-        route -> new MysqlConnector(route, route::resolveEndpoint, user),
-        new MysqlDialect(flavor, context.plan()));
+        context, MysqlConnector::forLoad, new MysqlDialect(flavor, context.plan()));
   }
 
   @Override

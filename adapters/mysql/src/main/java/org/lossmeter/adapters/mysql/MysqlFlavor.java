@@ -79,14 +79,16 @@ final class MysqlFlavor implements Flavor {
     session.executeStatement("START REPLICA SQL_THREAD");
   }
 
-  /** STOP REPLICA would wait 60 seconds for the rest of a partly received transaction. */
+  /**
+   * STOP REPLICA would wait 60 seconds for the rest of a partly received transaction. With the
+   * receiver stopped, the oldest system thread is the applier's coordinator.
+   */
   @Override
   public void abortApplier(SqlSession session) throws SQLException {
     for (SqlRow thread :
         session.queryRows(
-            "SELECT processlist_id AS id FROM performance_schema.threads WHERE name = ?",
-            "thread/sql/replica_sql")) {
-      session.executeStatement("KILL CONNECTION ?", thread.getLong("id"));
+            "SELECT id AS id FROM information_schema.processlist WHERE user = 'system user' ORDER BY id LIMIT 1")) {
+      LoadSessions.killSession(session, thread.getLong("id"));
     }
   }
 
@@ -103,7 +105,7 @@ final class MysqlFlavor implements Flavor {
       throws SQLException {
     session.executeStatement(
         "CHANGE REPLICATION SOURCE TO SOURCE_HOST = ?, SOURCE_PORT = ?, SOURCE_USER = ?,"
-            + " SOURCE_PASSWORD = ?, SOURCE_CONNECT_RETRY = 1, SOURCE_AUTO_POSITION = 1,"
+            + " SOURCE_PASSWORD = ?, SOURCE_AUTO_POSITION = 1,"
             + " GET_SOURCE_PUBLIC_KEY = 1, SOURCE_SSL = ?",
         source.host(),
         source.port(),

@@ -21,9 +21,7 @@ final class MysqlOperator implements NodeOperator {
   MysqlOperator(AdapterContext context, Flavor flavor) {
     this.flavor = flavor;
     plan = context.plan();
-    pool =
-        new SqlSessionPool(
-            new MysqlConnector(context, context::resolveEndpoint, NodeSchema.ADMIN_USER));
+    pool = new SqlSessionPool(MysqlConnector.forAdmin(context));
   }
 
   @Override

@@ -37,14 +37,13 @@ final class NodeSchema {
   static void prepareWorkload(AdapterContext context, Flavor flavor, String primary)
       throws IOException {
     SqlWorkload.of(context, new MysqlDialect(flavor, context.plan()))
-        .prepareDatabase(
-            new MysqlConnector(context, context::resolveEndpoint, ADMIN_USER), primary);
+        .prepareDatabase(MysqlConnector.forAdmin(context), primary);
   }
 
   /**
    * A write's identity is the primary key if the server requires one, or with {@code load.retries}.
    */
-  static String formatProbeTable(AttemptPlan plan, boolean keyRequired) {
+  static String formatProbeTable(AttemptPlan plan, boolean keyRequired, String tableOptions) {
     String index =
         plan.settings().fault().count() > 1 ? ", KEY (" + ProbeTable.VALUE_COLUMN + "(12))" : "";
     return """
@@ -52,7 +51,7 @@ final class NodeSchema {
           %2$s BLOB NOT NULL,
           %3$s MEDIUMBLOB NOT NULL,
           shard TINYINT UNSIGNED NOT NULL DEFAULT (ASCII(SUBSTRING(%3$s, 13, 1)))%5$s
-        ) ENGINE = InnoDB PARTITION BY HASH (shard) PARTITIONS %4$s\
+        ) ENGINE = InnoDB %6$s PARTITION BY HASH (shard) PARTITIONS %4$s\
         """
         .formatted(
             ProbeTable.forAttempt(plan.attemptId()).name(),
@@ -61,7 +60,8 @@ final class NodeSchema {
             PARTITION_COUNT,
             keyRequired || plan.settings().load().retries() > 0
                 ? ", PRIMARY KEY (" + ProbeTable.VALUE_COLUMN + "(12), shard)"
-                : index);
+                : index,
+            tableOptions);
   }
 
   /**
@@ -83,14 +83,15 @@ final class NodeSchema {
         """
         .formatted(
             DATABASE,
-            formatProbeTable(plan, false),
+            formatProbeTable(plan, false, ""),
             AccountTable.forAttempt(plan.attemptId()).formatCreateTable());
   }
 
   /** Returns the script that the server runs at every start, before it serves connections. */
   static String formatInitScript(AttemptPlan plan, String configurationSummary) {
     return """
-        SET SESSION sql_log_bin = 0;
+        SET SESSION sql_log_bin = 0, sql_mode = '', completion_type = 'NO_CHAIN';
+        SET SESSION TRANSACTION READ WRITE;
         ALTER USER root@localhost ACCOUNT LOCK;
         CREATE USER IF NOT EXISTS %2$s IDENTIFIED BY '%4$s';
         CREATE USER IF NOT EXISTS %3$s IDENTIFIED BY '%4$s';

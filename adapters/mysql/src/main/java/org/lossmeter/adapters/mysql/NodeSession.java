@@ -50,9 +50,10 @@ record NodeSession(String node, SqlSession session, Flavor flavor) {
       NodeControl.storeDraining(session, true);
       LoadSessions.closeAccountConnections(session);
       setFlag(ServerVariables.SOURCE_ENABLED, false);
-      session.executeStatement("SET SESSION lock_wait_timeout = 1");
+      session.executeStatement(
+          "SET @previous_timeout = @@lock_wait_timeout, SESSION lock_wait_timeout = 1");
       session.executeStatement("SET GLOBAL read_only = ON");
-      session.executeStatement("SET SESSION lock_wait_timeout = DEFAULT");
+      session.executeStatement("SET SESSION lock_wait_timeout = @previous_timeout");
     }
   }
 

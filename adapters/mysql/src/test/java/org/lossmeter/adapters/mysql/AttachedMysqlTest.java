@@ -233,9 +233,7 @@ class AttachedMysqlTest {
   }
 
   private static String countOtherLoadSessions(AdapterContext context) throws IOException {
-    try (SqlSessionPool pool =
-        new SqlSessionPool(
-            new MysqlConnector(context, context::resolveEndpoint, NodeSchema.ADMIN_USER))) {
+    try (SqlSessionPool pool = new SqlSessionPool(MysqlConnector.forAdmin(context))) {
       return pool.runQuery(
           NODE_1,
           TIMEOUT,

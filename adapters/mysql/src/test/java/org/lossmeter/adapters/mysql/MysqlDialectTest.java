@@ -40,8 +40,7 @@ class MysqlDialectTest {
     cluster.startCluster(directory, type);
     AdapterContext context = cluster.getContext();
     String table = ProbeTable.forAttempt(context.plan().attemptId()).name();
-    MysqlConnector connector =
-        new MysqlConnector(context, context::resolveEndpoint, NodeSchema.ADMIN_USER);
+    MysqlConnector connector = MysqlConnector.forAdmin(context);
     try (Connection primaryConnection = connector.openConnection(NODE_1, TIMEOUT);
         Connection replicaConnection = connector.openConnection(NODE_2, TIMEOUT);
         LoadSession load = new LoadSession(context)) {

@@ -148,7 +148,9 @@ class MysqlReplicationTest {
   }
 
   private void checkIncompleteLogReadFails() {
-    BinlogFileReader reader = new BinlogFileReader(cluster.getContext(), "binlog.000001", 1 << 30);
+    BinlogFileReader reader =
+        new BinlogFileReader(
+            cluster.getContext(), "binlog.000001", BinlogFileReader.FIRST_EVENT_OFFSET, 1 << 30);
 
     assertThatThrownBy(
             () ->

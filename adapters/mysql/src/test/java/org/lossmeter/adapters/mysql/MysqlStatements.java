@@ -12,9 +12,7 @@ final class MysqlStatements {
   static <T> T runQuery(ServerCluster cluster, String node, SqlSessionPool.Query<T> query)
       throws IOException {
     AdapterContext context = cluster.getContext();
-    try (SqlSessionPool pool =
-        new SqlSessionPool(
-            new MysqlConnector(context, context::resolveEndpoint, NodeSchema.ADMIN_USER))) {
+    try (SqlSessionPool pool = new SqlSessionPool(MysqlConnector.forAdmin(context))) {
       return pool.runQuery(node, ServerCluster.TIMEOUT, query);
     }
   }

@@ -29,6 +29,14 @@ public final class SqlWorkload {
   private static final Pattern STATEMENT_ERROR =
       Pattern.compile("(0A|2[0-3]|2D|2F|3F|42|45|P0)...");
 
+  /** Only a procedure can end a transaction and begin another, which no reply would show. */
+  private static final Pattern PROCEDURE_CALL = Pattern.compile("(?i)\\bcall\\b");
+
+  /** The release fails unless the transaction that inserted the probes is still open. */
+  private static final String SET_SAVEPOINT = "SAVEPOINT lossmeter_probes";
+
+  private static final String RELEASE_SAVEPOINT = "RELEASE " + SET_SAVEPOINT;
+
   /** A statement, and the number of rows that it must change. */
   record Step(String sql, int expectedRowCount, boolean insertsProbes) {}
 
@@ -37,10 +45,12 @@ public final class SqlWorkload {
   private final AccountTable accounts;
   private final String insertPrefix;
   private final String literalPrefix;
+  private final boolean callsProcedure;
 
   SqlWorkload(String attemptId, LoadSettings load, UserSql userSql, SqlDialect dialect) {
     this.load = load;
     this.userSql = userSql;
+    callsProcedure = userSql.transaction().stream().anyMatch(PROCEDURE_CALL.asPredicate());
     accounts = AccountTable.forAttempt(attemptId);
     insertPrefix =
         "INSERT INTO %s (%s,%s) VALUES "
@@ -78,7 +88,9 @@ public final class SqlWorkload {
             }
             runUserStatements(session, "setup", userSql.setup());
             session.executeStatement("START TRANSACTION");
+            session.executeStatement(SET_SAVEPOINT);
             runUserStatements(session, "transaction", userSql.transaction());
+            confirmSameTransaction(session);
             session.executeStatement("ROLLBACK");
           });
     }
@@ -123,6 +135,10 @@ public final class SqlWorkload {
     changes
         .values()
         .forEach(change -> steps.add(new Step(accounts.formatUpdate(change), 1, false)));
+    if (callsProcedure) {
+      userSteps.add(0, createStep(SET_SAVEPOINT));
+      userSteps.add(createStep(RELEASE_SAVEPOINT));
+    }
     steps.addAll(userSteps);
     // The comment distinguishes a session's commits in the server's process list.
     steps.add(
@@ -133,6 +149,24 @@ public final class SqlWorkload {
                 + writes.get(0).parseSequence()
                 + " */ AND NO CHAIN"));
     return steps;
+  }
+
+  private void confirmSameTransaction(SqlSession session) throws SQLException, IOException {
+    try {
+      session.executeStatement(RELEASE_SAVEPOINT);
+    } catch (SQLException e) {
+      if (isStatementError(e)) {
+        throw new PermanentSetupException(
+            "a procedure in sql.%s.transaction commits or rolls back the transaction"
+                .formatted(load.sql()),
+            e);
+      }
+      throw e;
+    }
+  }
+
+  private static boolean isStatementError(SQLException error) {
+    return STATEMENT_ERROR.matcher(String.valueOf(error.getSQLState())).matches();
   }
 
   private boolean usesTransactions() {
@@ -169,9 +203,7 @@ public final class SqlWorkload {
         String message =
             "statement %s of sql.%s.%s failed with SQLSTATE %s and error code %s"
                 .formatted(index + 1, load.sql(), listName, e.getSQLState(), e.getErrorCode());
-        throw STATEMENT_ERROR.matcher(String.valueOf(e.getSQLState())).matches()
-            ? new PermanentSetupException(message)
-            : new IOException(message);
+        throw isStatementError(e) ? new PermanentSetupException(message) : new IOException(message);
       }
     }
   }

@@ -1,0 +1,188 @@
+package org.lossmeter.adapters.mysql;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.github.shyiko.mysql.binlog.io.ByteArrayInputStream;
+import io.airlift.compress.zstd.ZstdInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.zip.InflaterInputStream;
+import org.lossmeter.adapters.sql.ProbeTable;
+import org.lossmeter.recording.RowSink;
+
+/**
+ * Finds the probe table's inserts in the events of one binary log file, whether they are logged as
+ * rows or as statements, compressed or not. It decodes no other table's rows. Not thread-safe.
+ */
+final class BinlogDecoder {
+  static final int HEADER_BYTES = 19;
+
+  private static final int TYPE_OFFSET = 4;
+  private static final int LENGTH_OFFSET = 9;
+  private static final int END_POSITION_OFFSET = 13;
+  private static final int FLAGS_OFFSET = 17;
+  private static final int ARTIFICIAL_FLAG = 0x20;
+  private static final int CHECKSUM_BYTES = 4;
+
+  private static final int QUERY = 2;
+  private static final int FORMAT_DESCRIPTION = 15;
+  private static final int TABLE_MAP = 19;
+  private static final int WRITE_ROWS_V1 = 23;
+  private static final int WRITE_ROWS_V2 = 30;
+  private static final int MYSQL_TRANSACTION_PAYLOAD = 40;
+  private static final int MARIADB_COMPRESSED_QUERY = 165;
+  private static final int MARIADB_COMPRESSED_WRITE_ROWS = 166;
+
+  private static final Pattern ROW_LITERAL =
+      Pattern.compile("\\(x'(\\p{XDigit}*+)',x'(\\p{XDigit}*+)'\\)");
+
+  private final ProbeTable table;
+  private long nextOffset;
+  private int checksumBytes;
+  private long probeTableId = -1;
+
+  BinlogDecoder(ProbeTable table, long startOffset) {
+    this.table = table;
+    nextOffset = startOffset;
+  }
+
+  static int readEventLength(byte[] header) {
+    return wrapBytes(header).getInt(LENGTH_OFFSET);
+  }
+
+  /** Returns the file offset up to which every event has been decoded. */
+  long getNextOffset() {
+    return nextOffset;
+  }
+
+  /** Decodes the next event of a replication stream. Throws at a gap or a malformed event. */
+  void decodeEvent(byte[] event, RowSink sink) throws IOException {
+    ByteBuffer header = wrapBytes(event);
+    long endPosition = Integer.toUnsignedLong(header.getInt(END_POSITION_OFFSET));
+    boolean description = event[TYPE_OFFSET] == FORMAT_DESCRIPTION;
+    if (description) {
+      checksumBytes = event[event.length - CHECKSUM_BYTES - 1] == 0 ? 0 : CHECKSUM_BYTES;
+    }
+    if ((header.getShort(FLAGS_OFFSET) & ARTIFICIAL_FLAG) != 0
+        || (description && endPosition == 0)) {
+      // The server generated or repeated this event for the stream.
+      return;
+    }
+    // From version 11.4 on, MariaDB leaves the position of an event inside a transaction at 0.
+    if (endPosition != 0 && endPosition != nextOffset + event.length) {
+      throw new IOException(
+          "expected an event at offset %s, but it starts at %s"
+              .formatted(nextOffset, endPosition - event.length));
+    }
+    decodeBody(
+        event[TYPE_OFFSET],
+        Arrays.copyOfRange(event, HEADER_BYTES, event.length - checksumBytes),
+        sink);
+    nextOffset += event.length;
+  }
+
+  private void decodeBody(byte typeCode, byte[] bytes, RowSink sink) throws IOException {
+    ByteArrayInputStream body = new ByteArrayInputStream(bytes);
+    int type = Byte.toUnsignedInt(typeCode);
+    switch (type) {
+      case QUERY, MARIADB_COMPRESSED_QUERY -> decodeQuery(type, body, sink);
+      case TABLE_MAP -> decodeTableMap(body);
+      case WRITE_ROWS_V1, WRITE_ROWS_V2, MARIADB_COMPRESSED_WRITE_ROWS ->
+          decodeRows(type, body, sink);
+      case MYSQL_TRANSACTION_PAYLOAD -> decodePayload(body, sink);
+      default -> {}
+    }
+  }
+
+  private void decodeQuery(int type, ByteArrayInputStream body, RowSink sink) throws IOException {
+    body.read(11); // thread ID, execution time, length of the database name, error code
+    body.read(body.readInteger(2)); // status variables
+    body.readZeroTerminatedString(); // database name
+    String sql =
+        new String(type == QUERY ? body.read(body.available()) : inflateRest(body), ISO_8859_1);
+    if (sql.startsWith("INSERT INTO " + table.name() + " ")) {
+      for (Matcher row = ROW_LITERAL.matcher(sql); row.find(); ) {
+        emitRow(HexFormat.of().parseHex(row.group(1)), HexFormat.of().parseHex(row.group(2)), sink);
+      }
+    }
+  }
+
+  private void decodeTableMap(ByteArrayInputStream body) throws IOException {
+    long tableId = readTableId(body);
+    if (readName(body).equals(NodeSchema.DATABASE) && readName(body).equals(table.name())) {
+      probeTableId = tableId;
+    } else if (tableId == probeTableId) {
+      probeTableId = -1;
+    }
+  }
+
+  /** The columns are those of {@link NodeSchema#formatProbeTable}. */
+  private void decodeRows(int type, ByteArrayInputStream body, RowSink sink) throws IOException {
+    if (readTableId(body) != probeTableId) {
+      return;
+    }
+    if (type == WRITE_ROWS_V2) {
+      body.read(body.readInteger(2) - 2); // extra data, such as the partition
+    }
+    body.readPackedInteger(); // column count
+    // binlog_row_image=MINIMAL omits the third column, shard.
+    int shardBytes = body.readInteger(1) >> 2 & 1;
+    ByteArrayInputStream rows =
+        type == MARIADB_COMPRESSED_WRITE_ROWS ? new ByteArrayInputStream(inflateRest(body)) : body;
+    while (rows.available() > 0) {
+      rows.read(1); // NULL bitmap
+      emitRow(rows.read(rows.readInteger(2)), rows.read(rows.readInteger(3)), sink);
+      rows.readInteger(shardBytes);
+    }
+  }
+
+  private void decodePayload(ByteArrayInputStream body, RowSink sink) throws IOException {
+    while (body.readPackedInteger() != 0) {
+      body.read(body.readPackedInteger()); // a header field
+    }
+    try (InputStream events = new ZstdInputStream(readRest(body))) {
+      for (byte[] header = events.readNBytes(HEADER_BYTES);
+          header.length > 0;
+          header = events.readNBytes(HEADER_BYTES)) {
+        decodeBody(
+            header[TYPE_OFFSET], events.readNBytes(readEventLength(header) - HEADER_BYTES), sink);
+      }
+    }
+  }
+
+  private static byte[] inflateRest(ByteArrayInputStream body) throws IOException {
+    body.read(body.readInteger(1) & 0x07); // uncompressed length
+    try (InputStream content = new InflaterInputStream(readRest(body))) {
+      return content.readAllBytes();
+    }
+  }
+
+  private static InputStream readRest(ByteArrayInputStream body) throws IOException {
+    return new java.io.ByteArrayInputStream(body.read(body.available()));
+  }
+
+  private static long readTableId(ByteArrayInputStream body) throws IOException {
+    long tableId = body.readLong(6);
+    body.read(2); // flags
+    return tableId;
+  }
+
+  private static String readName(ByteArrayInputStream body) throws IOException {
+    body.read(1); // length
+    return body.readZeroTerminatedString();
+  }
+
+  private static void emitRow(byte[] key, byte[] value, RowSink sink) {
+    sink.acceptRow(key, 0, key.length, value, 0, value.length);
+  }
+
+  private static ByteBuffer wrapBytes(byte[] bytes) {
+    return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+  }
+}
