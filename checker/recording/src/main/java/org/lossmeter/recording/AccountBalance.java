@@ -19,17 +19,7 @@ public record AccountBalance(int account, long balance, long transferCount) {
    */
   public static long countMismatches(
       List<AccountBalance> stored, IdentitySet probes, int accountCount) {
-    Map<Integer, AccountBalance> expected = new HashMap<>();
-    probes
-        .streamRanges()
-        .forEach(
-            range -> {
-              for (long sequence = range.firstSequence();
-                  sequence <= range.lastSequence();
-                  sequence++) {
-                applyTransfer(Transfer.of(range.clientId(), sequence, accountCount), expected);
-              }
-            });
+    Map<Integer, AccountBalance> expected = sumTransfers(probes, accountCount);
     long mismatchCount = 0;
     for (AccountBalance row : stored) {
       AccountBalance unused = new AccountBalance(row.account(), 0, 0);
@@ -38,6 +28,22 @@ public record AccountBalance(int account, long balance, long transferCount) {
       }
     }
     return mismatchCount + expected.size();
+  }
+
+  /** Returns the balances of the accounts that the transfers in {@code probes} use. */
+  public static Map<Integer, AccountBalance> sumTransfers(IdentitySet probes, int accountCount) {
+    Map<Integer, AccountBalance> balances = new HashMap<>();
+    probes
+        .streamRanges()
+        .forEach(
+            range -> {
+              for (long sequence = range.firstSequence();
+                  sequence <= range.lastSequence();
+                  sequence++) {
+                applyTransfer(Transfer.of(range.clientId(), sequence, accountCount), balances);
+              }
+            });
+    return balances;
   }
 
   private static void addAmount(Map<Integer, AccountBalance> balances, int account, long amount) {

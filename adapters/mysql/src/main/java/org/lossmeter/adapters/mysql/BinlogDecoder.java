@@ -8,8 +8,11 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.InflaterInputStream;
@@ -17,8 +20,9 @@ import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.recording.RowSink;
 
 /**
- * Finds the probe table's inserts in the events of one binary log file, whether they are logged as
- * rows or as statements, compressed or not. It decodes no other table's rows. Not thread-safe.
+ * Finds the probe table's committed inserts in the events of one binary log file, whether they are
+ * logged as rows or as statements, compressed or not. It decodes no other table's rows. Not
+ * thread-safe.
  */
 final class BinlogDecoder {
   static final int HEADER_BYTES = 19;
@@ -32,6 +36,7 @@ final class BinlogDecoder {
 
   private static final int QUERY = 2;
   private static final int FORMAT_DESCRIPTION = 15;
+  private static final int XID = 16;
   private static final int TABLE_MAP = 19;
   private static final int WRITE_ROWS_V1 = 23;
   private static final int WRITE_ROWS_V2 = 30;
@@ -43,6 +48,7 @@ final class BinlogDecoder {
       Pattern.compile("\\(x'(\\p{XDigit}*+)',x'(\\p{XDigit}*+)'\\)");
 
   private final ProbeTable table;
+  private final List<Consumer<RowSink>> uncommittedRows = new ArrayList<>();
   private long nextOffset;
   private int checksumBytes;
   private long probeTableId = -1;
@@ -92,9 +98,9 @@ final class BinlogDecoder {
     int type = Byte.toUnsignedInt(typeCode);
     switch (type) {
       case QUERY, MARIADB_COMPRESSED_QUERY -> decodeQuery(type, body, sink);
+      case XID -> commitRows(sink);
       case TABLE_MAP -> decodeTableMap(body);
-      case WRITE_ROWS_V1, WRITE_ROWS_V2, MARIADB_COMPRESSED_WRITE_ROWS ->
-          decodeRows(type, body, sink);
+      case WRITE_ROWS_V1, WRITE_ROWS_V2, MARIADB_COMPRESSED_WRITE_ROWS -> decodeRows(type, body);
       case MYSQL_TRANSACTION_PAYLOAD -> decodePayload(body, sink);
       default -> {}
     }
@@ -108,8 +114,12 @@ final class BinlogDecoder {
         new String(type == QUERY ? body.read(body.available()) : inflateRest(body), ISO_8859_1);
     if (sql.startsWith("INSERT INTO " + table.name() + " ")) {
       for (Matcher row = ROW_LITERAL.matcher(sql); row.find(); ) {
-        emitRow(HexFormat.of().parseHex(row.group(1)), HexFormat.of().parseHex(row.group(2)), sink);
+        addRow(HexFormat.of().parseHex(row.group(1)), HexFormat.of().parseHex(row.group(2)));
       }
+    } else if (sql.equals("COMMIT")) {
+      commitRows(sink);
+    } else if (sql.equals("ROLLBACK")) {
+      uncommittedRows.clear();
     }
   }
 
@@ -123,7 +133,7 @@ final class BinlogDecoder {
   }
 
   /** The columns are those of {@link NodeSchema#formatProbeTable}. */
-  private void decodeRows(int type, ByteArrayInputStream body, RowSink sink) throws IOException {
+  private void decodeRows(int type, ByteArrayInputStream body) throws IOException {
     if (readTableId(body) != probeTableId) {
       return;
     }
@@ -137,7 +147,7 @@ final class BinlogDecoder {
         type == MARIADB_COMPRESSED_WRITE_ROWS ? new ByteArrayInputStream(inflateRest(body)) : body;
     while (rows.available() > 0) {
       rows.read(1); // NULL bitmap
-      emitRow(rows.read(rows.readInteger(2)), rows.read(rows.readInteger(3)), sink);
+      addRow(rows.read(rows.readInteger(2)), rows.read(rows.readInteger(3)));
       rows.readInteger(shardBytes);
     }
   }
@@ -178,8 +188,13 @@ final class BinlogDecoder {
     return body.readZeroTerminatedString();
   }
 
-  private static void emitRow(byte[] key, byte[] value, RowSink sink) {
-    sink.acceptRow(key, 0, key.length, value, 0, value.length);
+  private void addRow(byte[] key, byte[] value) {
+    uncommittedRows.add(sink -> sink.acceptRow(key, 0, key.length, value, 0, value.length));
+  }
+
+  private void commitRows(RowSink sink) {
+    uncommittedRows.forEach(row -> row.accept(sink));
+    uncommittedRows.clear();
   }
 
   private static ByteBuffer wrapBytes(byte[] bytes) {

@@ -123,7 +123,7 @@ final class MysqlClusterAdmin implements ClusterAdmin {
   @Override
   public void repoint(String node, long term, String primary) throws IOException {
     NodeControl source = pool.runQuery(primary, STATUS_TIMEOUT, NodeControl::queryControl);
-    GtidPosition sourcePosition = pool.runQuery(primary, STATUS_TIMEOUT, flavor::queryApplied);
+
     changeReplication(
         node,
         session -> {
@@ -145,6 +145,10 @@ final class MysqlClusterAdmin implements ClusterAdmin {
           server.setFlag(
               ServerVariables.REPLICA_ENABLED,
               mode != ReplicationMode.ASYNC && source.role().replicaSet().contains(node));
+          // An earlier position could be behind the node, which would then apply transactions
+          // twice.
+          GtidPosition sourcePosition =
+              pool.runQuery(primary, STATUS_TIMEOUT, flavor::queryApplied);
           flavor.changeSource(
               session, context.plan().resolveRoute(node, primary), context.plan(), sourcePosition);
           session.executeStatement("START REPLICA IO_THREAD");

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -89,6 +90,12 @@ record MysqlRowReader(AdapterContext context, Flavor flavor) implements RowReade
     }
     createLogReader().readRows(node, start.logEnds().get(node), logSinks);
     return true;
+  }
+
+  @Override
+  public OptionalLong countOlderRows(String node, String cursor) throws IOException {
+    return OptionalLong.of(
+        createIndex().countOlderRows(node, BinlogCursor.parseText(cursor).rows()));
   }
 
   @Override

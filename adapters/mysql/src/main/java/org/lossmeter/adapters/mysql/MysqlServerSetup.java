@@ -9,15 +9,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.lossmeter.adapter.RestoreRequest;
-import org.lossmeter.adapter.RowReader;
 import org.lossmeter.adapters.configuration.ServerFiles;
 import org.lossmeter.adapters.server.ServerDirectory;
 import org.lossmeter.adapters.server.ServerPrograms;
 import org.lossmeter.adapters.server.ServerRecovery;
 import org.lossmeter.adapters.server.ServerSetup;
-import org.lossmeter.adapters.sql.IdentityIndex;
-import org.lossmeter.adapters.sql.SqlSessionPool;
 import org.lossmeter.common.Polling;
+import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.settings.ProcessConfiguration;
 import org.lossmeter.settings.ProcessPlan;
 
@@ -66,32 +64,22 @@ record MysqlServerSetup(Flavor flavor) implements ServerSetup {
 
   @Override
   public void restoreServer(RestoreRequest request, ServerDirectory directory) throws IOException {
-    IdentityIndex index = new MysqlRowReader(request.context(), flavor).createIndex();
+
     try (MysqlClusterAdmin admin = new MysqlClusterAdmin(request.context(), flavor);
-        SqlSessionPool pool = new SqlSessionPool(index.connector())) {
+        ReplicaRewind rewind = new ReplicaRewind(request, admin, flavor)) {
       Polling.Condition<IOException> recovered =
           () -> !admin.getStatus(request.node().name()).processIdentity().isEmpty();
       try {
         ServerRecovery.startServer(request.process(), recovered);
       } catch (IOException damage) {
+        request.reportObservation(
+            RestoreObservation.Kind.UNREADABLE, 0, "the server does not start on its files");
         request.stopForRebuild(damage);
         directory.deleteRecursively(OPTION_FILE);
         ServerRecovery.startServer(request.process(), recovered);
         directory.syncImage();
       }
-      new ReplicaRewind(
-              admin,
-              pool,
-              flavor,
-              index,
-              request.node().name(),
-              request.primary(),
-              directory.isDamaged())
-          .rewindReplica(
-              directory.isDamaged()
-                  ? RowReader.NO_CURSOR
-                  : BinlogCursor.parseText(request.cursor()).rows(),
-              request.node().plan().settings().load().accounts() > 0);
+      rewind.rewindReplica(directory.isDamaged());
     }
   }
 

@@ -1,82 +1,153 @@
 package org.lossmeter.adapters.mysql;
 
 import java.io.IOException;
+import java.sql.SQLException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import org.lossmeter.adapter.NodeStatus;
+import org.lossmeter.adapter.RestoreRequest;
 import org.lossmeter.adapter.RowReader;
 import org.lossmeter.adapters.sql.AccountTable;
 import org.lossmeter.adapters.sql.IdentityIndex;
+import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.adapters.sql.SqlSessionPool;
 import org.lossmeter.common.Polling;
-import org.lossmeter.recording.AccountBalance;
 import org.lossmeter.recording.IdentitySet;
+import org.lossmeter.recording.RowCollector;
 import org.lossmeter.recording.RowScan;
+import org.lossmeter.recording.observation.RestoreObservation.Kind;
 
 /**
- * Makes a running {@code node} equal to {@code primary} under load. A node that has diverged or
- * does not replicate skips to the primary's GTIDs. Then the two tables are compared, because a
- * crash can also leave a table ahead of its binary log or behind it.
- *
- * @param damaged whether a wipe step changed the files, so that the GTIDs cannot be trusted
+ * Makes a running node equal to the primary under load, and reports each damage and repair. A node
+ * that has diverged or does not replicate skips to the primary's GTIDs. Then the two tables are
+ * compared, because a crash can also leave a table ahead of its binary log or behind it. Not
+ * thread-safe.
  */
-record ReplicaRewind(
-    MysqlClusterAdmin admin,
-    SqlSessionPool pool,
-    Flavor flavor,
-    IdentityIndex index,
-    String node,
-    String primary,
-    boolean damaged) {
+final class ReplicaRewind implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
-  /**
-   * {@code cursor} is an {@link IdentityIndex} cursor, before which the tables are known to be
-   * equal if it is valid on both.
-   */
-  void rewindReplica(String cursor, boolean hasAccounts) throws IOException {
-    NodeStatus source = admin.getStatus(primary);
-    boolean skipping = damaged || !canContinue(source.term());
-    if (skipping) {
-      skipToPrimary();
-    }
-    if (hasAccounts) {
-      admin.setApplyStalled(node, true);
-    }
-    if (skipping) {
-      admin.repoint(node, source.term(), primary);
-    }
-    if (hasAccounts) {
-      copyAccounts();
-      admin.setApplyStalled(node, false);
-    }
-    Optional<IdentitySet> differences = findDifferences(cursor);
-    new RowCopier(pool, index, primary, node)
-        .replaceRows(
-            (differences.isPresent() ? differences : findDifferences(RowReader.NO_CURSOR))
-                .orElseThrow());
+  private final RestoreRequest request;
+  private final MysqlClusterAdmin admin;
+  private final Flavor flavor;
+  private final BinlogReader log;
+  private final IdentityIndex index;
+  private final SqlSessionPool pool;
+  private final String node;
+  private final String primary;
+  private final AccountTable accounts;
+  private final int accountCount;
 
+  ReplicaRewind(RestoreRequest request, MysqlClusterAdmin admin, Flavor flavor) {
+    this.request = request;
+    this.admin = admin;
+    this.flavor = flavor;
+    MysqlRowReader reader = new MysqlRowReader(request.context(), flavor);
+    log = reader.createLogReader();
+    index = reader.createIndex();
+    pool = new SqlSessionPool(index.connector());
+    node = request.node().name();
+    primary = request.primary();
+    accounts = AccountTable.forAttempt(index.attemptId());
+    accountCount = request.node().plan().settings().load().accounts();
+  }
+
+  /**
+   * {@code damaged} is true if a wipe step changed the files, so that the log cannot be trusted.
+   */
+  void rewindReplica(boolean damaged) throws IOException {
+    BinlogCursor cursor = BinlogCursor.parseText(damaged ? RowReader.NO_CURSOR : request.cursor());
+    if (!damaged) {
+      checkLoggedRows(cursor);
+    }
+    long term = admin.getStatus(primary).term();
+    boolean skipping = damaged || !canContinue(term);
+    if (skipping) {
+      request.reportObservation(Kind.REWOUND, 0, "its GTIDs were reset to those of " + primary);
+      skipToPrimary();
+      admin.repoint(node, term, primary);
+    }
+    Optional<IdentitySet> newDifferences = findDifferences(cursor.rows());
+    IdentitySet differences =
+        (newDifferences.isPresent() ? newDifferences : findDifferences(RowReader.NO_CURSOR))
+            .orElseThrow();
+    if (!differences.isEmpty()) {
+      if (!skipping) {
+        IdentitySet unlogged = differences.subtract(scanLog(primary, cursor));
+        reportMissingRows(
+            differences.subtract(unlogged),
+            "its table lacks rows of transactions that it has applied");
+      }
+      request.reportObservation(
+          Kind.ROWS_CORRECTED,
+          differences.getCardinality(),
+          "its table differed from that of " + primary);
+      new RowCopier(pool, index, primary, node).replaceRows(differences);
+    }
+    if (accountCount > 0 && (skipping || !differences.isEmpty())) {
+      recomputeAccounts();
+    }
     if (skipping) {
       pool.runUpdate(node, TIMEOUT, NodeControl::storeRestoreEnd);
     }
   }
 
+  private void checkLoggedRows(BinlogCursor cursor) throws IOException {
+    // A deposed primary's waiting commits are only in its log until it is demoted.
+    if (pool.runQuery(node, TIMEOUT, NodeControl::isWritable)) {
+      admin.repoint(node, admin.getStatus(primary).term(), primary);
+    }
+    reportMissingRows(scanLog(node, cursor), "its table lacks rows that its binary log has");
+  }
+
+  private void reportMissingRows(IdentitySet claimed, String detail) throws IOException {
+    IdentitySet missing = findMissingRows(claimed);
+    if (!missing.isEmpty()) {
+      request.reportObservation(Kind.MISSING_ROWS, missing.getCardinality(), detail);
+    }
+  }
+
+  private IdentitySet scanLog(String logNode, BinlogCursor cursor) throws IOException {
+    RowCollector rows = new RowCollector(index.attemptId());
+    log.readRows(logNode, cursor.logEnds().get(logNode), rows::createSink);
+    return rows.finish().valid();
+  }
+
   /**
-   * A row event overwrites its whole row. So a copy that is no older than the node's stopped
-   * applier converges to the primary's table as the applier catches up.
+   * A commit reaches the log before the table, so a row is missing only once every commit has
+   * ended.
    */
-  private void copyAccounts() throws IOException {
-    awaitCommits();
-    AccountTable accounts = AccountTable.forAttempt(index.attemptId());
-    List<AccountBalance> balances = accounts.readBalances(index.connector(), primary);
-    pool.runUpdate(
-        node,
-        TIMEOUT,
-        session -> {
-          session.executeStatement("SET SESSION sql_log_bin = 0");
-          accounts.replaceBalances(session, balances);
-        });
+  private IdentitySet findMissingRows(IdentitySet expected) throws IOException {
+    IdentitySet suspected = subtractStoredRows(expected);
+    if (suspected.isEmpty()) {
+      return suspected;
+    }
+    awaitCommits(node);
+    admin.setApplyStalled(node, true);
+    admin.setApplyStalled(node, false);
+    return subtractStoredRows(suspected);
+  }
+
+  private IdentitySet subtractStoredRows(IdentitySet identities) throws IOException {
+    RowCollector rows = new RowCollector(index.attemptId());
+    index.readWhere(
+        node, identities.streamRanges().map(index::formatCondition).toList(), rows::createSink);
+    return identities.subtract(rows.finish().valid());
+  }
+
+  /**
+   * Sets each balance to the sum of the node's own transfers, from which logged rows and statements
+   * both continue.
+   */
+  private void recomputeAccounts() throws IOException {
+    admin.setApplyStalled(node, true);
+    IdentitySet transfers = index.scanRows(node, RowReader.NO_CURSOR).orElseThrow().valid();
+    pool.runUpdate(node, TIMEOUT, session -> storeBalances(session, transfers));
+    admin.setApplyStalled(node, false);
+  }
+
+  private void storeBalances(SqlSession session, IdentitySet transfers) throws SQLException {
+    session.executeStatement("SET SESSION sql_log_bin = 0");
+    accounts.storeBalances(session, transfers, accountCount);
   }
 
   private boolean canContinue(long term) throws IOException {
@@ -88,19 +159,25 @@ record ReplicaRewind(
         && status.applied().term() == term
         && replication.applying()
         && replication.lastError().isEmpty()
-        && replication.received().countMissingFrom(awaitCommits()) == 0;
+        && replication.received().countMissingFrom(awaitCommits(primary)) == 0;
   }
 
   private void skipToPrimary() throws IOException {
     admin.changeReplication(
         node,
         session -> {
-          String gtids = pool.runQuery(primary, TIMEOUT, flavor::queryLoggedGtids);
           NodeSession server = new NodeSession(node, session, flavor);
           NodeControl.storeRestoreStart(session);
           server.stopReceiver();
           server.resetReplication(TIMEOUT);
-          flavor.resetBinaryLog(session, gtids);
+          // Read after the applier has stopped, these GTIDs include all that it applied.
+          flavor.resetBinaryLog(session, pool.runQuery(primary, TIMEOUT, flavor::queryLoggedGtids));
+          // An interrupted restore may have left a stall.
+          NodeControl.storeApplyStalled(session, false);
+          if (accountCount > 0) {
+            // The applier needs a row for every account.
+            storeBalances(session, new IdentitySet());
+          }
         });
   }
 
@@ -110,37 +187,42 @@ record ReplicaRewind(
    * replicated is no difference.
    */
   private Optional<IdentitySet> findDifferences(String cursor) throws IOException {
-    awaitCommits();
+    awaitCommits(primary);
     Optional<RowScan> earlier = index.scanRows(primary, cursor);
-    GtidPosition committed = awaitCommits();
+    GtidPosition committed = awaitCommits(primary);
     Polling.awaitCondition(
         node + " to apply " + committed.formatList(),
         TIMEOUT,
         IOException::new,
         () -> committed.countMissingFrom(pool.runQuery(node, TIMEOUT, flavor::queryApplied)) == 0);
     Optional<RowScan> own = index.scanRows(node, cursor);
-    awaitCommits();
+    awaitCommits(primary);
     Optional<RowScan> later = index.scanRows(primary, cursor);
     if (earlier.isEmpty() || own.isEmpty() || later.isEmpty()) {
       return Optional.empty();
     }
-    IdentitySet missing = earlier.get().valid().subtract(own.get().valid());
+    IdentitySet missing = findMissingRows(earlier.get().valid().subtract(own.get().valid()));
     IdentitySet extra = own.get().valid().subtract(later.get().valid());
     return Optional.of(
         missing.union(extra).union(own.get().duplicates().subtract(later.get().duplicates())));
   }
 
   /**
-   * A commit reaches the replicas, the primary's table and its GTIDs at different times. This waits
-   * until each commit in progress is complete, and returns the primary's GTIDs.
+   * A commit reaches the replicas, its server's table and its GTIDs at different times. This waits
+   * until each client's commit in progress is complete, and returns the GTIDs of {@code server}.
    */
-  private GtidPosition awaitCommits() throws IOException {
+  private GtidPosition awaitCommits(String server) throws IOException {
     return pool.runQuery(
-        primary,
+        server,
         TIMEOUT,
         session -> {
           LoadSessions.awaitRunningStatements(session, TIMEOUT);
           return flavor.queryApplied(session);
         });
+  }
+
+  @Override
+  public void close() {
+    pool.close();
   }
 }

@@ -103,7 +103,8 @@ class AttachedMysqlTest {
 
     cluster.assertAttachRefused("Access denied", new DatabaseLogin(NodeSchema.ADMIN_USER, "wrong"));
     cluster.assertAttachRefused(
-        "CREATE command denied", new DatabaseLogin(NodeSchema.LOAD_USER, getLogin().password()));
+        "privilege(s) for this operation",
+        new DatabaseLogin(NodeSchema.LOAD_USER, getLogin().password()));
     cluster.assertAttachRefused("mode must be semi-sync", getLogin(), "replication.mode=async");
     cluster.assertAttachRefused(
         "ack_point must be fsync", getLogin(), "replication.ack_point=receive");

@@ -4,9 +4,11 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.lossmeter.recording.AccountBalance;
+import org.lossmeter.recording.IdentitySet;
 
 /** The accounts of one attempt's transfer workload. */
 public record AccountTable(String name) {
@@ -32,9 +34,14 @@ public record AccountTable(String name) {
     return balances;
   }
 
-  /** Replaces all rows in one transaction. */
-  public void replaceBalances(SqlSession session, List<AccountBalance> balances)
+  /** Replaces all rows with the sums of {@code transfers}, in one transaction. */
+  public void storeBalances(SqlSession session, IdentitySet transfers, int accountCount)
       throws SQLException {
+    Map<Integer, AccountBalance> sums = AccountBalance.sumTransfers(transfers, accountCount);
+    List<AccountBalance> balances =
+        IntStream.range(0, accountCount)
+            .mapToObj(account -> sums.getOrDefault(account, new AccountBalance(account, 0, 0)))
+            .toList();
     session.executeStatement("START TRANSACTION");
     session.executeStatement("DELETE FROM " + name);
     for (int start = 0; start < balances.size(); start += ROWS_PER_INSERT) {
@@ -52,11 +59,7 @@ public record AccountTable(String name) {
   void createAccounts(SqlSession session, int accountCount) throws SQLException {
     session.executeStatement(formatCreateTable());
     if (session.queryRows("SELECT 1 FROM " + name + " LIMIT 1").isEmpty()) {
-      replaceBalances(
-          session,
-          IntStream.range(0, accountCount)
-              .mapToObj(account -> new AccountBalance(account, 0, 0))
-              .toList());
+      storeBalances(session, new IdentitySet(), accountCount);
     }
   }
 
