@@ -34,7 +34,7 @@ final class DatabaseSimulation {
   private final Simulator simulator;
   private final Random random;
   private final SimulatedNetwork network;
-  private final SimulatedCluster cluster;
+  private final SimulatedCluster<SimulatedNode> cluster;
   private final List<SimulatedNode> nodes;
   private final Invariants invariants;
   private DiskRollbacks rollbacks;
@@ -47,7 +47,8 @@ final class DatabaseSimulation {
     network = new SimulatedNetwork(simulator, this::drawLatencyNanos);
     network.setErrorProbability(MESSAGE_ERROR_PROBABILITY);
     cluster =
-        new SimulatedCluster(
+        new SimulatedCluster<>(
+            SimulatedNode::new,
             simulator,
             network,
             new SimulatedCluster.Options(

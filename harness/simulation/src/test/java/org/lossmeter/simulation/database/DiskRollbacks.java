@@ -1,7 +1,6 @@
 package org.lossmeter.simulation.database;
 
 import org.lossmeter.simulation.kernel.Simulator;
-import org.lossmeter.storage.MemoryStorage;
 
 /**
  * Restarts one node with an empty disk or an earlier copy. The instants of the copy and of the
@@ -10,13 +9,13 @@ import org.lossmeter.storage.MemoryStorage;
 final class DiskRollbacks {
   private static final double EMPTY_DISK_PROBABILITY = 0.15;
 
-  private final SimulatedCluster cluster;
+  private final SimulatedCluster<SimulatedNode> cluster;
   private final SimulatedNode node;
   private final Invariants invariants;
-  private MemoryStorage snapshot;
   private int rollbackCount;
 
-  DiskRollbacks(SimulatedCluster cluster, SimulatedNode node, Invariants invariants) {
+  DiskRollbacks(
+      SimulatedCluster<SimulatedNode> cluster, SimulatedNode node, Invariants invariants) {
     this.cluster = cluster;
     this.node = node;
     this.invariants = invariants;
@@ -31,12 +30,15 @@ final class DiskRollbacks {
     if (simulator.getNowNanos() > endNanos) {
       return;
     }
-    if (snapshot == null || simulator.drawBoolean(0.5)) {
-      snapshot = node.copyDisk();
+    if (!node.hasSnapshot() || simulator.drawBoolean(0.5)) {
+      node.takeSnapshot();
     } else {
       node.crashAndRestart(false);
-      node.replaceDisk(
-          simulator.drawBoolean(EMPTY_DISK_PROBABILITY) ? new MemoryStorage() : snapshot);
+      if (simulator.drawBoolean(EMPTY_DISK_PROBABILITY)) {
+        node.wipeDisk();
+      } else {
+        node.restoreSnapshot();
+      }
       invariants.resetHighestTerm(node);
       rollbackCount++;
     }

@@ -3,14 +3,15 @@ package org.lossmeter.simulation.database;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.lossmeter.settings.Role;
 import org.lossmeter.settings.TrialSettings;
 import org.lossmeter.simulation.kernel.SimulatedNetwork;
 import org.lossmeter.simulation.kernel.Simulator;
 
-/** The production database nodes and failover manager on simulated machines. */
-public final class SimulatedCluster {
+/** Database servers and the production failover manager on simulated machines. */
+public final class SimulatedCluster<N extends SimulatedServer> {
   /** {@code commandTimeout} applies to the failover manager's commands. */
   public record Options(
       TrialSettings settings,
@@ -23,17 +24,21 @@ public final class SimulatedCluster {
   private final SimulatedNetwork network;
   private final Options options;
   private final List<String> nodeNames;
-  private final List<SimulatedNode> nodes;
+  private final List<N> nodes;
   private final SimulatedManager manager;
 
   /** Starts no process. */
-  public SimulatedCluster(Simulator simulator, SimulatedNetwork network, Options options) {
+  public SimulatedCluster(
+      BiFunction<SimulatedCluster<N>, String, N> nodeFactory,
+      Simulator simulator,
+      SimulatedNetwork network,
+      Options options) {
     this.simulator = simulator;
     this.network = network;
     this.options = options;
     nodeNames =
         IntStream.rangeClosed(1, options.nodeCount()).mapToObj(Role.DATABASE::formatName).toList();
-    nodes = nodeNames.stream().map(name -> new SimulatedNode(this, name)).toList();
+    nodes = nodeNames.stream().map(name -> nodeFactory.apply(this, name)).toList();
     manager = new SimulatedManager(this);
   }
 
@@ -53,11 +58,11 @@ public final class SimulatedCluster {
     return nodeNames;
   }
 
-  public List<SimulatedNode> getNodes() {
+  public List<N> getNodes() {
     return nodes;
   }
 
-  public SimulatedNode getNode(String name) {
+  public N getNode(String name) {
     return nodes.get(nodeNames.indexOf(name));
   }
 
@@ -65,15 +70,15 @@ public final class SimulatedCluster {
     return manager;
   }
 
-  public List<SimulatedNode> listPrimaries() {
-    return nodes.stream().filter(SimulatedNode::isPrimary).toList();
+  public List<N> listPrimaries() {
+    return nodes.stream().filter(SimulatedServer::isPrimary).toList();
   }
 
   /** Makes the first node the primary of term 1. Every node must be running. */
   public void startFirstTerm() throws IOException {
-    nodes.get(0).getDatabase().promote(1, nodeNames.subList(1, nodes.size()), true);
-    for (SimulatedNode replica : nodes.subList(1, nodes.size())) {
-      replica.getDatabase().repoint(1, nodeNames.get(0));
+    nodes.get(0).promote(1, nodeNames.subList(1, nodes.size()), true);
+    for (N replica : nodes.subList(1, nodes.size())) {
+      replica.repoint(1, nodeNames.get(0));
     }
   }
 

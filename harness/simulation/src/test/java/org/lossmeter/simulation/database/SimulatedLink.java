@@ -19,7 +19,7 @@ final class SimulatedLink implements Link {
   private static final int MAX_MESSAGES_IN_FLIGHT = 16;
   private static final long RESET_DELAY_NANOS = 30 * Simulator.MILLISECOND;
 
-  private final SimulatedCluster cluster;
+  private final SimulatedCluster<SimulatedNode> cluster;
   private final SimulatedNode owner;
   private final NodeScheduler scheduler;
   private final IoPath path;
@@ -31,7 +31,8 @@ final class SimulatedLink implements Link {
   private boolean established;
   private boolean open = true;
 
-  private SimulatedLink(SimulatedCluster cluster, SimulatedNode owner, SimulatedNode receiver) {
+  private SimulatedLink(
+      SimulatedCluster<SimulatedNode> cluster, SimulatedNode owner, SimulatedNode receiver) {
     this.cluster = cluster;
     this.owner = owner;
     scheduler = owner.getScheduler();
@@ -40,7 +41,10 @@ final class SimulatedLink implements Link {
   }
 
   static Link connect(
-      SimulatedCluster cluster, SimulatedNode replica, SimulatedNode upstream, Listener listener) {
+      SimulatedCluster<SimulatedNode> cluster,
+      SimulatedNode replica,
+      SimulatedNode upstream,
+      Listener listener) {
     SimulatedLink client = new SimulatedLink(cluster, replica, upstream);
     SimulatedLink server = new SimulatedLink(cluster, upstream, replica);
     client.peer = server;

@@ -8,9 +8,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapter.Position;
-import org.lossmeter.adapters.builtin.NodeReports;
 import org.lossmeter.common.EventKinds;
-import org.lossmeter.database.replication.DatabaseNode;
 import org.lossmeter.database.runtime.IoTask;
 import org.lossmeter.database.runtime.RefusedCommandException;
 import org.lossmeter.failover.FailoverStateMachine;
@@ -27,7 +25,7 @@ import org.lossmeter.simulation.kernel.Simulator;
 public final class SimulatedManager implements FailoverStateMachine.Output {
   public static final String NAME = "failover-manager";
 
-  private final SimulatedCluster cluster;
+  private final SimulatedCluster<?> cluster;
   private final SimulatedNetwork network;
   private final Set<Long> pendingCallIds = new HashSet<>();
   private FailoverStateMachine stateMachine;
@@ -35,7 +33,7 @@ public final class SimulatedManager implements FailoverStateMachine.Output {
   private CompletableFuture<Void> nextPromotion;
   private long nextCallId;
 
-  SimulatedManager(SimulatedCluster cluster) {
+  SimulatedManager(SimulatedCluster<?> cluster) {
     this.cluster = cluster;
     this.network = cluster.getNetwork();
   }
@@ -71,7 +69,7 @@ public final class SimulatedManager implements FailoverStateMachine.Output {
   public void sendCommand(NodeCommand command) {
     long callId = nextCallId++;
     pendingCallIds.add(callId);
-    SimulatedNode node = cluster.getNode(command.node());
+    SimulatedServer node = cluster.getNode(command.node());
     NodeScheduler receiver = node.getScheduler();
     IoPath path = network.getPath(NAME, node.getName());
     boolean reset = path.isFailing();
@@ -99,10 +97,10 @@ public final class SimulatedManager implements FailoverStateMachine.Output {
     }
   }
 
-  private void serveCommand(long callId, NodeCommand command, SimulatedNode node)
+  private void serveCommand(long callId, NodeCommand command, SimulatedServer node)
       throws IOException {
     try {
-      NodeStatus status = executeCommand(command, node.getDatabase());
+      NodeStatus status = executeCommand(command, node);
       sendResult(
           callId, node, () -> stateMachine.handleReply(command, status, process.readClockNanos()));
     } catch (RefusedCommandException e) {
@@ -110,7 +108,8 @@ public final class SimulatedManager implements FailoverStateMachine.Output {
     }
   }
 
-  private NodeStatus executeCommand(NodeCommand command, DatabaseNode database) throws IOException {
+  private NodeStatus executeCommand(NodeCommand command, SimulatedServer database)
+      throws IOException {
     if (command instanceof NodeCommand.Promote promote) {
       database.promote(promote.term(), promote.replicas(), promote.applyBacklog());
       return null;
@@ -120,13 +119,13 @@ public final class SimulatedManager implements FailoverStateMachine.Output {
       return null;
     }
     if (!(command instanceof NodeCommand.Fence fence)) {
-      return NodeReports.convertToStatus(database.createReport());
+      return database.getStatus();
     }
     InjectedBug bug = cluster.getOptions().bug();
     if (bug != InjectedBug.REPORT_WITHOUT_FENCE) {
       database.fence(fence.term());
     }
-    NodeStatus status = NodeReports.convertToStatus(database.createReport());
+    NodeStatus status = database.getStatus();
     return switch (bug) {
       case REPORT_WITHOUT_FENCE -> forgeFencedStatus(status, fence.term(), status.received());
       case REPORT_APPLIED_AS_RECEIVED -> forgeFencedStatus(status, fence.term(), status.applied());
@@ -147,7 +146,7 @@ public final class SimulatedManager implements FailoverStateMachine.Output {
         status.applied());
   }
 
-  private void sendResult(long callId, SimulatedNode node, Runnable result) {
+  private void sendResult(long callId, SimulatedServer node, Runnable result) {
     IoPath path = network.getPath(node.getName(), NAME);
     if (!path.isFailing() && !network.drawError()) {
       path.startOperation(() -> process.runTask(() -> finishCall(callId, result)));

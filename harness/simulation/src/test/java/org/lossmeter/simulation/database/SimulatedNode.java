@@ -2,51 +2,35 @@ package org.lossmeter.simulation.database;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Set;
+import org.lossmeter.adapter.NodeStatus;
+import org.lossmeter.adapters.builtin.NodeReports;
 import org.lossmeter.database.replication.DatabaseNode;
 import org.lossmeter.database.replication.NodeEnvironment;
 import org.lossmeter.database.replication.NodeOptions;
-import org.lossmeter.database.runtime.IoTask;
+import org.lossmeter.database.replication.NodeReport;
+import org.lossmeter.database.replication.WriteSession;
 import org.lossmeter.database.runtime.Link;
 import org.lossmeter.settings.TrialSettings;
-import org.lossmeter.simulation.kernel.IoPath;
 import org.lossmeter.simulation.kernel.SimulatedProcess;
 import org.lossmeter.simulation.kernel.Simulator;
 import org.lossmeter.storage.MemoryStorage;
 
-/** A machine that runs the production {@link DatabaseNode} and keeps its disk over restarts. */
-public final class SimulatedNode {
-  private static final long MAX_DISK_LATENCY_NANOS = 4 * Simulator.MILLISECOND;
-
-  private final SimulatedCluster cluster;
+/** A machine that runs the production {@link DatabaseNode}. */
+public final class SimulatedNode extends SimulatedServer {
+  private final SimulatedCluster<SimulatedNode> cluster;
   private final Simulator simulator;
-  private final String name;
-  private final IoPath diskQueue;
   private final MemoryStorage configuration = new MemoryStorage();
   private MemoryStorage disk = new MemoryStorage();
   private FaultyStorage storage;
-  private NodeScheduler scheduler;
   private DatabaseNode database;
   private int incarnation;
-  private boolean powered = true;
 
-  SimulatedNode(SimulatedCluster cluster, String name) {
+  public SimulatedNode(SimulatedCluster<SimulatedNode> cluster, String name) {
+    super(cluster.getSimulator(), name);
     this.cluster = cluster;
     this.simulator = cluster.getSimulator();
-    this.name = name;
-    diskQueue = new IoPath(simulator, () -> simulator.getRandom().nextLong(MAX_DISK_LATENCY_NANOS));
-  }
-
-  public String getName() {
-    return name;
-  }
-
-  /** Returns the threads of the latest incarnation. */
-  public NodeScheduler getScheduler() {
-    return scheduler;
-  }
-
-  public IoPath getDiskQueue() {
-    return diskQueue;
   }
 
   FaultyStorage getStorage() {
@@ -58,19 +42,108 @@ public final class SimulatedNode {
     return database;
   }
 
-  public boolean isPrimary() {
-    return database != null && database.getPrimaryRole() != null;
+  /** Kills a running process and schedules its restart. */
+  void crashAndRestart(boolean powerCut) {
+    if (getScheduler().getProcess().isAlive()) {
+      killProcess(powerCut);
+      simulator.scheduleTask(cluster.drawFaultNanos(), this::startProcess);
+    }
   }
 
-  public MemoryStorage copyDisk() {
-    return disk.copy();
+  @Override
+  public boolean isRunning() {
+    return database != null;
   }
 
-  public void replaceDisk(MemoryStorage content) {
-    disk = content.copy();
+  @Override
+  public Object getRoleIdentity() {
+    return database == null ? null : database.getPrimaryRole();
   }
 
-  /** Keeps a stopped node from resuming as primary. */
+  @Override
+  public NodeStatus getStatus() {
+    return NodeReports.convertToStatus(database.createReport());
+  }
+
+  @Override
+  public boolean isReplicating(String primary) {
+    NodeReport report = database.createReport();
+    return getName().equals(primary)
+        ? report.primary()
+            && report.effectiveMode() == cluster.getOptions().settings().replication().mode()
+        : report.caughtUp() && report.connectedPeers().contains(primary);
+  }
+
+  @Override
+  public boolean isLogApplied() {
+    return database.createReport().logApplied();
+  }
+
+  @Override
+  public boolean isBacklogApplied() {
+    return database.createReport().backlogApplied();
+  }
+
+  @Override
+  public void fence(long term) throws IOException {
+    database.fence(term);
+  }
+
+  @Override
+  public void promote(long term, List<String> replicas, boolean applyBacklog) throws IOException {
+    database.promote(term, replicas, applyBacklog);
+  }
+
+  @Override
+  public void repoint(long term, String primary) throws IOException {
+    database.repoint(term, primary);
+  }
+
+  @Override
+  public void addReplica(long term, String replica) throws IOException {
+    database.addReplica(term, replica);
+  }
+
+  @Override
+  public void setApplyStalled(boolean stalled) throws IOException {
+    database.setApplyStalled(stalled);
+  }
+
+  @Override
+  public void submitWrite(int writeId, WriteSession session) throws IOException {
+    WriteIds.submitWrite(database.getPrimaryRole(), writeId, session);
+  }
+
+  @Override
+  public Set<Integer> readStateIds() {
+    try {
+      return WriteIds.readStateIds(database);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public List<Integer> readLogIds() {
+    try {
+      return WriteIds.readLog(database);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  Runnable copyDisk() {
+    MemoryStorage snapshot = disk.copy();
+    return () -> disk = snapshot.copy();
+  }
+
+  @Override
+  public void wipeDisk() {
+    disk = new MemoryStorage();
+  }
+
+  @Override
   public void clearRole() {
     try {
       DatabaseNode.clearRole(configuration);
@@ -80,60 +153,41 @@ public final class SimulatedNode {
     }
   }
 
-  public SimulatedProcess startProcess() {
-    SimulatedCluster.Options options = cluster.getOptions();
-    TrialSettings settings = options.settings();
-    powered = true;
-    storage = new FaultyStorage(disk, options.bug());
-    scheduler =
-        new NodeScheduler(
-            new SimulatedProcess(simulator),
-            diskQueue,
-            storage::getSyncCount,
-            () -> crashAndRestart(true));
-    NodeOptions nodeOptions =
+  @Override
+  NodeScheduler createScheduler() {
+    storage = new FaultyStorage(disk, cluster.getOptions().bug());
+    return new NodeScheduler(
+        new SimulatedProcess(simulator),
+        getDiskQueue(),
+        storage::getSyncCount,
+        () -> crashAndRestart(true));
+  }
+
+  @Override
+  void openDatabase() throws IOException {
+    TrialSettings settings = cluster.getOptions().settings();
+    NodeOptions options =
         new NodeOptions(
-            name,
+            getName(),
             ++incarnation,
             settings.replication(),
             settings.database().groupCommitInterval(),
             settings.failover().restartAsPrimary(),
-            options.memtableBytes());
+            cluster.getOptions().memtableBytes());
     Link.Connector connector =
         (peer, listener) -> SimulatedLink.connect(cluster, this, cluster.getNode(peer), listener);
-    NodeEnvironment environment =
-        new NodeEnvironment(storage, configuration, scheduler, connector, (kind, details) -> {});
-    scheduler.runTask(() -> database = DatabaseNode.open(nodeOptions, environment));
-    return scheduler.getProcess();
+    database =
+        DatabaseNode.open(
+            options,
+            new NodeEnvironment(
+                storage, configuration, getScheduler(), connector, (kind, details) -> {}));
   }
 
-  /** A power cut also drops or tears unsynced bytes, and leaves connections open. */
-  public void killProcess(boolean powerCut) {
-    scheduler.getProcess().kill();
+  @Override
+  void handleKill(boolean powerCut) {
     database = null;
     if (powerCut) {
-      powered = false;
       disk.crash(simulator.getRandom());
-    }
-  }
-
-  /** Kills a running process and schedules its restart. */
-  void crashAndRestart(boolean powerCut) {
-    if (scheduler.getProcess().isAlive()) {
-      killProcess(powerCut);
-      simulator.scheduleTask(cluster.drawFaultNanos(), this::startProcess);
-    }
-  }
-
-  /**
-   * Handles a packet for the incarnation {@code receiver}. If that is dead, a machine with power
-   * runs {@code resetHandler}.
-   */
-  public void receivePacket(NodeScheduler receiver, IoTask task, Runnable resetHandler) {
-    if (receiver.getProcess().isAlive()) {
-      receiver.runTask(task);
-    } else if (powered) {
-      resetHandler.run();
     }
   }
 }

@@ -12,11 +12,10 @@ import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.Role;
 import org.lossmeter.settings.Signal;
 import org.lossmeter.settings.WipeMode;
-import org.lossmeter.simulation.database.SimulatedNode;
+import org.lossmeter.simulation.database.SimulatedServer;
 import org.lossmeter.simulation.kernel.IoPath;
 import org.lossmeter.simulation.kernel.SimulatedProcess;
 import org.lossmeter.simulation.kernel.Simulator;
-import org.lossmeter.storage.MemoryStorage;
 
 /** The part of one fault step that concerns the processes of one machine. */
 final class AppliedFault {
@@ -25,17 +24,13 @@ final class AppliedFault {
   private final TrialEnvironment environment;
   private final BoundStep bound;
   private final FaultStep step;
-  private final Map<String, MemoryStorage> snapshots;
   private final List<Supplier<StepEffect>> effects = new ArrayList<>();
   private final List<Runnable> reversals = new ArrayList<>();
 
-  /** {@code snapshots} holds the machine's disk copies by process name. */
-  AppliedFault(
-      TrialEnvironment environment, BoundStep bound, Map<String, MemoryStorage> snapshots) {
+  AppliedFault(TrialEnvironment environment, BoundStep bound, Map<String, ?> snapshots) {
     this.environment = environment;
     this.bound = bound;
     this.step = bound.step();
-    this.snapshots = snapshots;
   }
 
   String getId() {
@@ -77,13 +72,15 @@ final class AppliedFault {
     switch (step.action()) {
       case SIGNAL -> sendSignal(target);
       case POWER_CUT -> killProcess(target);
-      case SNAPSHOT -> snapshots.put(name, getNode(name).copyDisk());
+      case SNAPSHOT -> getNode(name).takeSnapshot();
       case WIPE -> {
         // Only a power cut tears the tail of a simulated log.
         if (!target.getProcess().isAlive() && step.wipe() != WipeMode.TORN_TAIL) {
-          getNode(name)
-              .replaceDisk(
-                  step.wipe() == WipeMode.SNAPSHOT ? snapshots.get(name) : new MemoryStorage());
+          Runnable wipe =
+              step.wipe() == WipeMode.SNAPSHOT
+                  ? getNode(name)::restoreSnapshot
+                  : getNode(name)::wipeDisk;
+          wipe.run();
         }
       }
       case LINK_STALL -> impairLinks(name, IoPath.FaultKind.STALL);
@@ -149,7 +146,7 @@ final class AppliedFault {
     effects.add(() -> StepEffect.ofProcess(process, affected ? 1 : 0));
   }
 
-  private SimulatedNode getNode(String name) {
+  private SimulatedServer getNode(String name) {
     return environment.cluster().getNode(name);
   }
 }

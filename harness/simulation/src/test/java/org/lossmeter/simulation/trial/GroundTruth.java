@@ -14,12 +14,11 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import org.lossmeter.control.BoundStep;
 import org.lossmeter.database.replication.DatabaseNode;
-import org.lossmeter.database.replication.PrimaryRole;
 import org.lossmeter.settings.Action;
 import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.Role;
 import org.lossmeter.settings.Signal;
-import org.lossmeter.simulation.database.SimulatedNode;
+import org.lossmeter.simulation.database.SimulatedServer;
 import org.lossmeter.simulation.database.WriteIds;
 import org.lossmeter.simulation.kernel.Simulator;
 
@@ -48,7 +47,7 @@ final class GroundTruth {
   private final Simulator simulator;
   private final List<FaultStep> faultSteps;
   private final List<Ack> acks = new ArrayList<>();
-  private final Map<PrimaryRole, Promotion> promotions = new LinkedHashMap<>();
+  private final Map<Object, Promotion> promotions = new LinkedHashMap<>();
   private final List<Long> disruptionNanos = new ArrayList<>();
   private final Map<FaultStep, Long> reversalNanos = new LinkedHashMap<>();
   private final Set<String> stalledNodes = new HashSet<>();
@@ -65,16 +64,15 @@ final class GroundTruth {
   }
 
   /** Must run after every event. */
-  void observeNode(SimulatedNode node) throws IOException {
+  void observeNode(SimulatedServer node) {
     if (node.isPrimary() && getPromotion(node) == null) {
-      DatabaseNode database = node.getDatabase();
       promotions.put(
-          database.getPrimaryRole(),
+          node.getRoleIdentity(),
           new Promotion(
               node.getName(),
-              database.createReport().term(),
+              node.getStatus().term(),
               simulator.getNowNanos(),
-              new HashSet<>(WriteIds.readLog(database))));
+              new HashSet<>(node.readLogIds())));
     }
   }
 
@@ -87,7 +85,7 @@ final class GroundTruth {
   }
 
   /** Must run before each part of a restore changes a node. */
-  void recordRestore(List<SimulatedNode> primaries) {
+  void recordRestore(List<? extends SimulatedServer> primaries) {
     restoreNanos.add(simulator.getNowNanos());
     if (roundOpen) {
       roundOpen = false;
@@ -95,15 +93,11 @@ final class GroundTruth {
     }
   }
 
-  RoundEnd observeEnd(List<SimulatedNode> primaries) {
+  RoundEnd observeEnd(List<? extends SimulatedServer> primaries) {
     Set<Integer> missingIds = new HashSet<>();
-    for (SimulatedNode primary : primaries) {
-      try {
-        Set<Integer> state = WriteIds.readStateIds(primary.getDatabase());
-        acks.stream().map(Ack::writeId).filter(id -> !state.contains(id)).forEach(missingIds::add);
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
+    for (SimulatedServer primary : primaries) {
+      Set<Integer> state = primary.readStateIds();
+      acks.stream().map(Ack::writeId).filter(id -> !state.contains(id)).forEach(missingIds::add);
     }
     return new RoundEnd(
         simulator.getNowNanos(), primaries.stream().map(this::getPromotion).toList(), missingIds);
@@ -112,7 +106,7 @@ final class GroundTruth {
   /**
    * A primary that resumed an old term may be fenced after the trial, and leave no primary at all.
    */
-  void recordFinalRead(List<SimulatedNode> primaries) {
+  void recordFinalRead(List<? extends SimulatedServer> primaries) {
     missingAtFinalRead = observeEnd(primaries).missingWriteIds();
   }
 
@@ -180,8 +174,8 @@ final class GroundTruth {
   }
 
   /** Returns the promotion of a node that is primary. */
-  Promotion getPromotion(SimulatedNode node) {
-    return promotions.get(node.getDatabase().getPrimaryRole());
+  Promotion getPromotion(SimulatedServer node) {
+    return promotions.get(node.getRoleIdentity());
   }
 
   List<Promotion> listPromotions() {

@@ -9,8 +9,7 @@ import org.lossmeter.database.replication.WriteSession;
 import org.lossmeter.database.runtime.IoTask;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.simulation.database.NodeScheduler;
-import org.lossmeter.simulation.database.SimulatedNode;
-import org.lossmeter.simulation.database.WriteIds;
+import org.lossmeter.simulation.database.SimulatedServer;
 import org.lossmeter.simulation.kernel.IoPath;
 import org.lossmeter.simulation.kernel.SimulatedProcess;
 import org.lossmeter.simulation.kernel.Simulator;
@@ -93,14 +92,14 @@ final class SimulatedClient {
   }
 
   private final class Connection {
-    private final SimulatedNode node;
+    private final SimulatedServer node;
     private final NodeScheduler server;
     private final IoPath outbound;
     private final IoPath inbound;
     private final Executor requests;
     private final Executor replies;
 
-    Connection(SimulatedNode node) {
+    Connection(SimulatedServer node) {
       this.node = node;
       server = node.getScheduler();
       outbound = environment.getPath(host, node.getName());
@@ -138,8 +137,7 @@ final class SimulatedClient {
       GroundTruth.Ack ack =
           new GroundTruth.Ack(
               write.writeId(), write.sendNanos(), environment.truth().getPromotion(node));
-      WriteIds.submitWrite(
-          node.getDatabase().getPrimaryRole(),
+      node.submitWrite(
           write.writeId(),
           new WriteSession() {
             @Override

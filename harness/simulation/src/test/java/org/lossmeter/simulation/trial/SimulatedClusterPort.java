@@ -7,23 +7,21 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.lossmeter.adapter.NodeStatus;
-import org.lossmeter.adapters.builtin.NodeReports;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.port.ClusterPort;
-import org.lossmeter.database.replication.NodeReport;
 import org.lossmeter.database.runtime.IoTask;
 import org.lossmeter.database.runtime.RefusedCommandException;
 import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.simulation.database.SimulatedCluster;
 import org.lossmeter.simulation.database.SimulatedManager;
-import org.lossmeter.simulation.database.SimulatedNode;
+import org.lossmeter.simulation.database.SimulatedServer;
 import org.lossmeter.simulation.kernel.Simulator;
 
 /** The controller's access to the built-in database, with the checks of its adapter. */
 final class SimulatedClusterPort implements ClusterPort {
   private static final long POLL_INTERVAL_NANOS = 50 * Simulator.MILLISECOND;
 
-  private final SimulatedCluster cluster;
+  private final SimulatedCluster<?> cluster;
   private final GroundTruth truth;
   private final ControllerLinks links;
 
@@ -42,9 +40,7 @@ final class SimulatedClusterPort implements ClusterPort {
   public CompletableFuture<Void> confirmReplication(String primary) {
     return Futures.awaitAll(
         cluster.getNodeNames().stream()
-            .map(
-                node ->
-                    requestReport(node).thenAccept(report -> checkReplication(report, primary))));
+            .map(node -> links.callHost(node, () -> checkReplication(node, primary))));
   }
 
   @Override
@@ -67,17 +63,15 @@ final class SimulatedClusterPort implements ClusterPort {
                                 primary,
                                 () -> {
                                   for (String replica : replicas) {
-                                    cluster
-                                        .getNode(primary)
-                                        .getDatabase()
-                                        .addReplica(source.term(), replica);
+                                    cluster.getNode(primary).addReplica(source.term(), replica);
                                   }
                                 })));
   }
 
   @Override
   public CompletableFuture<NodeStatus> getStatus(String node) {
-    return requestReport(node).thenApply(NodeReports::convertToStatus);
+    return links.callHost(
+        node, () -> CompletableFuture.completedFuture(cluster.getNode(node).getStatus()));
   }
 
   /** The built-in manager's elections show in the nodes' terms. */
@@ -88,8 +82,8 @@ final class SimulatedClusterPort implements ClusterPort {
 
   @Override
   public CompletableFuture<ServerObservation> describeServer(String node) {
-    return requestReport(node)
-        .thenApply(report -> new ServerObservation(node, "simulated", new TreeMap<>()));
+    return getStatus(node)
+        .thenApply(status -> new ServerObservation(node, "simulated", new TreeMap<>()));
   }
 
   @Override
@@ -101,7 +95,7 @@ final class SimulatedClusterPort implements ClusterPort {
         node,
         () -> {
           truth.recordApplyStall(node, stalled);
-          cluster.getNode(node).getDatabase().setApplyStalled(stalled);
+          cluster.getNode(node).setApplyStalled(stalled);
         });
   }
 
@@ -126,32 +120,21 @@ final class SimulatedClusterPort implements ClusterPort {
     }
   }
 
-  private void checkReplication(NodeReport report, String primary) {
-    boolean replicating =
-        report.node().equals(primary)
-            ? report.primary()
-                && report.effectiveMode() == cluster.getOptions().settings().replication().mode()
-            : report.caughtUp() && report.connectedPeers().contains(primary);
-    if (!replicating) {
-      throw new IllegalStateException("no replication from " + primary + ": " + report);
-    }
+  private CompletableFuture<Void> checkReplication(String node, String primary) {
+    return cluster.getNode(node).isReplicating(primary)
+        ? Futures.createCompleted()
+        : CompletableFuture.failedFuture(
+            new IOException("no replication from " + primary + " on " + node));
   }
 
   private static CompletableFuture<Void> awaitLogApplied(
-      SimulatedNode node, CompletableFuture<Void> result) {
-    if (node.getDatabase().createReport().logApplied()) {
+      SimulatedServer node, CompletableFuture<Void> result) {
+    if (node.isLogApplied()) {
       result.complete(null);
     } else {
       node.getScheduler().scheduleTask(POLL_INTERVAL_NANOS, () -> awaitLogApplied(node, result));
     }
     return result;
-  }
-
-  private CompletableFuture<NodeReport> requestReport(String node) {
-    return links.callHost(
-        node,
-        () ->
-            CompletableFuture.completedFuture(cluster.getNode(node).getDatabase().createReport()));
   }
 
   private CompletableFuture<Void> runOnNode(String node, IoTask task) {

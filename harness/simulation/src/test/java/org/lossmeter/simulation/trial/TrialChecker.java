@@ -18,7 +18,7 @@ import org.lossmeter.rules.trial.Rounds;
 import org.lossmeter.settings.Action;
 import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.TrialSettings;
-import org.lossmeter.simulation.database.SimulatedNode;
+import org.lossmeter.simulation.database.SimulatedServer;
 import org.lossmeter.simulation.kernel.Simulator;
 
 /** Checks every {@link TrialInvariant} once the cluster has stopped changing. */
@@ -27,7 +27,7 @@ final class TrialChecker {
   private final Scenario scenario;
   private final TrialSettings settings;
   private final GroundTruth truth;
-  private final List<SimulatedNode> primaries;
+  private final List<? extends SimulatedServer> primaries;
   private final Replay replay;
 
   /**
@@ -38,7 +38,11 @@ final class TrialChecker {
     GroundTruth runWithoutController(long cutNanos, long untilNanos) throws IOException;
   }
 
-  TrialChecker(Scenario scenario, GroundTruth truth, List<SimulatedNode> primaries, Replay replay) {
+  TrialChecker(
+      Scenario scenario,
+      GroundTruth truth,
+      List<? extends SimulatedServer> primaries,
+      Replay replay) {
     this.replay = replay;
     this.scenario = scenario;
     this.settings = scenario.settings();
@@ -88,7 +92,7 @@ final class TrialChecker {
     }
     TrialInvariant.LOSS_IS_WITHIN_BOUNDS.check(
         bounds.lower() == lost.getCardinality(), lost.getCardinality() + " writes are lost");
-    for (SimulatedNode primary : primaries) {
+    for (SimulatedServer primary : primaries) {
       long missingCount =
           Identities.createScan(truth.observeEnd(List.of(primary)).missingWriteIds())
               .valid()

@@ -3,13 +3,14 @@ package org.lossmeter.simulation.trial;
 import java.util.Map;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.simulation.database.SimulatedCluster;
+import org.lossmeter.simulation.database.SimulatedNode;
 import org.lossmeter.simulation.kernel.IoPath;
 import org.lossmeter.simulation.kernel.Simulator;
 
 /** What the simulated harness processes of one trial share. */
 record TrialEnvironment(
     AttemptPlan plan,
-    SimulatedCluster cluster,
+    SimulatedCluster<SimulatedNode> cluster,
     Map<String, SupervisedProcess> processes,
     SimulatedLedger ledger,
     GroundTruth truth) {

@@ -7,12 +7,12 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.controller.TrialController;
 import org.lossmeter.controller.port.AgentPort;
@@ -20,8 +20,6 @@ import org.lossmeter.controller.port.ControllerPorts;
 import org.lossmeter.controller.port.LedgerPort;
 import org.lossmeter.controller.port.RecordingPort;
 import org.lossmeter.controller.port.Scheduler;
-import org.lossmeter.database.replication.DatabaseNode;
-import org.lossmeter.database.replication.NodeReport;
 import org.lossmeter.load.WorkerApi;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.Recording;
@@ -36,6 +34,7 @@ import org.lossmeter.settings.TrialSettings;
 import org.lossmeter.simulation.database.InjectedBug;
 import org.lossmeter.simulation.database.SimulatedCluster;
 import org.lossmeter.simulation.database.SimulatedNode;
+import org.lossmeter.simulation.database.SimulatedServer;
 import org.lossmeter.simulation.kernel.IoPath;
 import org.lossmeter.simulation.kernel.SimulatedNetwork;
 import org.lossmeter.simulation.kernel.SimulatedProcess;
@@ -65,7 +64,7 @@ final class TrialSimulation {
   private final TrialMutation mutation;
   private final Simulator simulator;
   private final Scenario scenario;
-  private final SimulatedCluster cluster;
+  private final SimulatedCluster<SimulatedNode> cluster;
   private final GroundTruth truth;
   private final TrialEnvironment environment;
   private final SimulatedRecording recording;
@@ -83,7 +82,8 @@ final class TrialSimulation {
     TrialSettings settings = scenario.settings();
     int maxLatencyMillis = simulator.drawElement(List.of(1, 5, 30));
     cluster =
-        new SimulatedCluster(
+        new SimulatedCluster<>(
+            SimulatedNode::new,
             simulator,
             new SimulatedNetwork(simulator, () -> simulator.drawNanos(maxLatencyMillis)),
             new SimulatedCluster.Options(
@@ -241,7 +241,7 @@ final class TrialSimulation {
     }
   }
 
-  /** Runs until no node's report has changed for longer than any timeout of the manager. */
+  /** Runs until no node's status has changed for longer than any timeout of the manager. */
   private void runUntilUnchanged() throws IOException {
     long intervalNanos =
         scenario
@@ -251,19 +251,18 @@ final class TrialSimulation {
             .multipliedBy(2)
             .plus(COMMAND_TIMEOUT)
             .toNanos();
-    List<NodeReport> reports;
+    List<NodeStatus> statuses;
     do {
-      reports = listReports();
+      statuses = listStatuses();
       long endNanos = simulator.getNowNanos() + intervalNanos;
       runUntil(() -> simulator.getNowNanos() >= endNanos);
-    } while (!reports.equals(listReports()));
+    } while (!statuses.equals(listStatuses()));
   }
 
-  private List<NodeReport> listReports() {
+  private List<NodeStatus> listStatuses() {
     return cluster.getNodes().stream()
-        .map(SimulatedNode::getDatabase)
-        .filter(Objects::nonNull)
-        .map(DatabaseNode::createReport)
+        .filter(SimulatedServer::isRunning)
+        .map(SimulatedServer::getStatus)
         .toList();
   }
 
@@ -274,7 +273,7 @@ final class TrialSimulation {
             "the trial did not end within " + Duration.ofNanos(TIME_LIMIT_NANOS) + " per round");
       }
       simulator.runNextEvent();
-      for (SimulatedNode node : cluster.getNodes()) {
+      for (SimulatedServer node : cluster.getNodes()) {
         truth.observeNode(node);
       }
     }
