@@ -84,6 +84,26 @@ public record TrialRecord(
         observations);
   }
 
+  public TrialRecord withInvalidity(Invalidity newInvalidity) {
+    return new TrialRecord(
+        formatVersion,
+        buildVersion,
+        attemptId,
+        labels,
+        fault,
+        seed,
+        settings,
+        placement,
+        newInvalidity,
+        seal,
+        faultEvidence,
+        failover,
+        load,
+        logReadable,
+        logPurged,
+        observations);
+  }
+
   /** Returns whether the log that was read must hold every row of the state. */
   public boolean hasCompleteLog() {
     return logReadable && !Objects.equals(logPurged, true);

@@ -15,7 +15,7 @@ import org.lossmeter.recording.observation.RoundObservation;
  * @param legacyFormat whether the recording has format 1, which holds no observations
  * @param faultBegan false only if the recording shows that no fault step began
  * @param stoppedByHarness whether there is positive evidence that the harness ended the attempt
- * @param interrupted whether that evidence is the coordinator's cancellation or exit
+ * @param interrupted whether the coordinator's cancellation or exit ended the attempt early
  * @param roundLoss see {@link TrialResult#roundLoss()}
  * @param measuredRate the writes per second that {@code load.rate: auto} chose
  * @param unsentWrites scheduled writes that the harness missed at any time, or that the database
@@ -53,7 +53,9 @@ public record AttemptEvidence(
         trial.seed(),
         faultBegan,
         stoppedByHarness,
-        trial.invalidity() != null && trial.invalidity().cause() == Invalidity.Cause.INTERRUPTED,
+        observed.interrupted()
+            || (trial.invalidity() != null
+                && trial.invalidity().cause() == Invalidity.Cause.INTERRUPTED),
         rounds,
         result.roundLoss(),
         measuredRate,

@@ -4,7 +4,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.lossmeter.control.Phase;
+import org.lossmeter.controller.agents.ProcessReport;
 import org.lossmeter.controller.cluster.ClusterSetup;
 import org.lossmeter.controller.fault.HarnessFaults;
 import org.lossmeter.controller.load.LoadStart;
@@ -14,6 +16,7 @@ import org.lossmeter.controller.round.RoundReport;
 import org.lossmeter.controller.round.RoundSequence;
 import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.StepObservation;
+import org.lossmeter.recording.observation.UnplannedFault;
 import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.RoundSchedule;
 import org.lossmeter.settings.TrialSettings;
@@ -30,6 +33,8 @@ final class LoadPhase {
   private final LoadStart loadStart;
   private final HarnessFaults harnessFaults;
   private final RoundSequence rounds;
+  private final Consumer<ProcessReport> processListener;
+  private boolean running;
 
   /** What the controller observed until {@code endMillis}, when the load could stop. */
   record Report(RoundSequence.End end, List<StepObservation> harnessSteps, long endMillis) {}
@@ -38,17 +43,29 @@ final class LoadPhase {
   record Result(
       TrialSettings settings, Report report, List<RoundReport> rounds, LoadObservation totalLoad) {}
 
+  /** {@code processListener} gets a report when the load starts. */
   LoadPhase(
       TrialContext context,
       RecordingPort recording,
       ClusterSetup.Result setup,
-      MetricsRecorder metrics) {
+      MetricsRecorder metrics,
+      Consumer<ProcessReport> processListener) {
+    this.processListener = processListener;
     this.context = context;
     this.setup = setup;
     this.metrics = metrics;
     this.loadStart = new LoadStart(context);
     this.harnessFaults = new HarnessFaults(context);
     this.rounds = new RoundSequence(context, recording, setup.primary(), harnessFaults);
+  }
+
+  /** Returns the failures that interrupt the load, except those that followed a missed failover. */
+  List<UnplannedFault> listInterruptingFaults() {
+    return context.processWatch().listFaults().stream()
+        .filter(
+            fault ->
+                running && !rounds.hadMissedFailover(Objects.requireNonNull(fault.startMillis())))
+        .toList();
   }
 
   boolean hasFaultBegun() {
@@ -101,15 +118,27 @@ final class LoadPhase {
               startMonitor.run();
               context.progress().enterPhase(Phase.LOAD, "writing to " + setup.primary());
             })
-        .thenCompose(unused -> runRounds())
+        .thenCompose(
+            unused -> {
+              CompletableFuture<Report> report = runRounds();
+              context
+                  .timers()
+                  .superviseTask(
+                      context.processWatch().requestReport().thenAccept(processListener));
+              return report;
+            })
         .thenCompose(
             report -> {
+              running = false;
               context.monitor().saveObservations();
+
               return context.log().decideValue(LOAD_END, report);
             });
   }
 
   private CompletableFuture<Report> runRounds() {
+    running = true;
+
     long originMillis = loadStart.getOriginMillis();
     harnessFaults.scheduleFaults(setup.primary(), originMillis, rounds.hasFaultBegun());
     return rounds

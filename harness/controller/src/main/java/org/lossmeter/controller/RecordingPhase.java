@@ -1,19 +1,15 @@
 package org.lossmeter.controller;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.common.BuildInfo;
-import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.Json;
 import org.lossmeter.control.Phase;
-import org.lossmeter.controller.agents.ProcessReport;
 import org.lossmeter.controller.cluster.ClusterSetup;
 import org.lossmeter.controller.cluster.FinalRead;
 import org.lossmeter.controller.cluster.PrimaryRead;
@@ -23,12 +19,11 @@ import org.lossmeter.controller.round.Round;
 import org.lossmeter.controller.round.RoundRead;
 import org.lossmeter.controller.round.RoundReport;
 import org.lossmeter.recording.Invalidity;
-import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.SealEvidence;
 import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.observation.Observations;
 import org.lossmeter.recording.observation.RoleObservation;
-import org.lossmeter.recording.observation.StepObservation;
+import org.lossmeter.rules.trial.HarnessFailureRules;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.TrialSettings;
@@ -96,8 +91,8 @@ final class RecordingPhase {
         context.agents().readEvents(context.clock().getMillis());
     return context
         .processWatch()
-        .requestReport()
-        .thenApply(processes -> createRecord(seal, read, roles, processes))
+        .awaitRepliesOrLosses()
+        .thenApply(unused -> createRecord(seal, read, roles))
         .thenCompose(
             trial ->
                 events.thenCompose(
@@ -108,10 +103,7 @@ final class RecordingPhase {
   }
 
   private TrialRecord createRecord(
-      SealEvidence seal,
-      PrimaryRead.Result<FinalRead> read,
-      List<RoleObservation> roles,
-      ProcessReport processes) {
+      SealEvidence seal, PrimaryRead.Result<FinalRead> read, List<RoleObservation> roles) {
     AttemptPlan plan = context.plan();
     TrialSettings settings = load.settings();
     FinalRead finalRead = Objects.requireNonNullElse(read.value(), new FinalRead(false, List.of()));
@@ -131,52 +123,35 @@ final class RecordingPhase {
             plan.settings().load().autoRate(),
             load.totalLoad(),
             load.report().end().earlyEnd(),
-            settings.createProcessGraph());
-    Invalidity failure =
-        read.failure() == null ? null : attributeFailure(read.failure(), processes);
-    return EvidenceSummaries.addObservations(
-        new TrialRecord(
-            TrialRecord.FORMAT_VERSION,
-            BuildInfo.getVersion(),
-            plan.attemptId(),
-            plan.labels(),
-            settings.fault().type(),
-            settings.seed(),
-            Json.getMapper().valueToTree(settings),
-            plan.processes().stream()
-                .collect(
-                    Collectors.toMap(ProcessPlan::name, process -> process.agent().toString())),
-            failure == null || observations.hasFaultBegun() ? failure : failure.markBeforeFault(),
-            seal,
-            null,
-            null,
-            null,
-            finalRead.logReadable(),
-            null,
-            null),
-        observations);
-  }
-
-  private List<StepObservation> listSteps() {
-    return rounds.stream().flatMap(round -> round.observation().steps().stream()).toList();
-  }
-
-  /**
-   * No rerun cancels {@code no_primary}, so a lost machine must not be blamed on the database. A
-   * machine whose node still replies is not lost.
-   */
-  private Invalidity attributeFailure(Invalidity failure, ProcessReport processes) {
-    List<String> lostProcesses = new ArrayList<>(processes.findLostProcesses(listSteps()));
-    for (NodeStatus status : context.monitor().listStatuses()) {
-      Endpoint machine = context.plan().getProcess(status.node()).agent();
-      lostProcesses.removeIf(process -> context.plan().getProcess(process).agent().equals(machine));
-    }
-    if (failure.reason() != Reason.NO_PRIMARY || lostProcesses.isEmpty()) {
-      return failure;
-    }
-    return new Invalidity(
-            Reason.HARNESS_FAILED,
-            "the machines of " + lostProcesses + " were lost, and " + failure.detail())
-        .withCause(Invalidity.Cause.AGENT_LOST);
+            settings.createProcessGraph(),
+            load.report().end().interrupted());
+    TrialRecord trial =
+        EvidenceSummaries.addObservations(
+            new TrialRecord(
+                TrialRecord.FORMAT_VERSION,
+                BuildInfo.getVersion(),
+                plan.attemptId(),
+                plan.labels(),
+                settings.fault().type(),
+                settings.seed(),
+                Json.getMapper().valueToTree(settings),
+                plan.processes().stream()
+                    .collect(
+                        Collectors.toMap(ProcessPlan::name, process -> process.agent().toString())),
+                null,
+                seal,
+                null,
+                null,
+                null,
+                finalRead.logReadable(),
+                null,
+                null),
+            observations);
+    Invalidity failure = read.failure();
+    return failure == null
+        ? trial
+        : trial.withInvalidity(
+            HarnessFailureRules.attributeReadFailure(
+                trial, observations.hasFaultBegun() ? failure : failure.markBeforeFault()));
   }
 }

@@ -1,11 +1,13 @@
 package org.lossmeter.controller;
 
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Failures;
 import org.lossmeter.control.AttemptProgress;
 import org.lossmeter.control.Phase;
+import org.lossmeter.controller.agents.ProcessReport;
 import org.lossmeter.controller.async.Timers;
 import org.lossmeter.controller.cluster.ClusterSetup;
 import org.lossmeter.controller.log.ControllerLog;
@@ -14,7 +16,9 @@ import org.lossmeter.controller.port.ControllerPorts;
 import org.lossmeter.ledger.MajorityLostException;
 import org.lossmeter.ledger.SupersededException;
 import org.lossmeter.recording.Invalidity;
-import org.lossmeter.recording.Reason;
+import org.lossmeter.recording.observation.ProcessGraph;
+import org.lossmeter.rules.trial.HarnessFailureRules;
+import org.lossmeter.rules.trial.InvalidityRules;
 import org.lossmeter.settings.AttemptPlan;
 
 /**
@@ -38,11 +42,14 @@ public final class TrialController {
   /** Completes with the commit of the recording, or with the first failure of any task. */
   private final CompletableFuture<Void> outcome = new CompletableFuture<>();
 
+  private final CompletableFuture<Invalidity> machineFailure = new CompletableFuture<>();
   private boolean logRecovered;
+  private final ProcessGraph topology;
   private @Nullable LoadPhase loadPhase;
 
   public TrialController(AttemptPlan plan, ControllerPorts ports) {
     this.ports = ports;
+    this.topology = plan.settings().createProcessGraph();
     this.context = TrialContext.create(plan, ports, outcome::completeExceptionally);
     this.metrics = new MetricsRecorder(context);
   }
@@ -54,23 +61,42 @@ public final class TrialController {
   public CompletableFuture<AttemptProgress> runAttempt() {
     Timers timers = context.timers();
     timers.superviseTask(ports.ledger().awaitMajorityLoss().thenAccept(this::reportMajorityLoss));
-    context
-        .processWatch()
-        .startPolling(
-            processes -> processes.findMajorityLoss().ifPresent(this::reportMajorityLoss));
+    context.processWatch().startPolling(this::checkProcesses);
     timers.superviseTask(
         readPublishedMillis().thenCompose(this::runPhases).thenRun(() -> outcome.complete(null)));
-    return outcome.handle(
-        (unused, failure) -> {
-          timers.cancelAll();
-          if (failure == null) {
-            metrics.endPhase("recording");
-            context.progress().finishAttempt(metrics.buildMetrics());
-          } else {
-            context.progress().abortAttempt(describeAbort(Failures.unwrapFailure(failure)));
-          }
-          return context.progress().getProgress();
-        });
+    return outcome
+        .thenApply(unused -> Optional.<Invalidity>empty())
+        .exceptionallyCompose(
+            failure -> describeAbort(Failures.unwrapFailure(failure)).thenApply(Optional::of))
+        .applyToEither(machineFailure.thenApply(Optional::of), this::finishAttempt)
+        .whenComplete((progress, failure) -> timers.cancelAll());
+  }
+
+  private AttemptProgress finishAttempt(Optional<Invalidity> abort) {
+    if (abort.isPresent()) {
+      context
+          .progress()
+          .abortAttempt(isBeforeFault() ? abort.get().markBeforeFault() : abort.get());
+    } else {
+      metrics.endPhase("recording");
+      context.progress().finishAttempt(metrics.buildMetrics());
+    }
+    return context.progress().getProgress();
+  }
+
+  /** Once the load has ended, the final read may succeed in spite of a failed machine. */
+  private void checkProcesses(ProcessReport processes) {
+    processes.findMajorityLoss().ifPresent(this::reportMajorityLoss);
+    if (loadPhase != null && !context.plan().settings().mayFailMachines()) {
+      new HarnessFailureRules(topology, loadPhase.listInterruptingFaults())
+          .findFatalFailure()
+          .ifPresent(machineFailure::complete);
+    }
+  }
+
+  private HarnessFailureRules createFailureRules() {
+    return HarnessFailureRules.ofRunningAttempt(
+        topology, context.processWatch().listFaults(), context.plan().settings().mayFailMachines());
   }
 
   /** Returns the load's position in the local agent's progress, which may be a predecessor's. */
@@ -103,7 +129,8 @@ public final class TrialController {
         .thenCompose(unused -> log.computeOnce(SETUP_END, new ClusterSetup(context)::setUpCluster))
         .thenCompose(
             setup -> {
-              loadPhase = new LoadPhase(context, ports.recording(), setup, metrics);
+              loadPhase =
+                  new LoadPhase(context, ports.recording(), setup, metrics, this::checkProcesses);
               return loadPhase
                   .runLoad(publishedMillis, log.findRecovered(SETUP_END).isPresent())
                   .thenCompose(
@@ -120,21 +147,27 @@ public final class TrialController {
     outcome.completeExceptionally(new MajorityLostException(detail));
   }
 
-  private Invalidity describeAbort(Throwable failure) {
+  private CompletableFuture<Invalidity> describeAbort(Throwable failure) {
     if (failure instanceof SupersededException superseded) {
       throw superseded;
     }
     ports.progress().reportFailure(failure);
-    Invalidity invalidity =
-        new Invalidity(
-            failure instanceof MajorityLostException
-                ? Reason.LEDGER_MAJORITY_LOST
-                : Reason.HARNESS_FAILED,
-            Failures.describeFailure(failure));
-    boolean beforeFault =
-        loadPhase == null
-            ? logRecovered && context.log().findRecovered(SETUP_END).isEmpty()
-            : !loadPhase.hasFaultBegun();
-    return beforeFault ? invalidity.markBeforeFault() : invalidity;
+    String detail = Failures.describeFailure(failure);
+    if (failure instanceof MajorityLostException) {
+      return CompletableFuture.completedFuture(InvalidityRules.describeMajorityLoss(detail));
+    }
+    Invalidity error = InvalidityRules.describeHarnessError(detail);
+    return isBeforeFault()
+        ? CompletableFuture.completedFuture(error)
+        : context
+            .processWatch()
+            .awaitRepliesOrLosses()
+            .thenApply(unused -> createFailureRules().attributeError(error));
+  }
+
+  private boolean isBeforeFault() {
+    return loadPhase == null
+        ? logRecovered && context.log().findRecovered(SETUP_END).isEmpty()
+        : !loadPhase.hasFaultBegun();
   }
 }

@@ -39,6 +39,15 @@ final class FakeAgent implements AgentPort {
   final Set<String> exitedProcesses = new TreeSet<>();
   boolean reachable = true;
   boolean faultBegan;
+
+  /** The result of every request while the agent is not {@link #reachable}. */
+  IOException failure = new IOException("the connection was reset");
+
+  boolean active = true;
+
+  /** A failure of the whole machine, which every process reports. */
+  UnplannedFault.@Nullable Kind machineFault;
+
   LossBounds roundLoss = LossBounds.ZERO;
 
   /** Runs after each SIGKILL. */
@@ -75,7 +84,7 @@ final class FakeAgent implements AgentPort {
         .thenApply(
             unused ->
                 new AttemptStatus(
-                    true,
+                    active,
                     progress,
                     processes,
                     null,
@@ -185,7 +194,9 @@ final class FakeAgent implements AgentPort {
         1,
         !exited,
         !exited,
-        Map.of(UnplannedFault.Kind.EXITED, exited ? 1L : 0L),
+        machineFault != null
+            ? Map.of(machineFault, 1L)
+            : Map.of(UnplannedFault.Kind.EXITED, exited ? 1L : 0L),
         0,
         0,
         0);
@@ -194,6 +205,6 @@ final class FakeAgent implements AgentPort {
   private CompletableFuture<Void> handleRequest(Runnable action) {
     return reachable
         ? Futures.createCompleted().thenRun(action)
-        : CompletableFuture.failedFuture(new IOException("the agent refused the connection"));
+        : CompletableFuture.failedFuture(failure);
   }
 }

@@ -55,6 +55,7 @@ final class FakeTrial implements LedgerPort, RecordingPort, ProgressPort {
   final List<ReadRequest> readRequests = new ArrayList<>();
   LossBounds lossPerRead = LossBounds.ZERO;
   Map<String, StoredRows> stagedReads = Map.of();
+  final CompletableFuture<Void> stopRequest = new CompletableFuture<>();
   boolean streamsReplayed;
   boolean rowsIncluded;
   private final AttemptPlan plan;
@@ -217,6 +218,11 @@ final class FakeTrial implements LedgerPort, RecordingPort, ProgressPort {
 
   @Override
   public void recordEvent(String kind, String node, Map<String, String> details) {}
+
+  @Override
+  public CompletableFuture<Void> awaitStopRequest() {
+    return stopRequest;
+  }
 
   private AttemptProgress runAttempt() {
     startController();

@@ -147,26 +147,6 @@ class FinalReadTest {
   }
 
   @Test
-  void unreachableAgentOfReachableNodesIsNoHarnessFailure() {
-    trial.runAt(11_000, () -> trial.agent.reachable = false);
-
-    assertOutcomesRecordedWith(trial, Reason.NO_PRIMARY);
-  }
-
-  @Test
-  void lostMachineIsAHarnessFailure() {
-    trial.runAt(
-        11_000,
-        () -> {
-          trial.agent.reachable = false;
-          List.of("database-2", "database-3").forEach(trial.cluster::removeNode);
-        });
-
-    assertThat(assertOutcomesRecordedWith(trial, Reason.HARNESS_FAILED).cause())
-        .isEqualTo(Invalidity.Cause.AGENT_LOST);
-  }
-
-  @Test
   void machineThatAnExternalStepTargetedIsNotLost() {
     FakeTrial external =
         new FakeTrial("fault.steps=[{action: external, hook: stop, target: primary}]");

@@ -24,12 +24,11 @@ import org.lossmeter.coordinator.placement.MachineLoad;
 import org.lossmeter.coordinator.placement.Placement;
 import org.lossmeter.coordinator.placement.Placer;
 import org.lossmeter.coordinator.placement.ResourceModel;
-import org.lossmeter.recording.Invalidity;
-import org.lossmeter.recording.Reason;
 import org.lossmeter.report.TrialAnalyzer;
 import org.lossmeter.report.TrialFiles;
 import org.lossmeter.report.TrialReport;
 import org.lossmeter.result.TrialResult;
+import org.lossmeter.rules.trial.InvalidityRules;
 import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.ReplicationMode;
@@ -112,8 +111,7 @@ public final class TrialRun {
     Path directory = options.outputDirectory();
     info.writeInvalidRecording(
         directory,
-        new Invalidity(Reason.HARNESS_FAILED, "the local agent exited unexpectedly")
-            .withCause(Invalidity.Cause.AGENT_LOST),
+        InvalidityRules.describeLostAgents("the local agent exited unexpectedly"),
         List.of());
     TrialResult result = TrialAnalyzer.analyze(directory.resolve(TrialFiles.RECORDING));
     TrialReport.write(directory, result);

@@ -115,6 +115,17 @@ public record TrialSettings(
     return Objects.requireNonNullElse(fault.at(), Duration.ofMillis(drawnMillis));
   }
 
+  /**
+   * Returns whether a hook or an operator may hit a machine that runs one of the trial's agents.
+   */
+  public boolean mayFailMachines() {
+    return database.cluster() == null
+        && Stream.concat(
+                fault.steps().stream(),
+                harnessFaults.stream().flatMap(other -> other.steps().stream()))
+            .anyMatch(step -> step.action() == Action.EXTERNAL);
+  }
+
   public ProcessGraph createProcessGraph() {
     return describeTopology()
         .createGraph(

@@ -1,5 +1,6 @@
 package org.lossmeter.recording.observation;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param totalLoad the workers' counters at the end of the load
  * @param earlyEnd why fewer than {@code fault.count} rounds ran, or null
  * @param topology null in format 2, for which {@link Format2Facts} derives it
+ * @param interrupted whether the coordinator's request to stop ended the load early
  */
 public record Observations(
     List<RoleObservation> roles,
@@ -28,7 +30,8 @@ public record Observations(
     boolean rateMeasured,
     LoadObservation totalLoad,
     @Nullable String earlyEnd,
-    @Nullable ProcessGraph topology) {
+    @Nullable ProcessGraph topology,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean interrupted) {
   public static final Observations NONE =
       new Observations(
           List.of(),
@@ -72,7 +75,8 @@ public record Observations(
         rateMeasured,
         totalLoad,
         earlyEnd,
-        null);
+        null,
+        false);
   }
 
   /** {@code number} counts from 1. An attempt without rounds has {@link RoundObservation#NONE}. */

@@ -27,6 +27,11 @@ public record UnplannedFault(
     /** The agent refused a poll or did not reply to it. It may only have been slow. */
     @JsonProperty("agent_unreachable")
     AGENT_UNREACHABLE("is on a machine whose agent is unreachable"),
+    /**
+     * The agent refused a connection, no longer ran the attempt, or was silent for its whole lease.
+     */
+    @JsonProperty("agent_lost")
+    AGENT_LOST("is on a machine whose agent was lost"),
     @JsonProperty("agent_restarted")
     AGENT_RESTARTED("is on a machine whose agent restarted"),
     @JsonProperty("disk_full")

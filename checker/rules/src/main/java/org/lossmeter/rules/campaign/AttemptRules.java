@@ -43,6 +43,7 @@ public final class AttemptRules {
     RoundTally rounds = attempt.evidence().rounds();
     return attempt.verdict().isConclusive()
         || (attempt.verdict() == Verdict.INCONCLUSIVE
+            && !attempt.evidence().interrupted()
             && rounds.conclusive() * 100L >= (long) rounds.planned() * MIN_CONCLUSIVE_PERCENT);
   }
 

@@ -12,11 +12,13 @@ import java.util.function.Predicate;
 import org.lossmeter.common.Lists;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Reason;
+import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.result.RoundTally;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.result.TrialResult.ClientCounts;
 import org.lossmeter.result.TrialResult.Round;
 import org.lossmeter.result.Verdict;
+import org.lossmeter.rules.trial.HarnessFailureRules;
 
 /** Decides how each round enters the sample, so that no round that may hide a loss leaves it. */
 public final class SampleRules {
@@ -48,6 +50,9 @@ public final class SampleRules {
     RoundClass roundClass = classifyRound(round);
     if (roundClass != RoundClass.UNRESOLVED) {
       return roundClass;
+    }
+    if (wasDisturbedByMachine(result, round) && !hasFinding(round)) {
+      return hasZeroBounds(round) ? RoundClass.EXCLUDED : RoundClass.UNCOVERED;
     }
     return hasOnlyUncoveredWrites(round) && hasReplacedEveryUncoveredClient(result)
         ? RoundClass.UNCOVERED
@@ -83,6 +88,18 @@ public final class SampleRules {
         inconclusive.size(),
         Collections.frequency(inconclusive, RoundClass.UNRESOLVED),
         Collections.frequency(inconclusive, RoundClass.UNCOVERED));
+  }
+
+  private static boolean wasDisturbedByMachine(TrialResult result, Round round) {
+    TrialRecord trial = Objects.requireNonNull(result.trial());
+    return trial.observations() != null
+        && HarnessFailureRules.of(trial).hasFailedInRound(trial.observations(), round.number());
+  }
+
+  /** Returns whether {@code round} shows more than that its writes or primaries went unverified. */
+  private static boolean hasFinding(Round round) {
+    return !hasOnlyReasons(
+        round, Reason.UNCOVERED_ABSENT, Reason.NOT_SETTLED, Reason.UNREAD_PRIMARY);
   }
 
   private static boolean isRecovery(Round round) {

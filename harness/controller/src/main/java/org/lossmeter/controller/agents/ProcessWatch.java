@@ -1,17 +1,23 @@
 package org.lossmeter.controller.agents;
 
+import java.net.ConnectException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.control.ProcessStatus;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.async.LoadClock;
@@ -20,6 +26,7 @@ import org.lossmeter.controller.log.ControllerLog;
 import org.lossmeter.controller.log.LogKey;
 import org.lossmeter.controller.port.AgentPort;
 import org.lossmeter.recording.observation.UnplannedFault;
+import org.lossmeter.rules.trial.HarnessFailureRules;
 import org.lossmeter.settings.AttemptPlan;
 
 /**
@@ -28,6 +35,8 @@ import org.lossmeter.settings.AttemptPlan;
  */
 public final class ProcessWatch {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(10);
+
+  private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
 
   private final AttemptPlan plan;
   private final AgentGroup agents;
@@ -38,6 +47,8 @@ public final class ProcessWatch {
   private final Map<String, ProcessStatus> statuses = new TreeMap<>();
   private final List<UnplannedFault> savedFaults = new ArrayList<>();
   private final List<UnplannedFault> unsavedFaults = new ArrayList<>();
+  private final Map<AgentPort, Long> silenceStartNanos = new HashMap<>();
+  private final Set<AgentPort> lostAgents = new HashSet<>();
   private int checkpointCount;
 
   /** The counters of a process at the last poll that its agent answered. */
@@ -117,6 +128,22 @@ public final class ProcessWatch {
             });
   }
 
+  /** Polls the agents that the attempt needs until each has replied or is lost. */
+  public CompletableFuture<Void> awaitRepliesOrLosses() {
+    return Futures.awaitAll(
+        agents.getHosts(agents.listNonLedgerProcesses()).stream()
+            .map(
+                agent ->
+                    timers.repeatUntil(
+                        RETRY_INTERVAL,
+                        () ->
+                            pollAgent(agent, clock.getMillis())
+                                .thenApply(
+                                    unused ->
+                                        lostAgents.contains(agent)
+                                            || !silenceStartNanos.containsKey(agent)))));
+  }
+
   public List<UnplannedFault> listFaults() {
     return Stream.concat(savedFaults.stream(), unsavedFaults.stream()).toList();
   }
@@ -133,10 +160,12 @@ public final class ProcessWatch {
   private CompletableFuture<Void> pollAgent(AgentPort agent, long millis) {
     // A poll from before startRecording has no valid time.
     boolean recording = !samples.isEmpty();
+    long requestNanos = timers.getNanos();
     return timers
         .awaitReply(agent.getAttempt(), AgentGroup.REPLY_TIMEOUT)
         .handle(
             (reply, failure) -> {
+              recordContact(agent, requestNanos, reply, failure);
               List<String> hosted = agents.listHostedProcesses(agent);
               hosted.forEach(statuses::remove);
               if (reply != null) {
@@ -149,6 +178,35 @@ public final class ProcessWatch {
             });
   }
 
+  private void recordContact(
+      AgentPort agent,
+      long requestNanos,
+      @Nullable AttemptStatus reply,
+      @Nullable Throwable failure) {
+    boolean lost;
+    if (reply != null) {
+      silenceStartNanos.remove(agent);
+      lost = !reply.active();
+    } else {
+      // The silence runs from one failure to a later request, so that one late timeout is no loss.
+      long startNanos = silenceStartNanos.computeIfAbsent(agent, absent -> timers.getNanos());
+      lost =
+          isRefusal(failure)
+              || HarnessFailureRules.isLost(Duration.ofNanos(requestNanos - startNanos));
+    }
+    if (lost) {
+      lostAgents.add(agent);
+    } else {
+      lostAgents.remove(agent);
+    }
+  }
+
+  /** A subclass of {@link ConnectException} reports a timeout. */
+  private static boolean isRefusal(@Nullable Throwable failure) {
+    return failure != null
+        && (failure.getClass() == ConnectException.class || isRefusal(failure.getCause()));
+  }
+
   private void recordPoll(String process, long pollMillis) {
     Sample previous = samples.get(process);
     if (previous == null) {
@@ -157,8 +215,13 @@ public final class ProcessWatch {
     // A fault that is seen after a checkpoint must end after it, even in the same millisecond.
     long millis = Math.max(previous.millis() + 1, pollMillis);
     ProcessStatus status = statuses.get(process);
-    if (status == null) {
-      addFault(UnplannedFault.Kind.AGENT_UNREACHABLE, process, previous.millis(), millis);
+    boolean lost = lostAgents.contains(agents.getHost(process));
+    if (lost || status == null) {
+      addFault(
+          lost ? UnplannedFault.Kind.AGENT_LOST : UnplannedFault.Kind.AGENT_UNREACHABLE,
+          process,
+          previous.millis(),
+          millis);
       return;
     }
     // A restarted agent counts from 0 again.

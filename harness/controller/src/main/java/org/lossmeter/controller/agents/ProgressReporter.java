@@ -1,6 +1,7 @@
 package org.lossmeter.controller.agents;
 
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.EventKinds;
@@ -67,6 +68,11 @@ public final class ProgressReporter {
   public void abortAttempt(Invalidity invalidity) {
     abort = invalidity;
     enterPhase(Phase.ABORTED, invalidity.detail());
+  }
+
+  /** See {@link ProgressPort#awaitStopRequest}. */
+  public CompletableFuture<Void> awaitStopRequest() {
+    return output.awaitStopRequest();
   }
 
   public void publishProgress() {

@@ -97,7 +97,7 @@ final class FaultStage {
 
   /**
    * Runs everything before the first injection. Returns early, with a value, if the trial is
-   * degraded.
+   * degraded or asked to stop.
    */
   private CompletableFuture<Optional<List<UnplannedFault>>> awaitFirstInjection(
       long steadyMillis, long dueMillis) {
@@ -106,6 +106,8 @@ final class FaultStage {
         window.runWindow(steadyMillis, startMillis + run.computeLeadingDuration().toMillis());
     CompletableFuture<List<UnplannedFault>> degradation =
         run.hasInjection() ? health.awaitDegradation() : new CompletableFuture<>();
+    // The coordinator asks for a stop only once the first round has begun.
+    context.progress().awaitStopRequest().thenRun(() -> degradation.complete(List.of()));
     return CompletableFuture.anyOf(degradation, context.clock().awaitTime(startMillis))
         .thenCompose(
             first -> {

@@ -14,7 +14,9 @@ import org.lossmeter.controller.TrialContext;
 import org.lossmeter.controller.fault.HarnessFaults;
 import org.lossmeter.controller.log.LogKey;
 import org.lossmeter.controller.port.RecordingPort;
+import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.recording.observation.UnplannedFault;
+import org.lossmeter.rules.trial.HarnessFailureRules;
 import org.lossmeter.settings.RoundSchedule;
 
 /**
@@ -34,13 +36,25 @@ public final class RoundSequence {
   /** The start of the next round; null while the last finished round is not restored. */
   private ClusterRestore.@Nullable Result restored;
 
+  /** The round whose effects have ended and that has no read yet. */
+  private RoundObservation unread = RoundObservation.NONE;
+
   /**
    * How the rounds ended.
    *
    * @param unreadRound the round that the final read serves, if any
    * @param earlyEnd why fewer than {@code fault.count} rounds ran
    */
-  public record End(@Nullable RoundReport unreadRound, @Nullable String earlyEnd) {}
+  public record End(
+      @Nullable RoundReport unreadRound, @Nullable String earlyEnd, boolean interrupted) {
+    End(@Nullable RoundReport unreadRound, @Nullable String earlyEnd) {
+      this(unreadRound, earlyEnd, false);
+    }
+
+    static End ofStopRequest(@Nullable RoundReport unreadRound) {
+      return new End(unreadRound, "a signal or the deadline ended the load early", true);
+    }
+  }
 
   /** Adopts the rounds of earlier controllers. {@code primary} is the one at set-up. */
   public RoundSequence(
@@ -62,6 +76,15 @@ public final class RoundSequence {
   /** Returns whether this controller or an earlier one may have injected a step. */
   public boolean hasFaultBegun() {
     return !finishedRounds.isEmpty() || firstRound.hasFaultBegun();
+  }
+
+  /** Applies {@link HarnessFailureRules#hadMissedFailover} to the current round. */
+  public boolean hadMissedFailover(long millis) {
+    return HarnessFailureRules.hadMissedFailover(
+        context.monitor().getHistory(),
+        unread,
+        context.getFailoverSettings().deadline().toMillis(),
+        millis);
   }
 
   public List<RoundReport> listRounds(End end) {
@@ -108,6 +131,10 @@ public final class RoundSequence {
         .runFault(Math.max(originMillis, start.millis()), dueMillis)
         .thenCompose(
             report -> {
+              watchFailover(report.observation());
+              if (report.degraded() && number > 1 && isStopRequested()) {
+                return CompletableFuture.completedFuture(Optional.of(End.ofStopRequest(null)));
+              }
               if (report.degraded()) {
                 context.progress().setActivity("degraded before the fault");
                 return CompletableFuture.completedFuture(
@@ -117,12 +144,46 @@ public final class RoundSequence {
                             : new End(null, describeDegradation(number, report))));
               }
               return number == count
-                  ? loadEnd
-                      .get()
-                      .thenCompose(unused -> round.awaitSettled(report))
-                      .thenApply(settled -> Optional.of(new End(settled, null)))
+                  ? finishLastRound(round, report, loadEnd.get()).thenApply(Optional::of)
                   : round.awaitSettled(report).thenCompose(this::readPrimary);
             });
+  }
+
+  private CompletableFuture<End> finishLastRound(
+      Round round, RoundReport report, CompletableFuture<?> loadEnd) {
+    return CompletableFuture.anyOf(loadEnd, context.progress().awaitStopRequest())
+        .thenCompose(unused -> round.awaitSettled(report))
+        .thenApply(
+            settled -> loadEnd.isDone() ? new End(settled, null) : End.ofStopRequest(settled));
+  }
+
+  /**
+   * The checkpoint shows a successor that the machines still worked when the failover was missed.
+   */
+  private void watchFailover(RoundObservation round) {
+    unread = round;
+    if (round.effectsEndMillis() != null) {
+      long dueMillis =
+          round.effectsEndMillis() + context.getFailoverSettings().deadline().toMillis();
+      context
+          .timers()
+          .superviseTask(
+              context
+                  .clock()
+                  .awaitTime(dueMillis)
+                  .thenRun(
+                      () -> {
+                        if (hadMissedFailover(dueMillis)) {
+                          context
+                              .timers()
+                              .superviseTask(context.processWatch().saveCheckpoint(dueMillis));
+                        }
+                      }));
+    }
+  }
+
+  private boolean isStopRequested() {
+    return context.progress().awaitStopRequest().isDone();
   }
 
   private CompletableFuture<Optional<End>> readPrimary(RoundReport report) {
@@ -155,6 +216,9 @@ public final class RoundSequence {
 
   private CompletableFuture<Optional<End>> restoreCluster() {
     int number = finishedRounds.size();
+    if (isStopRequested()) {
+      return CompletableFuture.completedFuture(Optional.of(End.ofStopRequest(null)));
+    }
     if (context.log().isNearlyFull()) {
       return CompletableFuture.completedFuture(
           Optional.of(
@@ -213,6 +277,7 @@ public final class RoundSequence {
 
   private void addFinishedRound(RoundReport report) {
     finishedRounds.add(report);
+    unread = RoundObservation.NONE;
     reader.finishRound(report.reads());
     restored = null;
   }

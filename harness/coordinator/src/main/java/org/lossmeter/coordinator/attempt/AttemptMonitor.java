@@ -17,8 +17,8 @@ import org.lossmeter.control.ProcessFailure;
 import org.lossmeter.coordinator.fleet.Replies;
 import org.lossmeter.coordinator.placement.Placer;
 import org.lossmeter.recording.Invalidity;
-import org.lossmeter.recording.Reason;
 import org.lossmeter.rpc.RpcException;
+import org.lossmeter.rules.trial.InvalidityRules;
 import org.lossmeter.settings.AttemptPlan;
 
 /**
@@ -77,17 +77,18 @@ final class AttemptMonitor {
         deadline.recordProgress(progress.sent(), Duration.ofMillis(state.getElapsedMillis()));
         deadline.recordRound(progress.round(), Duration.ofMillis(state.getElapsedMillis()));
         if (progress.abort() != null) {
-          return progress.abort();
+          return poll.attributeError(progress.abort());
         }
       }
-      Optional<Invalidity> completion = poll.findCompletion();
+      Optional<Invalidity> completion = poll.findCompletion().or(poll::findFailedMachine);
       if (completion.isPresent()) {
         return completion.get();
       }
       Optional<ProcessFailure> failure = poll.findFatalFailure();
       if (failure.isPresent()) {
         context.fleet().recordFailure(plan.getProcess(failure.get().name()).agent());
-        return new Invalidity(Reason.HARNESS_FAILED, failure.get().description());
+        return poll.attributeError(
+            InvalidityRules.describeHarnessError(failure.get().description()));
       }
       List<Endpoint> activeAgents = poll.listActiveAgents();
       if (activeAgents.isEmpty() && !poll.statuses().isEmpty()) {
@@ -101,7 +102,7 @@ final class AttemptMonitor {
       superviseController(activeAgents, poll.lostAgents());
       distributePlan(activeAgents);
       if (context.cancellation().isCancelled() && !requestStop(poll)) {
-        return Interruptions.createInvalidity(context.cancellation().getCause());
+        return InvalidityRules.describeInterruption(context.cancellation().getCause());
       }
       awaitNextPoll();
     }

@@ -1,21 +1,25 @@
 package org.lossmeter.coordinator.attempt;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.lossmeter.common.Durations;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.control.Phase;
 import org.lossmeter.control.ProcessFailure;
+import org.lossmeter.control.ProcessStatus;
 import org.lossmeter.recording.Invalidity;
-import org.lossmeter.recording.Reason;
+import org.lossmeter.recording.observation.UnplannedFault;
+import org.lossmeter.rules.trial.HarnessFailureRules;
+import org.lossmeter.rules.trial.InvalidityRules;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessPlan;
-import org.lossmeter.settings.Role;
 
 /**
  * One poll of an attempt's agents, and the rules that end the attempt. Pure.
@@ -43,8 +47,8 @@ record AttemptPoll(
 
   /** Returns, once the controller has finished, the result if no recording can be fetched. */
   Optional<Invalidity> findCompletion() {
-    Invalidity undelivered =
-        new Invalidity(Reason.HARNESS_FAILED, "no agent delivered the committed recording");
+    String detail = "no agent delivered the committed recording";
+    Invalidity undelivered = InvalidityRules.describeHarnessError(detail);
     if (statuses.values().stream().anyMatch(status -> status.committedDigest() != null)) {
       boolean finished = phase == Phase.DONE || !listActiveAgents().contains(getControllerAgent());
       return finished ? Optional.of(undelivered) : Optional.empty();
@@ -56,7 +60,7 @@ record AttemptPoll(
       return Optional.empty();
     }
     return Optional.of(
-        lostAgents.isEmpty() ? undelivered : undelivered.withCause(Invalidity.Cause.AGENT_LOST));
+        lostAgents.isEmpty() ? undelivered : InvalidityRules.describeLostAgents(detail));
   }
 
   /** Returns a failure after which the attempt cannot reach a result. */
@@ -76,20 +80,40 @@ record AttemptPoll(
         .toList();
   }
 
-  /** A database machine's loss is no evidence, because an external step may have caused it. */
   Invalidity explainMissedDeadline(Duration timeout) {
     String detail =
         "the attempt missed its deadline of %s in phase %s"
             .formatted(Durations.format(timeout), ProgressText.formatPhase(phase));
-    List<ProcessPlan> ledgerNodes = plan.getProcesses(Role.LEDGER);
-    long lostNodeCount =
-        ledgerNodes.stream().filter(node -> lostAgents.contains(node.agent())).count();
-    if (lostAgents.contains(getControllerAgent()) || 2 * lostNodeCount > ledgerNodes.size()) {
-      return new Invalidity(
-              Reason.HARNESS_FAILED, detail + " after losing the agents " + lostAgents)
-          .withCause(Invalidity.Cause.AGENT_LOST);
+    return createFailureRules(lostAgents)
+        .attributeError(InvalidityRules.describeMissedDeadline(detail));
+  }
+
+  /** Adds what the agents report as evidence. One that missed some heartbeats may only be slow. */
+  Invalidity attributeError(Invalidity error) {
+    return createFailureRules(Set.of()).attributeError(error);
+  }
+
+  /** After set-up, the controller ends an attempt that has lost a machine. */
+  Optional<Invalidity> findFailedMachine() {
+    return isInSetup() ? createFailureRules(lostAgents).findFatalFailure() : Optional.empty();
+  }
+
+  private HarnessFailureRules createFailureRules(Set<Endpoint> confirmedLosses) {
+    List<UnplannedFault> faults = new ArrayList<>();
+    for (ProcessPlan process : plan.processes()) {
+      if (confirmedLosses.contains(process.agent())) {
+        faults.add(new UnplannedFault(UnplannedFault.Kind.AGENT_LOST, process.name(), ""));
+      }
     }
-    return new Invalidity(Reason.DEADLINE_MISSED, detail);
+    for (AttemptStatus status : statuses.values()) {
+      for (ProcessStatus process : status.processes()) {
+        Stream.of(UnplannedFault.Kind.values())
+            .filter(kind -> process.getUnplannedCount(kind) > 0)
+            .forEach(kind -> faults.add(new UnplannedFault(kind, process.name(), "")));
+      }
+    }
+    return HarnessFailureRules.ofRunningAttempt(
+        plan.settings().createProcessGraph(), faults, plan.settings().mayFailMachines());
   }
 
   /**

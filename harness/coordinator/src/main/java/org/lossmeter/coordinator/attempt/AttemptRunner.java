@@ -24,12 +24,12 @@ import org.lossmeter.coordinator.fleet.Replies;
 import org.lossmeter.coordinator.placement.Placement;
 import org.lossmeter.process.Certificates;
 import org.lossmeter.recording.Invalidity;
-import org.lossmeter.recording.Reason;
 import org.lossmeter.report.DataFiles;
 import org.lossmeter.report.TrialAnalyzer;
 import org.lossmeter.report.TrialFiles;
 import org.lossmeter.report.TrialReport;
 import org.lossmeter.result.TrialResult;
+import org.lossmeter.rules.trial.InvalidityRules;
 import org.lossmeter.settings.AttachedCluster;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.Role;
@@ -81,23 +81,22 @@ public final class AttemptRunner {
       plan = preparePlan();
     } catch (IOException e) {
       return collectResult(
-          new Invalidity(Reason.HARNESS_FAILED, String.valueOf(e.getMessage())).markBeforeFault());
+          InvalidityRules.describeHarnessError(String.valueOf(e.getMessage())).markBeforeFault());
     }
     Replies<Void> started = agents.sendPlan(plan.getAgents(), plan);
     if (!started.failures().isEmpty()) {
-      Invalidity invalidity =
-          new Invalidity(Reason.HARNESS_FAILED, started.describeFailures("process start-up"));
+      String detail = started.describeFailures("process start-up");
       // Neither an agent's own error nor a timeout is an IOException.
       boolean disconnected =
           started.failures().values().stream().anyMatch(IOException.class::isInstance);
       return collectResult(
-          disconnected ? invalidity.withCause(Invalidity.Cause.AGENT_LOST) : invalidity);
+          disconnected
+              ? InvalidityRules.describeLostAgents(detail)
+              : InvalidityRules.describeHarnessError(detail));
     }
     return followAttempt(
         plan,
-        new Invalidity(
-                Reason.HARNESS_FAILED, "the attempt's agents restarted, or its leases expired")
-            .withCause(Invalidity.Cause.AGENT_LOST),
+        InvalidityRules.describeLostAgents("the attempt's agents restarted, or its leases expired"),
         listener);
   }
 
@@ -105,7 +104,7 @@ public final class AttemptRunner {
   public TrialResult adoptAttempt(AttemptPlan plan) throws IOException, InterruptedException {
     info.writeTo(directory);
     adopted = true;
-    return followAttempt(plan, Interruptions.COORDINATOR_EXIT, progress -> {});
+    return followAttempt(plan, InvalidityRules.COORDINATOR_EXIT, progress -> {});
   }
 
   /** Keeps a finished attempt's processes running until the run is cancelled. */

@@ -23,7 +23,6 @@ import org.lossmeter.control.AgentApi;
 import org.lossmeter.coordinator.attempt.AttemptAgents;
 import org.lossmeter.coordinator.attempt.AttemptInfo;
 import org.lossmeter.coordinator.attempt.DataRetention;
-import org.lossmeter.coordinator.attempt.Interruptions;
 import org.lossmeter.coordinator.fleet.Replies;
 import org.lossmeter.coordinator.fleet.StoredAttempt;
 import org.lossmeter.report.AttemptReader;
@@ -32,6 +31,7 @@ import org.lossmeter.report.TrialFiles;
 import org.lossmeter.report.TrialReport;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.TrialResult;
+import org.lossmeter.rules.trial.InvalidityRules;
 
 /**
  * Reconciles the queue with the two places that outlive a coordinator: the output directory and the
@@ -136,7 +136,7 @@ final class CampaignRecovery {
     }
     Path recordingDirectory = directory.resolve(TrialFiles.RECORDING);
     if (!finished && !ResumeCheck.hasRecording(directory)) {
-      info.writeInvalidRecording(directory, Interruptions.COORDINATOR_EXIT, List.of());
+      info.writeInvalidRecording(directory, InvalidityRules.COORDINATOR_EXIT, List.of());
     }
     TrialResult result = TrialAnalyzer.analyze(recordingDirectory);
     if (result.trial() == null) {

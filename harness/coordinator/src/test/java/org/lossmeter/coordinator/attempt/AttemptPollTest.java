@@ -64,9 +64,10 @@ class AttemptPollTest {
   @CsvSource({
     "controller, HARNESS_FAILED, AGENT_LOST",
     "ledger-1 ledger-3, HARNESS_FAILED, AGENT_LOST",
-    "ledger-1 database-1, DEADLINE_MISSED,"
+    "database-1, HARNESS_FAILED, AGENT_LOST",
+    "ledger-1, DEADLINE_MISSED,"
   })
-  void attributesMissedDeadlineToTheHarnessOnlyWithLostHarnessAgents(
+  void attributesMissedDeadlineToTheHarnessOnlyIfItLostARequiredMachine(
       String names, Reason expectedReason, Invalidity.Cause expectedCause) {
     Stream.of(names.split(" ")).map(AttemptPollTest::getAgent).forEach(lostAgents::add);
     statuses.clear();

@@ -1,0 +1,186 @@
+package org.lossmeter.rules.trial;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.lossmeter.recording.Invalidity;
+import org.lossmeter.recording.Reason;
+import org.lossmeter.recording.TrialRecord;
+import org.lossmeter.recording.observation.Observations;
+import org.lossmeter.recording.observation.ProcessGraph;
+import org.lossmeter.recording.observation.ProcessKind;
+import org.lossmeter.recording.observation.RoundObservation;
+import org.lossmeter.recording.observation.UnplannedFault;
+
+/**
+ * Decides which failures of machines end an attempt, and which excuse it, so that its rerun
+ * replaces it. A slow agent is no such failure, and neither is the loss of a ledger minority.
+ *
+ * @param faults the failures that no external step can have caused
+ */
+public record HarnessFailureRules(ProcessGraph topology, List<UnplannedFault> faults) {
+  /**
+   * An agent stops an attempt that it was not asked about for this long, even if it is only slow.
+   */
+  public static final Duration AGENT_LEASE = Duration.ofSeconds(60);
+
+  private static final ProcessKind[] HARNESS_KINDS = {
+    ProcessKind.LEDGER, ProcessKind.CONTROLLER, ProcessKind.WORKER
+  };
+
+  private static final Map<UnplannedFault.Kind, Invalidity.Cause> CAUSES =
+      Map.of(
+          UnplannedFault.Kind.AGENT_LOST, Invalidity.Cause.AGENT_LOST,
+          UnplannedFault.Kind.AGENT_RESTARTED, Invalidity.Cause.AGENT_LOST,
+          UnplannedFault.Kind.DISK_FULL, Invalidity.Cause.AGENT_LOST);
+
+  /**
+   * Takes the failures from {@code trial}, except those of machines that an external step had hit.
+   */
+  public static HarnessFailureRules of(TrialRecord trial) {
+    Observations observed = Objects.requireNonNullElse(trial.observations(), Observations.NONE);
+    return new HarnessFailureRules(
+        Objects.requireNonNullElse(observed.topology(), new ProcessGraph(Map.of(), Map.of())),
+        observed.unplannedFaults().stream()
+            .filter(fault -> CAUSES.containsKey(fault.kind()))
+            .filter(fault -> !mayFollowExternalStep(trial, observed, fault))
+            .toList());
+  }
+
+  /**
+   * {@code externalSteps} is whether such a step may have hit a machine of the system under test.
+   */
+  public static HarnessFailureRules ofRunningAttempt(
+      ProcessGraph topology, List<UnplannedFault> faults, boolean externalSteps) {
+    return new HarnessFailureRules(
+        topology,
+        faults.stream()
+            .filter(
+                fault ->
+                    !externalSteps
+                        || Stream.of(HARNESS_KINDS)
+                            .anyMatch(kind -> topology.hasKind(fault.process(), kind)))
+            .toList());
+  }
+
+  /**
+   * Returns whether an agent that has answered no poll for {@code silence} is lost, and not slow.
+   */
+  public static boolean isLost(Duration silence) {
+    return silence.compareTo(AGENT_LEASE) >= 0;
+  }
+
+  /**
+   * Returns why no further round can be conclusive, if that is so. A controller has a successor.
+   */
+  public Optional<Invalidity> findFatalFailure() {
+    return streamFailures(ProcessKind.LEDGER, ProcessKind.CONTROLLER)
+        .findFirst()
+        .map(fault -> describeFailure(fault, ""));
+  }
+
+  /**
+   * Adds the evidence, if any, that a failed machine caused the error or timeout {@code failure}.
+   */
+  public Invalidity attributeError(Invalidity failure) {
+    if (failure.cause() != null || failure.reason() == Reason.LEDGER_MAJORITY_LOST) {
+      return failure;
+    }
+    return attributeTo(
+        hasFailedLedgerMajority() ? streamFailures() : streamFailures(ProcessKind.LEDGER), failure);
+  }
+
+  /**
+   * Decides whether the harness or the system under test kept the final read of {@code trial} from
+   * succeeding. A worker's machine can fail a read, but not an election.
+   */
+  public static Invalidity attributeReadFailure(TrialRecord trial, Invalidity failure) {
+    HarnessFailureRules rules = of(trial);
+    Stream<UnplannedFault> candidates =
+        failure.reason() == Reason.FINAL_READ_FAILED
+            ? rules.streamFailures(ProcessKind.LEDGER)
+            : rules.streamFailures(HARNESS_KINDS);
+    Observations observed = Objects.requireNonNull(trial.observations());
+    RoleHistory history = new RoleHistory(observed.roles());
+    RoundObservation lastRound = observed.getRound(observed.rounds().size());
+    long deadlineMillis = trial.findMillis("/failover/deadline").orElse(0L);
+    return attributeTo(
+        candidates.filter(
+            fault ->
+                !hadMissedFailover(
+                    history,
+                    lastRound,
+                    deadlineMillis,
+                    Objects.requireNonNull(fault.startMillis()))),
+        failure);
+  }
+
+  /** Returns whether a machine that round {@code number} needed failed between its reads. */
+  public boolean hasFailedInRound(Observations observed, int number) {
+    long startMillis = number == 1 ? Long.MIN_VALUE : observed.getRound(number - 1).findEndMillis();
+    // The last round also has the writes after its read.
+    long endMillis =
+        number >= observed.rounds().size()
+            ? Long.MAX_VALUE
+            : observed.getRound(number).findEndMillis();
+    return streamFailures(ProcessKind.LEDGER)
+        .anyMatch(fault -> fault.overlaps(startMillis, endMillis));
+  }
+
+  /**
+   * Returns whether the cluster had used up {@code failover.deadline} for {@code round} by {@code
+   * millis}, and had no single primary. No later failure of the harness excuses that.
+   */
+  public static boolean hadMissedFailover(
+      RoleHistory history, RoundObservation round, long deadlineMillis, long millis) {
+    return round.read() == null
+        && round.effectsEndMillis() != null
+        && millis - round.effectsEndMillis() >= deadlineMillis
+        && history.listPrimaries(millis).size() != 1;
+  }
+
+  /** No node of an attached cluster shares a machine with the agent that the placement names. */
+  private static boolean mayFollowExternalStep(
+      TrialRecord trial, Observations observed, UnplannedFault fault) {
+    String machine = trial.placement().get(fault.process());
+    return !trial.settings().at("/database/cluster").isTextual()
+        && observed.rounds().stream()
+            .flatMap(round -> round.steps().stream())
+            .filter(step -> step.injectsFault() && step.resolveProperties().external())
+            .filter(step -> fault.overlaps(step.startMillis(), Long.MAX_VALUE))
+            .flatMap(step -> step.targets().stream())
+            .anyMatch(target -> Objects.equals(trial.placement().get(target), machine));
+  }
+
+  private boolean hasFailedLedgerMajority() {
+    List<String> nodes = topology.listProcesses(ProcessKind.LEDGER);
+    long failedCount =
+        streamFailures().map(UnplannedFault::process).distinct().filter(nodes::contains).count();
+    return 2 * failedCount > nodes.size();
+  }
+
+  private Stream<UnplannedFault> streamFailures(ProcessKind... ignoredKinds) {
+    return faults.stream()
+        .filter(fault -> CAUSES.containsKey(fault.kind()))
+        .filter(
+            fault ->
+                Stream.of(ignoredKinds).noneMatch(kind -> topology.hasKind(fault.process(), kind)));
+  }
+
+  private static Invalidity attributeTo(Stream<UnplannedFault> evidence, Invalidity failure) {
+    Invalidity attributed =
+        evidence
+            .findFirst()
+            .map(fault -> describeFailure(fault, ", and " + failure.detail()))
+            .orElse(failure);
+    return failure.beforeFault() ? attributed.markBeforeFault() : attributed;
+  }
+
+  private static Invalidity describeFailure(UnplannedFault fault, String consequence) {
+    return InvalidityRules.describeHarnessError(fault.describeFault() + consequence)
+        .withCause(Objects.requireNonNull(CAUSES.get(fault.kind())));
+  }
+}

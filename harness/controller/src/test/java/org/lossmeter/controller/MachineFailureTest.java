@@ -1,0 +1,98 @@
+package org.lossmeter.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.ConnectException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.recording.Invalidity;
+import org.lossmeter.recording.Reason;
+import org.lossmeter.recording.observation.UnplannedFault;
+
+/**
+ * No node is promoted after the primary's death at 10 s, so only evidence can excuse the attempt.
+ */
+class MachineFailureTest {
+  private final FakeTrial trial = new FakeTrial("load.duration=5m");
+
+  @ParameterizedTest
+  @ValueSource(longs = {14_000, 55_000})
+  void slowAgentDoesNotExcuseMissingPrimary(long silenceMillis) {
+    FakeTrial brief = new FakeTrial();
+    brief.runAt(39_000, () -> brief.agent.reachable = false);
+    brief.runAt(39_000 + silenceMillis, () -> brief.agent.reachable = true);
+
+    assertThat(brief.runToRecording().invalidity().reason()).isEqualTo(Reason.NO_PRIMARY);
+  }
+
+  @Test
+  void agentThatStaysSilentForItsLeaseExcusesMissingPrimary() {
+    FakeTrial brief = new FakeTrial();
+    brief.runAt(11_000, () -> brief.agent.reachable = false);
+
+    assertThat(brief.runToRecording().invalidity().cause()).isEqualTo(Invalidity.Cause.AGENT_LOST);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "restart,AGENT_LOST,21000",
+    "refusal,AGENT_LOST,21000",
+    "stop,AGENT_LOST,21000",
+    "silence,AGENT_LOST,91000",
+    "disk,AGENT_LOST,21000"
+  })
+  void failedMachineEndsLoadEarly(
+      String failure, Invalidity.Cause expectedCause, long latestEndMillis) {
+    trial.runAt(11_000, () -> failMachine(failure));
+
+    Invalidity abort = trial.runToAbort();
+
+    assertThat(abort.cause()).isEqualTo(expectedCause);
+    assertThat(abort.beforeFault()).isFalse();
+    assertThat(trial.scheduler.getMillis()).isLessThan(latestEndMillis);
+  }
+
+  @Test
+  void successorOnRestartedAgentEndsAttempt() {
+    trial.runAt(
+        11_000,
+        () -> {
+          failMachine("restart");
+          trial.startController();
+        });
+
+    assertThat(trial.runToAbort().cause()).isEqualTo(Invalidity.Cause.AGENT_LOST);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"restart,true", "restart,false", "refusal,false", "disk,false"})
+  void failureAfterMissedFailoverExcusesNothing(String failure, boolean takeover) {
+    trial.runAt(
+        100_000,
+        () -> {
+          failMachine(failure);
+          if (takeover) {
+            trial.startController();
+          }
+        });
+
+    assertThat(trial.runToRecording().invalidity().reason()).isEqualTo(Reason.NO_PRIMARY);
+  }
+
+  private void failMachine(String failure) {
+    switch (failure) {
+      case "restart" -> trial.agent.machineFault = UnplannedFault.Kind.AGENT_RESTARTED;
+      case "disk" -> trial.agent.machineFault = UnplannedFault.Kind.DISK_FULL;
+      case "stop" -> trial.agent.active = false;
+      case "silence" -> trial.agent.reachable = false;
+      case "refusal" -> {
+        trial.agent.reachable = false;
+        trial.agent.failure = new IOException(new ConnectException("Connection refused"));
+      }
+      default -> throw new IllegalArgumentException("failure is " + failure);
+    }
+  }
+}
