@@ -66,3 +66,41 @@ loss its probes timed out, and it ended 4 of 12 healthy trials as degraded. It n
 
 Three crashes end an attempt, but a kill from outside takes twenty, because operators kill processes on purpose. After
 set-up, a ledger node's loop only warns: ending the attempt would discard counts that the other nodes still hold.
+
+## A full trial on two cores
+
+On 14 two-core machines, `auto` chose `spread` and ran 5 full trials, where `compact` ran 11 at the full rate. The estimate
+added each process's cost for timers and fsyncs to a cost per write that was measured at 60,000/s and already included it.
+It now takes the larger of the two. The measured column is the median of those 11 trials.
+
+| Cores | Before | Now | Measured |
+|---|--:|--:|--:|
+| Two workers | 0.84 | 0.54 | 0.55 |
+| Three database nodes, with the agent's proxies | 1.26 | 0.87 | 0.78 |
+| Controller and failover manager | 0.05 | 0.05 | 0.05 |
+| One ledger node | 0.12 | 0.08 | 0.04 |
+
+Lowering the costs per write instead would have fitted as well at 60,000/s, and underestimated every higher rate.
+
+Ledger nodes used to take the emptiest machines, so most machines held a trial and ledger nodes of others. They now fill machines
+without workers and database nodes first. With 18 machines, 15 trials run and their ledger nodes share the other three. Losing one of those
+costs no round, but a second loss among them ends every running attempt.
+
+`BalancedPlacer` no longer places compact trials. It stays for spread ones: journal/scale.md shows that neither order of
+placement alone both fits 300 trials on 1,000 small machines and loads them evenly.
+
+## Starting many ledger nodes
+
+With eleven ledger nodes starting on each 2-core machine, one attempt ended at once as `ledger_majority_lost`. To reproduce it, eleven
+light trials ran on four local agents, and the three agents with the ledger nodes were pinned together to the same cores. That
+is three or six times the density of the real case. Other work also ran on the machine. These are single runs.
+
+| Cores for 33 nodes | Starts at once, per agent | Longest gap in majority contact | Invalid attempts |
+|--:|---|---|--:|
+| 2 | All | 0.47 to 0.92 s | 0 |
+| 1, without a class data archive | All | Over 2 s | 1 |
+| 1, without a class data archive | 3 | 0.34 to 1.99 s | 0 |
+
+The first idea was to ignore gaps before the first entry. The nodes' notes refuted it: the longest gaps came after 90 and more entries,
+when a trial that had started early was under load and the other JVMs were still loading classes. So the agent limits its concurrent starts of
+ledger nodes to its core count, or three.
