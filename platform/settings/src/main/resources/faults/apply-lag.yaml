@@ -5,3 +5,4 @@
 - {name: fault, action: signal, signal: kill, target: primary}
 - {name: promotion, action: wait, until: promotion}
 - {name: heal, action: heal}
+- {name: restart-primary, action: restart, target: "${required_replica}"}

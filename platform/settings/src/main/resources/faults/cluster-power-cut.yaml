@@ -3,4 +3,4 @@
 - {name: restart, action: restart, target: replicas}
 # Under safe settings the built-in database gives restarted nodes no vote, and waits for the primary.
 - {name: promotion, action: wait, until: promotion, duration: "${quorum_wait}"}
-- {name: restart-primary, action: restart, target: primary, unless: promotion} # after ${quorum_wait}
+- {name: restart-primary, action: restart, target: primary${unless_promotion}} # after ${quorum_wait}

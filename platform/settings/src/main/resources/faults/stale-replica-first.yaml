@@ -6,4 +6,4 @@
 - {name: hold, action: wait, duration: "${past_detection}"}
 - {name: restart, action: restart, targets: [${other_replicas}]}
 - {name: promotion, action: wait, until: promotion, duration: "${quorum_wait}"}
-- {name: restart-primary, action: restart, target: primary, unless: promotion} # after ${quorum_wait}
+- {name: restart-primary, action: restart, target: primary${unless_promotion}} # after ${quorum_wait}

@@ -142,7 +142,7 @@
       requires: builtin-manager
       steps: {action: link-stall, target: failover-manager, peers: current-replica, duration: "${detection:0.8..2.5}"}
     - name: replica-paused-in-election
-      requires: [builtin-database, builtin-manager]
+      requires: [builtin-database, builtin-manager, several-replicas]
       steps:
         - *slow-election
         - {action: signal, signal: stop, target: current-replica, duration: "${detection:0.05..0.4}", trigger: election}
@@ -162,7 +162,11 @@
       steps: {action: signal, signal: stop, target: current-replica, duration: "${detection:0.05..1.4}"}
 
 # What follows a fault that the primary does not survive.
-- &failover [*election-fault, {action: heal, trigger: promotion}, *catch-up-fault]
+- &failover
+  - *election-fault
+  - {action: heal, trigger: promotion}
+  - *catch-up-fault
+  - {action: restart, target: "${required_replica}"}
 
 - &rejoin-fault
   one_of:
@@ -188,11 +192,11 @@
     - weight: 1
       steps: # after ${quorum_wait}
         - {action: wait, until: promotion, duration: "${quorum_wait}"}
-        - {action: restart, target: primary, unless: promotion} # after ${quorum_wait}
+        - {action: restart, target: primary${unless_promotion}} # after ${quorum_wait}
     - name: primary-returns-with-torn-tail
       weight: 3
       requires: builtin-database
       steps:
         - {action: wait, until: promotion, duration: "${quorum_wait}"}
-        - {action: wipe, wipe: torn-tail, bytes: "${log_tail_bytes}", target: primary, unless: promotion}
-        - {action: restart, target: primary, unless: promotion}
+        - {action: wipe, wipe: torn-tail, bytes: "${log_tail_bytes}", target: primary${unless_promotion}}
+        - {action: restart, target: primary${unless_promotion}}

@@ -3,12 +3,14 @@ package org.lossmeter.settings;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongBinaryOperator;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.lossmeter.common.Durations;
@@ -30,6 +32,36 @@ public record FaultSchedule(@JsonValue JsonNode entries, List<FaultStep> possibl
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   public static FaultSchedule of(JsonNode entries) {
     return new FaultSchedule(entries, flattenEntries(entries).toList());
+  }
+
+  /**
+   * Leaves out each variant that needs a step that is not {@code supported}, if another remains.
+   */
+  public FaultSchedule retainVariants(Predicate<FaultStep> supported) {
+    JsonNode retained = entries.deepCopy();
+    removeVariants(retained, supported);
+    return of(retained);
+  }
+
+  /** Returns whether every draw from what remains of {@code entries} is {@code supported}. */
+  private static boolean removeVariants(JsonNode entries, Predicate<FaultStep> supported) {
+    boolean allSupported = true;
+    for (JsonNode entry : entries) {
+      if (entry.path(CHOICE_FIELD) instanceof ArrayNode variants) {
+        List<JsonNode> retained =
+            variants
+                .valueStream()
+                .filter(variant -> removeVariants(variant.path("steps"), supported))
+                .toList();
+        if (!retained.isEmpty()) {
+          variants.removeAll().addAll(retained);
+        }
+        allSupported &= !retained.isEmpty();
+      } else {
+        allSupported &= supported.test(resolveRanges(entry, Math::max));
+      }
+    }
+    return allSupported;
   }
 
   /** {@code selector} maps the bounds of each range to a value. Durations are in microseconds. */

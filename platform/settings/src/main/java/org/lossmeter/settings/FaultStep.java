@@ -1,9 +1,12 @@
 package org.lossmeter.settings;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.Json;
 import org.lossmeter.recording.observation.ActionProperties;
 import org.lossmeter.recording.observation.ActionProperties.Evidence;
 import org.lossmeter.recording.observation.ActionProperties.Impact;
@@ -131,5 +134,23 @@ public record FaultStep(
       case SWITCHOVER -> new ActionProperties(Impact.DISRUPTION, Evidence.PROMOTIONS);
       case EXTERNAL -> Objects.requireNonNullElse(expect, ExpectedEffect.CHANGE).describeAction();
     };
+  }
+
+  /** Returns a name such as {@code kill-primary} or {@code link-stall-primary-to-replicas}. */
+  String formatDescription() {
+    List<String> words =
+        new ArrayList<>(List.of(signal == null ? action.getLabel() : signal.getLabel()));
+    words.addAll(targets);
+    if (!peers.isEmpty()) {
+      words.add("to");
+      words.addAll(peers);
+    }
+    return String.join("-", words).replace(':', '-');
+  }
+
+  FaultStep withName(String newName) {
+    return Json.getMapper()
+        .convertValue(
+            Json.getMapper().<ObjectNode>valueToTree(this).put("name", newName), FaultStep.class);
   }
 }

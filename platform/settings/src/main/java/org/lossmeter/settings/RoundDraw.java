@@ -3,9 +3,12 @@ package org.lossmeter.settings;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import org.lossmeter.settings.reader.FaultReader;
 
 /**
  * The steps of one round: a pure function of the fault's settings, the seed and {@code number}.
@@ -30,12 +33,30 @@ public record RoundDraw(int number, List<String> variants, List<FaultStep> steps
     List<String> variants = new ArrayList<>();
     List<FaultStep> steps = new ArrayList<>();
     drawEntries(settings.fault().schedule().entries(), random, variants, steps);
+    if (FaultReader.isPreset(settings.fault().type())) {
+      nameSteps(steps);
+    }
     return new RoundDraw(number, variants, steps, number == 1 ? settings.seed() : random.nextInt());
   }
 
   /** Returns {@code steps} as they are, with the replicas in the order of the first round. */
   public static RoundDraw ofSteps(TrialSettings settings, List<FaultStep> steps) {
     return new RoundDraw(1, List.of(), steps, settings.seed());
+  }
+
+  /** The number of a step means nothing to a user who did not write the list. */
+  private static void nameSteps(List<FaultStep> steps) {
+    Map<String, Integer> counts = new HashMap<>();
+    steps.forEach(step -> counts.put(step.name(), 1));
+    steps.replaceAll(
+        step -> {
+          if (!step.name().matches("step-\\d+")) {
+            return step;
+          }
+          String name = step.formatDescription();
+          int count = counts.merge(name, 1, Integer::sum);
+          return step.withName(count == 1 ? name : name + "." + count);
+        });
   }
 
   private static void drawEntries(

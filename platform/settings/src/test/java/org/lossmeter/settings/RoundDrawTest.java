@@ -1,6 +1,7 @@
 package org.lossmeter.settings;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.lossmeter.settings.SettingsFixtures.assertRefused;
 import static org.lossmeter.settings.SettingsFixtures.loadOverrides;
 
@@ -42,7 +43,13 @@ class RoundDrawTest {
             "load.timeout=50ms",
             "load.workers=1",
             "load.rate=1")) {
-      assertThat(drawRounds(loadOverrides("fault.type=" + preset, "fault.count=20", setting)))
+      assertThat(
+              drawRounds(
+                  loadOverrides(
+                      "fault.type=" + preset,
+                      "fault.count=20",
+                      "failover.require_quorum=false",
+                      setting)))
           .allSatisfy(
               draw ->
                   assertThat(draw.steps())
@@ -50,6 +57,37 @@ class RoundDrawTest {
                       .doesNotHaveDuplicates()
                       .contains("fault"));
     }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listPresets")
+  void namespacesDrawOnlyTheLinkFaultsThatTheyApply(String preset) {
+    String[] overrides = {"fault.type=" + preset, "fault.count=20", "conditions.network=namespace"};
+    if (List.of("replica-lag", "apply-lag").contains(preset)) {
+      assertThatThrownBy(() -> loadOverrides(overrides)).hasMessageContaining("preset " + preset);
+    } else {
+      assertThat(loadOverrides(overrides).fault().steps())
+          .isNotEmpty()
+          .allMatch(NetworkMode.NAMESPACE::supportsStep);
+    }
+  }
+
+  @Test
+  void twoNodesWithoutAQuorumAreRefused() {
+    assertThatThrownBy(() -> loadOverrides("database.nodes=2", "fault.type=pause"))
+        .hasMessageContaining("failover.require_quorum");
+  }
+
+  @Test
+  void stepsOfAPresetHaveDescriptiveNames() {
+    assertThat(RoundDraw.drawRound(loadOverrides("fault.type=flapping-link"), 1).steps())
+        .extracting(FaultStep::name)
+        .startsWith(
+            "link-stall-current-primary-to-peers",
+            "wait",
+            "heal.2",
+            "wait.2",
+            "link-stall-current-primary-to-peers.2");
   }
 
   @ParameterizedTest
@@ -121,7 +159,12 @@ class RoundDrawTest {
   void drawsAVariantOnlyWhereItApplies(
       String preset, String variant, String setting, boolean expectedDrawn) {
     TrialSettings settings =
-        loadOverrides("seed=1", "fault.type=" + preset, "fault.count=120", setting);
+        loadOverrides(
+            "seed=1",
+            "fault.type=" + preset,
+            "failover.require_quorum=false",
+            "fault.count=120",
+            setting);
 
     assertThat(
             drawRounds(settings, 600).stream().anyMatch(draw -> draw.variants().contains(variant)))

@@ -13,6 +13,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.common.Endpoint;
+import org.lossmeter.recording.observation.ProcessGraph;
+import org.lossmeter.recording.observation.ProcessKind;
 import org.lossmeter.settings.topology.Link;
 import org.lossmeter.settings.topology.ProcessSpec;
 import org.lossmeter.settings.topology.Topology;
@@ -22,7 +24,10 @@ class TopologyTest {
 
   @Test
   void acceptsTwoToSevenNodes() {
-    assertThat(loadOverrides("database.nodes=2").describeTopology().clientEndpoints())
+    assertThat(
+            loadOverrides("database.nodes=2", "fault.type=none")
+                .describeTopology()
+                .clientEndpoints())
         .containsExactly("database-1", "database-2");
     assertThat(loadOverrides("database.nodes=7").indexProcesses().get("failover-manager").links())
         .hasSize(7);
@@ -116,5 +121,35 @@ class TopologyTest {
                 Topology.ofServers(2)
                     .addProcess(STORE.withLinks(List.of(new Link("database-1", "rest")))))
         .withMessageContaining("port=rest");
+  }
+
+  @Test
+  void graphHasTheKindsAndLinksOfProcessesThatDiscoverTheirPeers() {
+    ProcessGraph graph =
+        Topology.ofServers(2)
+            .addProcess(STORE.withKind(ProcessKind.STORE_MEMBER))
+            .addProcess(ProcessSpec.of(Role.FAILOVER_MANAGER, 2, "monitor"))
+            .addRouters(1)
+            .withPeerDiscovery()
+            .createGraph(List.of(ProcessSpec.of(Role.WORKER, 1), ProcessSpec.of(Role.LEDGER, 1)));
+
+    assertThat(graph.listProcesses(ProcessKind.ROUTER)).containsExactly("router-1");
+    assertThat(graph.links())
+        .isEqualTo(
+            Map.of(
+                "worker-1",
+                List.of("router-1"),
+                "router-1",
+                List.of("database-1", "database-2"),
+                "monitor",
+                List.of("database-1", "database-2"),
+                "database-1",
+                List.of("database-2", "store"),
+                "database-2",
+                List.of("database-1", "store"),
+                "store",
+                List.of(),
+                "ledger-1",
+                List.of()));
   }
 }

@@ -14,14 +14,17 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.lossmeter.common.Durations;
 import org.lossmeter.common.Json;
+import org.lossmeter.common.UsageException;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.settings.DatabaseSettings;
 import org.lossmeter.settings.Direction;
 import org.lossmeter.settings.FailoverSettings;
 import org.lossmeter.settings.FaultSchedule;
 import org.lossmeter.settings.FaultSettings;
+import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.HarnessFault;
 import org.lossmeter.settings.LoadSettings;
+import org.lossmeter.settings.NetworkMode;
 import org.lossmeter.settings.ReplicationSettings;
 import org.lossmeter.settings.RoundSchedule;
 import org.lossmeter.settings.TrialSettings;
@@ -56,6 +59,16 @@ public final class FaultReader {
           "flapping-link",
           "damaged-log-tail");
 
+  /** In these presets the primary returns, and may keep its role. */
+  private static final Set<String> RESTARTING_PRESETS =
+      Set.of(
+          "crash-restart",
+          "double-failure",
+          "cluster-power-cut",
+          "stale-replica-first",
+          "rolling-restart",
+          "damaged-log-tail");
+
   private static final String NO_FAULT = "none";
 
   private static final List<String> PRESET_PARAMETERS =
@@ -66,6 +79,8 @@ public final class FaultReader {
   private final List<SourcedStep> sourcedSteps = new ArrayList<>();
   private final Set<Requirement> metRequirements;
   private final PresetVariables variables;
+  private final NetworkMode network;
+  private final boolean electionNeedsPrimary;
   private final Map<Value, Duration> offsets = new LinkedHashMap<>();
   private final List<Value> concurrentHarnessFaults = new ArrayList<>();
 
@@ -73,7 +88,11 @@ public final class FaultReader {
       DatabaseSettings database,
       ReplicationSettings replication,
       FailoverSettings failover,
-      LoadSettings load) {
+      LoadSettings load,
+      NetworkMode network) {
+    this.network = network;
+    this.electionNeedsPrimary =
+        database.nodes() == 2 && failover.hasBuiltinManager() && failover.requireQuorum();
     this.variables = new PresetVariables(database, replication, failover, load);
     this.metRequirements =
         Arrays.stream(Requirement.values())
@@ -165,17 +184,10 @@ public final class FaultReader {
    * Returns the default of {@code fault.requires_failover}: false if the primary may return first.
    */
   static boolean requiresFailover(String faultType) {
-    return !Set.of(
-            "crash-restart",
-            "double-failure",
-            "cluster-power-cut",
-            "stale-replica-first",
-            "rolling-restart",
-            "damaged-log-tail")
-        .contains(faultType);
+    return !RESTARTING_PRESETS.contains(faultType);
   }
 
-  static boolean isPreset(String faultType) {
+  public static boolean isPreset(String faultType) {
     return PRESETS.contains(faultType) || EXTENDED_PRESETS.contains(faultType);
   }
 
@@ -242,9 +254,29 @@ public final class FaultReader {
       return FaultSchedule.of(Json.getMapper().createArrayNode());
     }
     PresetTemplate template = new PresetTemplate(preset);
-    return readSteps(
-        template.createSteps(
-            varied, readParameters(preset, template::usesVariable, section), variables));
+    if (electionNeedsPrimary && needsElectionWithoutPrimary(preset, varied)) {
+      throw new UsageException(
+          "database.nodes is 2, and a majority of two nodes is both, so the fault "
+              + preset
+              + " cannot cause a failover; add a node, or set failover.require_quorum to false");
+    }
+    FaultSchedule schedule =
+        readSteps(
+                template.createSteps(
+                    varied, readParameters(preset, template::usesVariable, section), variables))
+            .retainVariants(network::supportsStep);
+    Map<FaultStep, SourcedStep> sources = new HashMap<>();
+    sourcedSteps.forEach(sourced -> sources.put(sourced.step(), sourced));
+    sourcedSteps.clear();
+    schedule.possibleSteps().stream().map(sources::get).forEach(sourcedSteps::add);
+    return schedule;
+  }
+
+  /** In a varied switchover the replicas lag, so a primary that takes part wins again. */
+  private static boolean needsElectionWithoutPrimary(String preset, boolean varied) {
+    return preset.equals("switchover")
+        ? varied
+        : !RESTARTING_PRESETS.contains(preset) && !preset.equals("empty-disk-restart");
   }
 
   /** Returns the parameters that are set, and refuses any that the fault does not use. */

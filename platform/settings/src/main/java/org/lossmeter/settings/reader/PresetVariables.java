@@ -14,6 +14,7 @@ import org.lossmeter.settings.DatabaseSettings;
 import org.lossmeter.settings.FailoverSettings;
 import org.lossmeter.settings.FaultSchedule;
 import org.lossmeter.settings.LoadSettings;
+import org.lossmeter.settings.ReplicationMode;
 import org.lossmeter.settings.ReplicationSettings;
 
 /** The values in a preset that derive from the timeouts in force, the load and the node count. */
@@ -57,6 +58,7 @@ final class PresetVariables {
     addDetectionValues(database, failover.detectionTimeout());
     addFallbackValues(replication.fallbackTimeout());
     addLoadValues(database, load);
+    addReturnValues(database, replication);
     timeouts.put("shortest_timeout", ObjectUtils.min(failover.detectionTimeout(), load.timeout()));
   }
 
@@ -111,6 +113,19 @@ final class PresetVariables {
       values.put(
           "past_fallback_or_" + seconds + "s",
           Durations.format(ObjectUtils.max(pastFallback, Duration.ofSeconds(seconds))));
+    }
+  }
+
+  /** The survivor of two nodes acknowledges no write until the old primary is its replica. */
+  private void addReturnValues(DatabaseSettings database, ReplicationSettings replication) {
+    boolean required =
+        replicas.size() == 1
+            && database.type().equals(DatabaseSettings.DEFAULT_TYPE)
+            && replication.mode() != ReplicationMode.ASYNC
+            && !timeouts.containsKey("fallback");
+    values.put("unless_promotion", required ? "" : ", unless: promotion");
+    if (required) {
+      values.put("required_replica", "primary");
     }
   }
 

@@ -56,7 +56,7 @@ final class StepValidator {
       return;
     }
     if (settings.conditions().usesNamespaces()) {
-      if (action != Action.LINK_STALL && action != Action.LINK_RESET) {
+      if (!settings.conditions().network().supportsStep(sourced.step())) {
         throw sourced.createError(
             "with conditions.network: namespace, the only link faults between servers are link-stall and link-reset");
       }

@@ -62,6 +62,16 @@ public final class TrialReader {
 
   private static TrialSettings readWithReplication(
       SettingsLayer layer, int cores, long defaultSeed, @Nullable ReplicationSettings observed) {
+    return readWithNetwork(layer, cores, defaultSeed, observed, NetworkMode.PROXY);
+  }
+
+  /** A topology can change the default network, on which the presets depend. */
+  private static TrialSettings readWithNetwork(
+      SettingsLayer layer,
+      int cores,
+      long defaultSeed,
+      @Nullable ReplicationSettings observed,
+      NetworkMode defaultNetwork) {
     Section section = layer.toSection();
 
     DatabaseSettings database = readDatabase(section);
@@ -70,8 +80,10 @@ public final class TrialReader {
         Objects.requireNonNullElse(observed, ReplicationReader.readReplication(section, database));
     LoadSettings load = readLoad(section, cores, database, replication);
     FailoverSettings failover = readFailover(section, database);
-    FaultReader faultReader = new FaultReader(database, replication, failover, load);
-    TrialSettings proxied =
+    Conditions conditions = readConditions(section, defaultNetwork);
+    FaultReader faultReader =
+        new FaultReader(database, replication, failover, load, conditions.network());
+    TrialSettings settings =
         new TrialSettings(
             section
                 .findValue("seed")
@@ -84,12 +96,11 @@ public final class TrialReader {
             load,
             faultReader.readFault(section),
             section.getList("harness_faults", MAX_LIST_SIZE, faultReader::readHarnessFault),
-            readConditions(section, NetworkMode.PROXY),
+            conditions,
             section.getChoice("placement", PlacementMode.AUTO));
-    TrialSettings settings =
-        proxied.describeTopology().discoversPeers()
-            ? proxied.withConditions(readConditions(section, NetworkMode.NAMESPACE))
-            : proxied;
+    if (defaultNetwork == NetworkMode.PROXY && settings.describeTopology().discoversPeers()) {
+      return readWithNetwork(layer, cores, defaultSeed, observed, NetworkMode.NAMESPACE);
+    }
     section.refuseUnknownNames();
     checkNamespaces(section, settings);
     checkAttachment(section, settings);
