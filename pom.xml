@@ -48,6 +48,7 @@
   </modules>
 
   <properties>
+    <excludedGroups>extended</excludedGroups>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- A fixed timestamp makes the jars reproducible. -->
@@ -374,6 +375,18 @@
   </build>
 
   <profiles>
+    <profile>
+      <!-- Adds the long simulations and the tests on real servers. -Dtest also activates it. -->
+      <id>extended</id>
+      <activation>
+        <property>
+          <name>test</name>
+        </property>
+      </activation>
+      <properties>
+        <excludedGroups/>
+      </properties>
+    </profile>
     <profile>
       <!-- Error Prone on all code, NullAway on the main sources. Warnings fail the build. -->
       <id>lint</id>
