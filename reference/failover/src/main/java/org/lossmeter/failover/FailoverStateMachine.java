@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.NodeStatus;
@@ -53,6 +54,7 @@ public final class FailoverStateMachine {
   private final ClusterView cluster;
   private final VotingRule votingRule;
   private final Set<String> busyNodes = new HashSet<>();
+  private final Map<String, Long> commandStartNanos = new HashMap<>();
 
   /** The status of each node whose last command returned one. Any other node is probed first. */
   private final Map<String, NodeStatus> currentStatuses = new HashMap<>();
@@ -140,6 +142,11 @@ public final class FailoverStateMachine {
 
   private void recordStatus(NodeCommand command, NodeStatus status) {
     currentStatuses.put(command.node(), status);
+    if (command instanceof NodeCommand.Probe) {
+      cluster.recordProbeDuration(
+          command.node(),
+          clock.getNanos() - Objects.requireNonNull(commandStartNanos.get(command.node())));
+    }
     cluster.recordStatus(status);
     votingRule.recordStatus(status);
     if (election != null && election.isSupersededBy(status)) {
@@ -277,6 +284,7 @@ public final class FailoverStateMachine {
 
   private void sendCommand(NodeCommand command) {
     busyNodes.add(command.node());
+    commandStartNanos.put(command.node(), clock.getNanos());
     output.sendCommand(command);
   }
 }

@@ -22,6 +22,8 @@ public final class ClusterView {
   private final Duration contactTimeout;
   private final ActiveClock clock;
   private final Map<String, Long> lastReplyNanos = new HashMap<>();
+  private final Map<String, Long> lastProbeNanos = new HashMap<>();
+  private final Map<String, Long> usualProbeNanos = new HashMap<>();
   private final Set<String> nodesWithVerifiedTerm = new HashSet<>();
   private @Nullable PrimaryMonitor primary;
   private long highestTerm;
@@ -68,9 +70,18 @@ public final class ClusterView {
         : null;
   }
 
+  /** On a slow link, replies are further apart by the time that a probe takes. */
   public boolean isResponsive(String node) {
     Long replyNanos = lastReplyNanos.get(node);
-    return replyNanos != null && !clock.hasElapsed(replyNanos, contactTimeout);
+    return replyNanos != null
+        && !clock.hasElapsed(
+            replyNanos, contactTimeout.plusNanos(usualProbeNanos.getOrDefault(node, 0L)));
+  }
+
+  /** Only a duration that two consecutive probes reach counts, so that one stall does not. */
+  public void recordProbeDuration(String node, long nanos) {
+    usualProbeNanos.put(node, Math.min(nanos, lastProbeNanos.getOrDefault(node, 0L)));
+    lastProbeNanos.put(node, nanos);
   }
 
   /** Returns a term above every term that was seen or allocated before. */
