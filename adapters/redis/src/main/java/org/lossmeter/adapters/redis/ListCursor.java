@@ -26,12 +26,17 @@ record ListCursor(SortedMap<String, Long> lengths, String digest) {
   private static final int PIPELINE_DEPTH = 256;
 
   static ListCursor queryCursor(Jedis jedis, Set<String> keys) {
+    SortedMap<String, Long> lengths = queryLengths(jedis, keys);
+    return new ListCursor(lengths, queryDigest(jedis, lengths).orElse(""));
+  }
+
+  static SortedMap<String, Long> queryLengths(Jedis jedis, Set<String> keys) {
     SortedMap<String, Long> lengths = new TreeMap<>();
     Iterator<Object> replies =
         RedisConnector.runPipeline(jedis, keys.stream().map(key -> List.of("LLEN", key)).toList())
             .iterator();
     keys.forEach(key -> lengths.put(key, (Long) replies.next()));
-    return new ListCursor(lengths, queryDigest(jedis, lengths).orElse(""));
+    return lengths;
   }
 
   static ListCursor parseText(String text) throws IOException {

@@ -1,5 +1,6 @@
 package org.lossmeter.adapters.redis;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -7,6 +8,7 @@ import java.util.Set;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.Capability;
 import org.lossmeter.adapter.ClusterObserver;
+import org.lossmeter.adapter.ConfigurationInspection;
 import org.lossmeter.adapter.DatabaseAdapter;
 import org.lossmeter.adapter.FailoverTool;
 import org.lossmeter.adapter.NodeLauncher;
@@ -64,7 +66,7 @@ public class RedisAdapter implements DatabaseAdapter {
   @Override
   public void validate(TrialSettings settings) {
     ServerFaults.validateFaults(settings);
-    RedisSetup.deriveParameters(settings);
+    RedisFormat.INSTANCE.normalizeSettings(settings);
 
     String noBacklog = "a replica applies each command as it receives it";
     refuseIf(
@@ -89,11 +91,17 @@ public class RedisAdapter implements DatabaseAdapter {
 
   @Override
   public void checkMachine(TrialSettings settings, LocalConfiguration localConfiguration) {
-    Path server =
-        ServerPrograms.findProgram(
-            getType(), localConfiguration, RedisSetup.formatProgramName(getType()));
-    RedisFormat.INSTANCE.checkSettings(settings, localConfiguration, server);
+    findServer(localConfiguration);
     ServerFaults.checkMachine(settings);
+  }
+
+  @Override
+  public ConfigurationInspection inspectConfiguration(
+      TrialSettings settings, LocalConfiguration localConfiguration) throws IOException {
+    RedisInspector inspector = new RedisInspector(settings, localConfiguration);
+    return settings.database().cluster() == null
+        ? inspector.inspectStartedServers(findServer(localConfiguration))
+        : inspector.inspectAttachedCluster();
   }
 
   /** Every value is in memory, and up to twice while the append-only file is rewritten. */
@@ -159,5 +167,10 @@ public class RedisAdapter implements DatabaseAdapter {
       throw new UsageException(
           feature + " is not supported for database.type " + getType() + ": " + reason);
     }
+  }
+
+  private Path findServer(LocalConfiguration localConfiguration) {
+    return ServerPrograms.findProgram(
+        getType(), localConfiguration, RedisSetup.formatProgramName(getType()));
   }
 }

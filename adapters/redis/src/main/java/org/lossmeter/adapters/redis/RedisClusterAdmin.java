@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.ClusterAdmin;
@@ -17,6 +18,7 @@ import org.lossmeter.adapters.ReplicaCatchUp;
 import org.lossmeter.adapters.sql.TermRecord;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.recording.ProbeCodec;
+import redis.clients.jedis.BuilderFactory;
 import redis.clients.jedis.Jedis;
 
 /** Adds terms and role changes for the built-in failover manager. Thread-safe. */
@@ -36,6 +38,10 @@ final class RedisClusterAdmin extends RedisObserver implements ClusterAdmin {
   private static final String ROLE_CLIENT_NAME = "lossmeter-role-change";
   private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(5);
 
+  private static final List<List<String>> STATUS_COMMANDS =
+      List.of(
+          List.of("CONFIG", "GET", ROLE_PARAMETER), List.of("GET", LOG_TERM_KEY), List.of("INFO"));
+
   private interface Transition {
     TermRecord applyTo(TermRecord role) throws IOException;
   }
@@ -52,8 +58,7 @@ final class RedisClusterAdmin extends RedisObserver implements ClusterAdmin {
   /** Every offset is 0: a node has no backlog, and only {@link #fence} ranks it. */
   @Override
   public NodeStatus getStatus(String node) throws IOException {
-    return connector.runQuery(
-        node, RedisConnector.STATUS_TIMEOUT, jedis -> queryStatus(jedis, node, 0));
+    return parseStatus(connector.queryInOneRoundTrip(node, STATUS_COMMANDS), node, 0);
   }
 
   /** The offset is the row count, because a restart can reset the replication offset to 0. */
@@ -62,7 +67,12 @@ final class RedisClusterAdmin extends RedisObserver implements ClusterAdmin {
     changeRole(
         node, role -> role.adoptTerm(term), List.of(formatReplicaOf(RedisSetup.NO_UPSTREAM)));
     return connector.runQuery(
-        node, COMMAND_TIMEOUT, jedis -> queryStatus(jedis, node, countRows(jedis)));
+        node,
+        COMMAND_TIMEOUT,
+        jedis -> {
+          long rowCount = countRows(jedis);
+          return parseStatus(RedisConnector.runPipeline(jedis, STATUS_COMMANDS), node, rowCount);
+        });
   }
 
   @Override
@@ -105,7 +115,11 @@ final class RedisClusterAdmin extends RedisObserver implements ClusterAdmin {
           // A stalled link may still hold an earlier change that has already passed its term check.
           jedis.clientSetname(ROLE_CLIENT_NAME);
           closeClients(jedis, ROLE_CLIENT_NAME);
-          byte[] role = transition.applyTo(queryRole(jedis)).formatJson().getBytes(UTF_8);
+          byte[] role =
+              transition
+                  .applyTo(parseRole(jedis.configGet(ROLE_PARAMETER)))
+                  .formatJson()
+                  .getBytes(UTF_8);
           List<List<String>> commands = new ArrayList<>();
           commands.add(
               List.of(
@@ -120,15 +134,18 @@ final class RedisClusterAdmin extends RedisObserver implements ClusterAdmin {
   }
 
   private long countRows(Jedis jedis) {
-    List<List<String>> commands =
-        connector.scanKeys(jedis).stream().map(key -> List.of("LLEN", key)).toList();
-    return RedisConnector.runPipeline(jedis, commands).stream().mapToLong(Long.class::cast).sum();
+    return ListCursor.queryLengths(jedis, connector.scanKeys(jedis)).values().stream()
+        .mapToLong(Long::longValue)
+        .sum();
   }
 
-  private static NodeStatus queryStatus(Jedis jedis, String node, long offset) throws IOException {
-    TermRecord role = queryRole(jedis);
-    long logTerm = Long.parseLong(Objects.requireNonNullElse(jedis.get(LOG_TERM_KEY), "0"));
-    ServerInfo info = ServerInfo.parseReply(jedis.info());
+  private static NodeStatus parseStatus(List<Object> replies, String node, long offset)
+      throws IOException {
+    TermRecord role = parseRole(BuilderFactory.STRING_MAP.build(replies.get(0)));
+    long logTerm =
+        Long.parseLong(
+            Objects.requireNonNullElse(BuilderFactory.STRING.build(replies.get(1)), "0"));
+    ServerInfo info = ServerInfo.parseReply(BuilderFactory.STRING.build(replies.get(2)));
     Position position = new Position(logTerm, offset);
     boolean following =
         !info.isPrimary()
@@ -145,8 +162,8 @@ final class RedisClusterAdmin extends RedisObserver implements ClusterAdmin {
         position);
   }
 
-  private static TermRecord queryRole(Jedis jedis) throws IOException {
-    String value = jedis.configGet(ROLE_PARAMETER).getOrDefault(ROLE_PARAMETER, "");
+  private static TermRecord parseRole(Map<String, String> parameters) throws IOException {
+    String value = parameters.getOrDefault(ROLE_PARAMETER, "");
     return value.startsWith(ROLE_PREFIX)
         ? TermRecord.parseJson(
             new String(Base64.getDecoder().decode(value.substring(ROLE_PREFIX.length())), UTF_8))

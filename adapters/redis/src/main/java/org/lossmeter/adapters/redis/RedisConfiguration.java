@@ -25,6 +25,7 @@ record RedisConfiguration(SortedMap<String, String> parameters) {
           APPEND_FSYNC,
           NO_FSYNC_ON_REWRITE,
           "aof-load-truncated",
+          "maxmemory",
           "maxmemory-policy",
           "min-replicas-max-lag",
           "min-replicas-to-write",
@@ -41,13 +42,14 @@ record RedisConfiguration(SortedMap<String, String> parameters) {
           Map.entry(APPEND_FSYNC, "always"),
           Map.entry(NO_FSYNC_ON_REWRITE, "no"));
 
-  /** If the account may not run CONFIG, every parameter except {@code appendonly} is unknown. */
+  /** If the account may not run CONFIG, every parameter that INFO lacks is unknown. */
   static RedisConfiguration queryConfiguration(Jedis jedis) throws IOException {
     SortedMap<String, String> parameters = new TreeMap<>();
-    parameters.put(
-        APPEND_ONLY,
-        ServerInfo.parseReply(jedis.info()).getText("aof_enabled").equals("1") ? "yes" : "no");
+    ServerInfo info = ServerInfo.parseReply(jedis.info());
+    parameters.put(APPEND_ONLY, info.getText("aof_enabled").equals("1") ? "yes" : "no");
     REPORTED_NAMES.forEach(name -> parameters.put(name, ClusterObserver.UNKNOWN_VALUE));
+    parameters.put("maxmemory", info.getText("maxmemory"));
+    parameters.put("maxmemory-policy", info.getText("maxmemory_policy"));
     try {
       // INFO shows the file as off during a full resynchronization.
       parameters.putAll(jedis.configGet(APPEND_ONLY));
@@ -60,23 +62,44 @@ record RedisConfiguration(SortedMap<String, String> parameters) {
     return new RedisConfiguration(parameters);
   }
 
-  @Nullable SettingConflict findConflict(TrialSettings settings) {
-    AckPoint ackPoint = settings.replication().ackPoint();
-    if (settings.load().waitForFsync()) {
-      return "yes".equalsIgnoreCase(parameters.get(APPEND_ONLY))
-          ? null
-          : new SettingConflict(APPEND_ONLY, "no", "load.wait_for_fsync must be false");
-    }
-    for (Map.Entry<String, String> required : FSYNC_VALUES) {
-      String value = parameters.getOrDefault(required.getKey(), required.getValue());
-      if (!value.equalsIgnoreCase(required.getValue())) {
-        return ackPoint == AckPoint.FSYNC
-            ? new SettingConflict(required.getKey(), value, "replication.ack_point must be receive")
-            : null;
+  String getValue(String name) {
+    return parameters.getOrDefault(name, ClusterObserver.UNKNOWN_VALUE);
+  }
+
+  /** Returns a parameter because of which an ack precedes the fsync, or null if there is none. */
+  @Nullable String findUnsyncedParameter(TrialSettings settings) {
+    return settings.load().waitForFsync()
+        ? null
+        : FSYNC_VALUES.stream()
+            .filter(required -> !getValue(required.getKey()).equals(required.getValue()))
+            .map(Map.Entry::getKey)
+            .findFirst()
+            .orElse(null);
+  }
+
+  @Nullable SettingConflict findUnsupportedParameter(TrialSettings settings) {
+    for (String name : List.of(APPEND_ONLY, APPEND_FSYNC)) {
+      if (settings.load().waitForFsync() && getValue(name).equals("no")) {
+        return new SettingConflict(name, "no", "load.wait_for_fsync must be false");
       }
     }
-    return ackPoint == AckPoint.FSYNC
-        ? null
-        : new SettingConflict(APPEND_FSYNC, "always", "replication.ack_point must be fsync");
+    String evictionPolicy = getValue("maxmemory-policy");
+    return evictionPolicy.startsWith("allkeys") && !getValue("maxmemory").equals("0")
+        ? new SettingConflict(
+            "maxmemory-policy",
+            evictionPolicy,
+            "evicted keys would count as lost; set it to noeviction")
+        : null;
+  }
+
+  @Nullable SettingConflict findConflict(TrialSettings settings) {
+    String unsynced = findUnsyncedParameter(settings);
+    if (unsynced != null && settings.replication().ackPoint() == AckPoint.FSYNC) {
+      return new SettingConflict(
+          unsynced, getValue(unsynced), "replication.ack_point must be receive");
+    }
+    return unsynced == null && settings.replication().ackPoint() == AckPoint.RECEIVE
+        ? new SettingConflict(APPEND_FSYNC, "always", "replication.ack_point must be fsync")
+        : findUnsupportedParameter(settings);
   }
 }

@@ -19,6 +19,7 @@ import org.lossmeter.adapters.ClientTls;
 import org.lossmeter.adapters.resp.RespDialect;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.settings.TrialSettings;
+import redis.clients.jedis.BuilderFactory;
 import redis.clients.jedis.ClientSetInfoConfig;
 import redis.clients.jedis.DefaultJedisClientConfig;
 import redis.clients.jedis.Jedis;
@@ -67,8 +68,7 @@ final class RedisConnector {
   /** A write that a {@code WAIT} or {@code WAITAOF} follows is acknowledged by that command. */
   RespDialect createLoadDialect() {
     TrialSettings settings = context.plan().settings();
-    int replicaCount =
-        settings.replication().mode().countAwaitedReplicas(settings.database().nodes());
+    int replicaCount = settings.replication().countAwaitedReplicas(settings.database().nodes());
     List<String> confirmation = List.of();
     if (settings.load().waitForFsync()) {
       confirmation = List.of("WAITAOF", "1", Integer.toString(replicaCount), "0");
@@ -102,11 +102,33 @@ final class RedisConnector {
   }
 
   ServerInfo queryInfo(String node) throws IOException {
-    return ServerInfo.parseReply(runQuery(node, STATUS_TIMEOUT, Jedis::info));
+    return ServerInfo.parseReply(
+        BuilderFactory.STRING.build(queryInOneRoundTrip(node, List.of(List.of("INFO"))).get(0)));
   }
 
   /** {@code timeout} limits the connect and each reply. */
   <T> T runQuery(String process, Duration timeout, Query<T> query) throws IOException {
+    return runWithoutLogin(
+        process,
+        timeout,
+        jedis -> {
+          jedis.auth(login.user(), login.password());
+          return query.runQuery(jedis);
+        });
+  }
+
+  /**
+   * Logs in and runs {@code commands} in one round trip, so that a status is quick on a slow link.
+   */
+  List<Object> queryInOneRoundTrip(String process, List<List<String>> commands) throws IOException {
+    List<List<String>> pipeline = new ArrayList<>(commands);
+    pipeline.add(0, List.of("AUTH", login.user(), login.password()));
+    return runWithoutLogin(process, STATUS_TIMEOUT, jedis -> runPipeline(jedis, pipeline))
+        .subList(1, pipeline.size());
+  }
+
+  private <T> T runWithoutLogin(String process, Duration timeout, Query<T> query)
+      throws IOException {
     Endpoint endpoint = context.resolveEndpoint(process);
     int timeoutMillis = Math.toIntExact(timeout.toMillis());
     try (Socket socket = new Socket();
@@ -116,8 +138,6 @@ final class RedisConnector {
                 DefaultJedisClientConfig.builder()
                     .serverDefaultProtocol()
                     .clientSetInfoConfig(ClientSetInfoConfig.DISABLED)
-                    .user(login.user())
-                    .password(login.password())
                     .timeoutMillis(timeoutMillis)
                     .build())) {
       return query.runQuery(jedis);

@@ -9,7 +9,6 @@ import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapter.Position;
 import org.lossmeter.adapters.SettingConflict;
-import org.lossmeter.adapters.configuration.ServerDescription;
 import org.lossmeter.recording.ProbeCodec;
 import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.settings.AttemptPlan;
@@ -70,11 +69,8 @@ class RedisObserver implements ClusterObserver {
 
   @Override
   public ServerObservation describeServer(String node) throws IOException {
-    return ServerDescription.extendObservation(
-        new ServerObservation(
-            node, connector.queryInfo(node).getVersion(), queryConfiguration(node).parameters()),
-        plan.settings(),
-        () -> connector.queryParameter(node, RedisFormat.SUMMARY_PARAMETER));
+    return new ServerObservation(
+        node, connector.queryInfo(node).getVersion(), queryConfiguration(node).parameters());
   }
 
   /** A server executes each command as it reads it, so it has no backlog. */
@@ -133,20 +129,13 @@ class RedisObserver implements ClusterObserver {
     }
   }
 
-  private RedisConfiguration queryConfiguration(String node) throws IOException {
+  RedisConfiguration queryConfiguration(String node) throws IOException {
     return connector.runQuery(
         node, RedisConnector.STATUS_TIMEOUT, RedisConfiguration::queryConfiguration);
   }
 
   private void confirmSettings(String node) throws IOException {
     SettingConflict conflict = queryConfiguration(node).findConflict(plan.settings());
-    ServerInfo info = connector.queryInfo(node);
-    String evictionPolicy = info.getText("maxmemory_policy");
-    if (evictionPolicy.startsWith("allkeys") && !info.getText("maxmemory").equals("0")) {
-      conflict =
-          new SettingConflict(
-              "maxmemory-policy", evictionPolicy, "evicted keys would count as lost");
-    }
     if (conflict != null) {
       throw conflict.toSetupException(node);
     }

@@ -8,7 +8,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Queue;
+import java.util.SortedMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -16,6 +18,7 @@ import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.LogCoverage;
 import org.lossmeter.adapter.RowReader;
 import org.lossmeter.adapters.sql.ParallelReads;
+import org.lossmeter.recording.ProbeCodec;
 import org.lossmeter.recording.RowSink;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.Pipeline;
@@ -73,6 +76,22 @@ final class RedisRowReader implements RowReader {
     }
     readLists(node, start.lengths(), stateSinks);
     return true;
+  }
+
+  @Override
+  public OptionalLong countOlderRows(String node, String cursor) throws IOException {
+    SortedMap<String, Long> olderLengths = ListCursor.parseText(cursor).lengths();
+    olderLengths
+        .keySet()
+        .removeIf(key -> key.startsWith(connector.getKeyPrefix() + ProbeCodec.RESERVED_KEY_PREFIX));
+    Map<String, Long> lengths =
+        connector.runQuery(
+            node, TIMEOUT, jedis -> ListCursor.queryLengths(jedis, olderLengths.keySet()));
+    return OptionalLong.of(
+        olderLengths.entrySet().stream()
+            .mapToLong(
+                older -> Math.min(older.getValue(), lengths.getOrDefault(older.getKey(), 0L)))
+            .sum());
   }
 
   private void readLists(String node, Map<String, Long> firstIndexes, Supplier<RowSink> sinks)

@@ -8,22 +8,17 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.lossmeter.adapter.RestoreRequest;
-import org.lossmeter.adapters.SettingConflict;
-import org.lossmeter.adapters.configuration.ServerFiles;
 import org.lossmeter.adapters.server.ServerDirectory;
 import org.lossmeter.adapters.server.ServerPrograms;
 import org.lossmeter.adapters.server.ServerRecovery;
 import org.lossmeter.adapters.server.ServerSetup;
 import org.lossmeter.common.Endpoint;
+import org.lossmeter.common.Failures;
 import org.lossmeter.common.Polling;
-import org.lossmeter.common.UsageException;
-import org.lossmeter.settings.AckPoint;
+import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessConfiguration;
 import org.lossmeter.settings.Role;
@@ -36,31 +31,6 @@ final class RedisSetup implements ServerSetup {
 
   private static final String LOG_DIRECTORY = "appendonlydir";
   private static final String FILE_NAME = "server.conf";
-
-  /**
-   * Returns the parameters that follow from {@code settings}, or throws a {@link UsageException}.
-   */
-  static SortedMap<String, String> deriveParameters(TrialSettings settings) {
-    SortedMap<String, String> overrides = RedisFormat.INSTANCE.normalizeSettings(settings);
-    if (settings.database().configuration() != null) {
-      // Where the team's files are silent, the server's own defaults apply.
-      return overrides;
-    }
-    AckPoint ackPoint = settings.replication().ackPoint();
-    SortedMap<String, String> parameters = new TreeMap<>();
-    parameters.put("save", "");
-    parameters.put(RedisConfiguration.APPEND_ONLY, "yes");
-    parameters.put(
-        RedisConfiguration.APPEND_FSYNC, ackPoint == AckPoint.FSYNC ? "always" : "everysec");
-    parameters.put("repl-diskless-sync-delay", "0");
-    parameters.put("repl-backlog-size", "64mb");
-    parameters.putAll(overrides);
-    SettingConflict conflict = new RedisConfiguration(parameters).findConflict(settings);
-    if (conflict != null) {
-      throw conflict.toUsageException();
-    }
-    return parameters;
-  }
 
   static String formatProgramName(String type) {
     return type + "-server";
@@ -120,6 +90,8 @@ final class RedisSetup implements ServerSetup {
     try {
       ServerRecovery.startServer(request.process(), loaded);
     } catch (IOException damage) {
+      request.reportObservation(
+          RestoreObservation.Kind.UNREADABLE, 0, Failures.describeFailure(damage));
       request.stopForRebuild(damage);
       eraseData(request.node(), directory);
       ServerRecovery.startServer(request.process(), loaded);
@@ -165,7 +137,7 @@ final class RedisSetup implements ServerSetup {
     return "replicaof " + quoteValue(upstream.host()) + " " + upstream.port();
   }
 
-  private static List<String> listServerLines(ProcessConfiguration process) {
+  private static List<String> listServerLines(ProcessConfiguration process) throws IOException {
     AttemptPlan plan = process.plan();
     String node = process.name();
     TrialSettings settings = plan.settings();
@@ -181,22 +153,7 @@ final class RedisSetup implements ServerSetup {
       Endpoint upstream = builtinManager ? NO_UPSTREAM : plan.resolveRoute(node, firstPrimary);
       lines.add(formatUpstream(upstream));
     }
-    lines.addAll(listParameterLines(process));
-    return lines;
-  }
-
-  private static List<String> listParameterLines(ProcessConfiguration node) {
-    ServerFiles files = RedisFormat.INSTANCE.readFiles(node);
-    List<String> lines = new ArrayList<>();
-    files
-        .applied()
-        .forEach(
-            directive -> lines.add(RedisFormat.formatLine(directive.name(), directive.value())));
-    deriveParameters(node.plan().settings())
-        .forEach((name, value) -> lines.add(RedisFormat.formatLine(name, value)));
-    if (files.configured()) {
-      lines.add(RedisFormat.SUMMARY_PARAMETER + " \"" + files.formatSummary(List.of()) + "\"");
-    }
+    listParameterLines(process).forEach(line -> lines.add(line.text()));
     return lines;
   }
 
@@ -204,18 +161,27 @@ final class RedisSetup implements ServerSetup {
   private static void resetChangedSettings(ProcessConfiguration node, ServerDirectory directory)
       throws IOException {
     for (String name : RedisFormat.INSTANCE.listChangedNames(node.plan().settings())) {
-      Predicate<String> changed = line -> line.startsWith(name + " ");
+
       directory.writeFile(
           FILE_NAME,
           Stream.concat(
                   Files.readAllLines(directory.resolveLocalPath(FILE_NAME)).stream()
-                      .filter(changed.negate()),
-                  listParameterLines(node).stream().filter(changed))
+                      .filter(
+                          line -> !RedisFormat.INSTANCE.normalizeName(line).startsWith(name + " ")),
+                  listParameterLines(node).stream()
+                      .filter(line -> line.getName().equals(name))
+                      .map(RedisLine::text))
               .collect(Collectors.joining("\n", "", "\n")));
     }
   }
 
   private static String quoteValue(String value) {
     return '"' + HexFormat.of().withPrefix("\\x").formatHex(value.getBytes(UTF_8)) + '"';
+  }
+
+  private static List<RedisLine> listParameterLines(ProcessConfiguration node) throws IOException {
+    return ServerLines.readLines(
+            node.plan().settings(), ServerPrograms.loadConfiguration(node), node.name())
+        .listAppliedLines();
   }
 }

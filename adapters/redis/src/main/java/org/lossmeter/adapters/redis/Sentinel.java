@@ -1,7 +1,6 @@
 package org.lossmeter.adapters.redis;
 
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -10,23 +9,17 @@ import org.lossmeter.adapter.ManagerClient;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.process.BlockingTasks;
 import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.Role;
 
 /** Configures and queries the started Sentinels, of which a majority decides. */
-record Sentinel(AttemptPlan plan, RedisConnector connector) implements ManagerClient {
+record Sentinel(AttemptPlan plan, LocalConfiguration machine, RedisConnector connector)
+    implements ManagerClient {
   /** The name of a single Sentinel. */
   static final String PROCESS_NAME = Role.FAILOVER_MANAGER.formatName(1);
 
   private static final String GROUP_NAME = "lossmeter";
-
-  /**
-   * Each replica knows the primary by the address of its own link proxy. After this timeout,
-   * Sentinel would replace that address with its own, and link faults would miss the replica.
-   */
-  private static final Duration PROXIED_FAILOVER_TIMEOUT = Duration.ofDays(20);
-
-  private static final long MIN_FAILOVER_TIMEOUT_MILLIS = 5_000;
 
   @Override
   public void startMonitoring() throws IOException {
@@ -35,31 +28,20 @@ record Sentinel(AttemptPlan plan, RedisConnector connector) implements ManagerCl
     requireCount(
         "online replicas", connector.queryInfo(primary).countOnlineReplicas(), countReplicas());
     Endpoint route = plan.resolveRoute(PROCESS_NAME, primary);
+    List<List<String>> commands = new ArrayList<>();
+    commands.add(
+        List.of(
+            "SENTINEL", "MONITOR", GROUP_NAME, route.host(), Integer.toString(route.port()), "1"));
+    commands.add(List.of("SENTINEL", "SET", GROUP_NAME, "auth-pass", plan.token()));
+    SentinelOptions.readOptions(plan.settings(), machine)
+        .values()
+        .forEach(
+            (option, value) -> commands.add(List.of("SENTINEL", "SET", GROUP_NAME, option, value)));
     queryAll(
-        jedis -> {
-          List<List<String>> commands =
-              List.of(
-                  List.of(
-                      "SENTINEL",
-                      "MONITOR",
-                      GROUP_NAME,
-                      route.host(),
-                      Integer.toString(route.port()),
-                      Integer.toString(listSentinels().size() / 2 + 1)),
-                  List.of(
-                      "SENTINEL",
-                      "SET",
-                      GROUP_NAME,
-                      "auth-pass",
-                      plan.token(),
-                      "down-after-milliseconds",
-                      Long.toString(plan.settings().failover().detectionTimeout().toMillis()),
-                      "failover-timeout",
-                      Long.toString(computeFailoverTimeoutMillis())));
-          return jedis.sentinelMasters().isEmpty()
-              ? RedisConnector.runPipeline(jedis, commands)
-              : List.of();
-        });
+        jedis ->
+            RedisConnector.runPipeline(
+                jedis,
+                commands.subList(jedis.sentinelMasters().isEmpty() ? 0 : 1, commands.size())));
   }
 
   @Override
@@ -104,14 +86,6 @@ record Sentinel(AttemptPlan plan, RedisConnector connector) implements ManagerCl
                 listSentinels().get(0).name(),
                 RedisConnector.STATUS_TIMEOUT,
                 jedis -> jedis.sentinelFailover(GROUP_NAME)));
-  }
-
-  /** Sentinels repeat a split vote after twice this timeout, so two repeats fit in the deadline. */
-  private long computeFailoverTimeoutMillis() {
-    return plan.settings().conditions().usesNamespaces()
-        ? Math.max(
-            MIN_FAILOVER_TIMEOUT_MILLIS, plan.settings().failover().deadline().toMillis() / 6)
-        : PROXIED_FAILOVER_TIMEOUT.toMillis();
   }
 
   private List<Map<String, String>> queryViews() throws IOException {

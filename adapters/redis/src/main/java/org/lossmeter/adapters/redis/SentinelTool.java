@@ -49,6 +49,11 @@ record SentinelTool(String name, int sentinelCount) implements FailoverTool {
 
   @Override
   public ManagerClient createClient(AdapterContext context, EventLoopGroup group) {
-    return new Sentinel(context.plan(), new RedisConnector(context));
+    return new Sentinel(context.plan(), context.localConfiguration(), new RedisConnector(context));
+  }
+
+  @Override
+  public boolean readsConfigurationFile() {
+    return true;
   }
 }

@@ -119,8 +119,6 @@ class RedisReplicationTest {
     "database.settings.dir=data, dir",
     "database.settings.slaveof=host 1, slaveof",
     "database.settings.hz=\"10\\nport 1\", only letters",
-    "database.settings.appendonly=no, ack_point must be receive",
-    "database.settings.appendfsync=everysec, ack_point must be receive",
     "load.on_timeout=cancel, load.on_timeout",
     "fault.type=apply-lag, apply-stall",
     "replication.fallback_timeout=10s, replication.fallback_timeout",

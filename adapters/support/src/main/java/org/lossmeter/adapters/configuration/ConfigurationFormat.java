@@ -31,7 +31,9 @@ public abstract class ConfigurationFormat {
       Pattern.compile("(?i)(^|[\\s,;:=\"'~])/\\S|\\.\\.|password");
 
   /** Returns the directives of one file in order, with those of its included files. */
-  protected abstract List<Directive> parseLines(List<SourceLine> lines);
+  protected List<Directive> parseLines(List<SourceLine> lines) {
+    return List.of();
+  }
 
   /** Returns the directives of the failover tool's {@code files}, which override the server's. */
   protected List<Directive> parseToolFiles(List<String> files) {

@@ -6,8 +6,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.recording.observation.ServerObservation;
-import org.lossmeter.settings.Action;
-import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.TrialSettings;
 
 /** Adds to a server's reported settings what the team's files and the fault's steps do to them. */
@@ -32,14 +30,6 @@ public final class ServerDescription {
       }
       for (int index = 0; index < fields.length; index++) {
         values.put(SUMMARY_FIELDS.get(index), fields[index]);
-      }
-    }
-    for (FaultStep step : settings.fault().steps()) {
-      if (step.action() == Action.CHANGE_SETTING) {
-        values.merge(
-            step.requireSetting(),
-            step.requireValue() + " during step " + step.name(),
-            (usual, changed) -> usual + ", but " + changed);
       }
     }
     return new ServerObservation(server.node(), server.version(), values);

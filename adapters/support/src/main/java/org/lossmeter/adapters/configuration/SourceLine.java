@@ -20,7 +20,7 @@ import org.lossmeter.common.UsageException;
 public record SourceLine(Path file, int number, String text, int depth) {
   private static final int MAX_DEPTH = 10;
 
-  static List<SourceLine> readLines(Path file, int depth) {
+  public static List<SourceLine> readLines(Path file, int depth) {
     try {
       // Comments may be in any encoding, so malformed input is replaced.
       List<String> lines =

@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,6 +25,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.agrona.CloseHelper;
 import org.apache.commons.io.function.Uncheck;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.lossmeter.adapter.AdapterContext;
@@ -73,6 +75,7 @@ public final class ServerCluster implements AfterEachCallback {
   private DatabaseAdapter adapter;
   private AdapterContext context;
   private NodeLauncher launcher;
+  private @Nullable String localConfigurationFile;
   private ClusterObserver observer;
   private ManagerClient manager;
   private WriteClient writeClient;
@@ -83,19 +86,41 @@ public final class ServerCluster implements AfterEachCallback {
    */
   public void startCluster(Path parentDirectory, String type, String... overrides)
       throws IOException {
-    TrialSettings settings =
-        SettingsLoader.load(
-            null,
-            Stream.concat(
-                    Stream.of("database.type=" + type, "load.clients=4"), Stream.of(overrides))
-                .toList(),
-            2);
-    LocalConfiguration localConfiguration = LocalConfiguration.load(null);
+    startConfiguredCluster(parentDirectory, null, type, overrides);
+  }
+
+  /**
+   * Resolves settings as the command line does. Skips the test if a program or privilege is
+   * missing.
+   */
+  public static TrialSettings resolveSettings(
+      LocalConfiguration localConfiguration, String type, String... overrides) {
+    return SettingsLoader.load(
+        null,
+        Stream.concat(Stream.of("database.type=" + type, "load.clients=4"), Stream.of(overrides))
+            .toList(),
+        2,
+        stated -> {
+          assumeThatCode(() -> Adapters.checkMachine(stated, localConfiguration))
+              .doesNotThrowAnyException();
+          try {
+            return Adapters.inspectConfiguration(stated, localConfiguration).toResolution();
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
+  }
+
+  /** Like {@link #startCluster}, with the local configuration in {@code file}. */
+  public void startConfiguredCluster(
+      Path parentDirectory, @Nullable Path file, String type, String... overrides)
+      throws IOException {
+    localConfigurationFile = file == null ? null : file.toString();
+    LocalConfiguration localConfiguration = LocalConfiguration.load(file);
+    TrialSettings settings = resolveSettings(localConfiguration, type, overrides);
     directory = parentDirectory;
     adapter = Adapters.find(type);
     adapter.validate(settings);
-    assumeThatCode(() -> adapter.checkMachine(settings, localConfiguration))
-        .doesNotThrowAnyException();
     AttemptPlan plan = Certificates.addCertificate(LoopbackPlans.createPlan(settings));
     context =
         new AdapterContext(
@@ -239,7 +264,7 @@ public final class ServerCluster implements AfterEachCallback {
             directory.resolve(node + "-data").toString(),
             runtimeDirectory.toString(),
             null,
-            null));
+            localConfigurationFile));
     LaunchCommand.Native command =
         (LaunchCommand.Native) launcher.prepareLaunch(configurations.get(node));
     ProcessBuilder builder =

@@ -16,7 +16,9 @@ import org.lossmeter.control.AgentClient;
 import org.lossmeter.recording.observation.ConfigurationObservation;
 import org.lossmeter.recording.observation.ReplicationObservation;
 import org.lossmeter.recording.observation.ServerObservation;
+import org.lossmeter.settings.Action;
 import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.ReplicationSettings;
 import org.lossmeter.settings.UserSql;
 
@@ -48,6 +50,14 @@ final class ServerInspection {
     ConfigurationObservation configuration = inspection.nodes().get(server.node());
     if (configuration != null && plan.settings().database().configuration() != null) {
       settings.putAll(configuration.summarizeConfiguration());
+    }
+    for (FaultStep step : plan.settings().fault().steps()) {
+      if (step.action() == Action.CHANGE_SETTING) {
+        settings.merge(
+            step.requireSetting(),
+            step.requireValue() + " during step " + step.name(),
+            (usual, changed) -> usual + ", but " + changed);
+      }
     }
     // The trial's settings hold only the name of the user's SQL, so they would pool its versions.
     if (!userSql.equals(UserSql.NONE)) {

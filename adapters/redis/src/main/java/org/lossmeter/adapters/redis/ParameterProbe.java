@@ -1,0 +1,108 @@
+package org.lossmeter.adapters.redis;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.net.UnixDomainSocketAddress;
+import java.nio.channels.Channels;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.agrona.IoUtil;
+import org.lossmeter.common.Polling;
+import org.lossmeter.common.UsageException;
+import redis.clients.jedis.BuilderFactory;
+import redis.clients.jedis.Protocol;
+import redis.clients.jedis.exceptions.JedisException;
+import redis.clients.jedis.util.RedisInputStream;
+
+/** Lets a short-lived server without a TCP port resolve configuration lines. */
+final class ParameterProbe {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final Pattern ERROR_LINE_NUMBER = Pattern.compile("at line (\\d+)");
+
+  private ParameterProbe() {}
+
+  /** Returns every parameter, or throws a {@link UsageException} if the server refuses a line. */
+  static Map<String, String> resolveParameters(Path server, List<RedisLine> lines)
+      throws IOException {
+    Path directory = Files.createTempDirectory("lossmeter-redis");
+    try {
+      Files.write(directory.resolve("probe.conf"), lines.stream().map(RedisLine::text).toList());
+      Path log = directory.resolve("log");
+      Path socket = directory.resolve("socket");
+      Process process =
+          new ProcessBuilder(
+                  "setpriv",
+                  "--pdeathsig",
+                  "KILL",
+                  server.toString(),
+                  "probe.conf",
+                  "--port",
+                  "0",
+                  "--unixsocket",
+                  "socket",
+                  "--loglevel",
+                  "warning")
+              .directory(directory.toFile())
+              .redirectErrorStream(true)
+              .redirectOutput(log.toFile())
+              .start();
+      try {
+        Map<String, String> parameters = new TreeMap<>();
+        Polling.awaitCondition(
+            "a server to load the configuration",
+            TIMEOUT,
+            IOException::new,
+            () -> !process.isAlive() || queryParameters(socket, parameters));
+        if (parameters.isEmpty()) {
+          throw describeRefusal(new String(Files.readAllBytes(log), UTF_8).strip(), lines);
+        }
+        return parameters;
+      } finally {
+        process.destroyForcibly().onExit().join();
+      }
+    } finally {
+      IoUtil.delete(directory.toFile(), true);
+    }
+  }
+
+  /** Returns false if the server does not answer yet. */
+  private static boolean queryParameters(Path socket, Map<String, String> parameters) {
+    try (SocketChannel channel = SocketChannel.open(UnixDomainSocketAddress.of(socket))) {
+      channel.write(UTF_8.encode("CONFIG GET *\r\n"));
+      parameters.putAll(
+          BuilderFactory.STRING_MAP.build(
+              Protocol.read(new RedisInputStream(Channels.newInputStream(channel)))));
+      return true;
+    } catch (IOException | JedisException e) {
+      return false;
+    }
+  }
+
+  /** The server's last line is its reason. The lines before it may quote a secret. */
+  private static UsageException describeRefusal(String output, List<RedisLine> lines) {
+    String reason =
+        "is refused by the server: "
+            + output.substring(output.lastIndexOf('\n') + 1).replaceFirst(".* # ", "");
+    Matcher number = ERROR_LINE_NUMBER.matcher(output);
+    Stream<RedisLine> candidates =
+        number.find()
+            ? lines.stream().skip(Long.parseLong(number.group(1)) - 1)
+            : lines.stream()
+                .filter(
+                    line ->
+                        RedisFormat.INSTANCE
+                            .normalizeName(output)
+                            .contains(">>> '" + line.getName() + " "));
+    return new UsageException(
+        candidates.findFirst().map(RedisLine::location).orElse("the configuration") + " " + reason);
+  }
+}

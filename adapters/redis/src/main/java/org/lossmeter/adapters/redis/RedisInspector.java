@@ -1,0 +1,141 @@
+package org.lossmeter.adapters.redis;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.adapter.AdapterContext;
+import org.lossmeter.adapter.ConfigurationInspection;
+import org.lossmeter.adapters.SettingConflict;
+import org.lossmeter.common.UsageException;
+import org.lossmeter.network.Dialer;
+import org.lossmeter.recording.observation.ConfigurationObservation;
+import org.lossmeter.recording.observation.SettingChange;
+import org.lossmeter.settings.AckPoint;
+import org.lossmeter.settings.LocalConfiguration;
+import org.lossmeter.settings.ReplicationSettings;
+import org.lossmeter.settings.Role;
+import org.lossmeter.settings.TrialSettings;
+
+/**
+ * Finds the ack point of the user's servers. The mode is the clients' choice of {@code WAIT}, which
+ * no server setting changes.
+ */
+record RedisInspector(TrialSettings settings, LocalConfiguration machine) {
+  private static final String SERVE_STALE_DATA = "replica-serve-stale-data";
+
+  ConfigurationInspection inspectStartedServers(Path server) throws IOException {
+    Map<String, ConfigurationObservation> nodes = new TreeMap<>();
+    Map<ServerLines, Map<String, String>> resolved = new HashMap<>();
+    SentinelOptions sentinel = SentinelOptions.readOptions(settings, machine);
+    String unsyncedOrigin = null;
+    for (String node : settings.describeTopology().listNames(Role.DATABASE)) {
+      ServerLines lines = ServerLines.readLines(settings, machine, node);
+      if (!resolved.containsKey(lines)) {
+        resolved.put(lines, ParameterProbe.resolveParameters(server, listProbedLines(lines)));
+      }
+      Map<String, String> parameters = Objects.requireNonNull(resolved.get(lines));
+      RedisConfiguration configuration = new RedisConfiguration(new TreeMap<>(parameters));
+      refuseUnsupported(lines, configuration);
+      String unsynced = configuration.findUnsyncedParameter(settings);
+      if (unsynced != null) {
+        unsyncedOrigin = describeOrigin(lines, unsynced, configuration);
+      }
+      nodes.put(node, describeConfiguration(lines, parameters, sentinel));
+    }
+    return new ConfigurationInspection(
+        resolveReplication(unsyncedOrigin), unsyncedOrigin, nodes, sentinel.detectionTimeout());
+  }
+
+  ConfigurationInspection inspectAttachedCluster() throws IOException {
+    AdapterContext context = AdapterContext.ofAttachedCluster(settings, machine);
+    try (Dialer unused = context.dialer();
+        RedisObserver observer = new RedisObserver(context)) {
+      observer.initializeCluster();
+      String unsyncedOrigin = null;
+      for (String node : observer.nodes) {
+        RedisConfiguration configuration = observer.queryConfiguration(node);
+        String unsynced = configuration.findUnsyncedParameter(settings);
+        if (unsynced != null) {
+          unsyncedOrigin = "a server reports " + unsynced + " " + configuration.getValue(unsynced);
+        }
+      }
+      return new ConfigurationInspection(
+          resolveReplication(unsyncedOrigin), unsyncedOrigin, Map.of());
+    }
+  }
+
+  private ReplicationSettings resolveReplication(@Nullable String unsyncedOrigin) {
+    int nodeCount = settings.database().nodes();
+    return settings
+        .replication()
+        .withObserved(
+            nodeCount,
+            settings.replication().countAwaitedReplicas(nodeCount),
+            null,
+            unsyncedOrigin == null ? AckPoint.FSYNC : AckPoint.RECEIVE);
+  }
+
+  /** Omits lossmeter's tuning, so that the server reports the vendor's values for it. */
+  private static List<RedisLine> listProbedLines(ServerLines lines) {
+    List<RedisLine> probed = new ArrayList<>(lines.listAppliedLines());
+    probed.removeAll(listTuning(lines));
+    return probed;
+  }
+
+  private static List<RedisLine> listTuning(ServerLines lines) {
+    return lines.defaults().stream()
+        .filter(line -> ServerLines.TUNING.containsKey(line.getName()))
+        .toList();
+  }
+
+  private void refuseUnsupported(ServerLines lines, RedisConfiguration configuration) {
+    Optional<RedisLine> cluster = lines.findLastUserLine("cluster-enabled");
+    if (cluster.isPresent() && cluster.get().getValue().equalsIgnoreCase("yes")) {
+      throw cluster.get().createError("cluster-enabled is yes, but Redis Cluster is not supported");
+    }
+    SettingConflict conflict = configuration.findUnsupportedParameter(settings);
+    if (conflict != null) {
+      throw new UsageException(
+          describeOrigin(lines, conflict.name(), configuration) + ", so " + conflict.requirement());
+    }
+  }
+
+  private static String describeOrigin(
+      ServerLines lines, String name, RedisConfiguration configuration) {
+    return "%s: %s is %s"
+        .formatted(
+            lines.findLastUserLine(name).map(RedisLine::location).orElse("by default"),
+            name,
+            configuration.getValue(name));
+  }
+
+  private static ConfigurationObservation describeConfiguration(
+      ServerLines lines, Map<String, String> parameters, SentinelOptions sentinel) {
+    List<String> applied = new ArrayList<>();
+    List<SettingChange> changes = new ArrayList<>(sentinel.changes());
+    for (RedisLine line : lines.userLines()) {
+      if (!line.isIsolated()) {
+        applied.add(line.text());
+      } else if (!line.getName().equals(SERVE_STALE_DATA)) {
+        changes.add(SettingChange.createIsolation(line.getName()));
+      } else if (!line.getValue().equalsIgnoreCase("yes")) {
+        // An election reads the replicas while they have no primary.
+        changes.add(SettingChange.createRequired(SERVE_STALE_DATA, line.getValue(), "yes"));
+      }
+    }
+    for (RedisLine line : listTuning(lines)) {
+      changes.add(
+          SettingChange.createRequired(
+              line.getName(), parameters.getOrDefault(line.getName(), ""), line.getValue()));
+    }
+    applied.addAll(sentinel.formatUserLines());
+    return new ConfigurationObservation(applied, changes);
+  }
+}

@@ -1,0 +1,97 @@
+package org.lossmeter.adapters.redis;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.lossmeter.adapters.configuration.SourceLine;
+import org.lossmeter.adapters.server.ServerPrograms;
+import org.lossmeter.common.UsageException;
+
+/**
+ * One directive of redis.conf or sentinel.conf, which the server gets as it was written.
+ *
+ * @param location its file and line, or its entry of {@code database.settings}
+ */
+record RedisLine(String text, String location) {
+  private static final Pattern SYNTAX = Pattern.compile("([\"']?)([A-Za-z][\\w.-]*)\\1\\s+(.*)");
+  private static final int MAX_INCLUDE_DEPTH = 10;
+
+  /** Prints the files that match $2 from the directory $1, as glob(3) does for the server. */
+  private static final String GLOB_SCRIPT =
+      "LC_ALL=C IFS=; case $2 in /*) ;; *) cd \"$1\" 2>/dev/null || exit 0;; esac;"
+          + " for file in $2; do [ ! -e \"$file\" ] || printf '%s\\n' \"$file\"; done";
+
+  RedisLine {
+    // An escape sequence in a name would hide it from isIsolated. The text may hold a secret.
+    if (!SYNTAX.matcher(text).matches()) {
+      throw new UsageException(location + ": expected a name and a value, in UTF-8");
+    }
+  }
+
+  static RedisLine of(String name, String value, String location) {
+    return new RedisLine(name + " " + (value.isBlank() ? "\"\"" : value), location);
+  }
+
+  /**
+   * Returns the directives of {@code files}, with those of their includes in place. The server
+   * cannot do this, because it opens log files and loads modules when it reads a configuration.
+   */
+  static List<RedisLine> readFiles(List<String> files) throws IOException {
+    List<RedisLine> lines = new ArrayList<>();
+    for (String file : files) {
+      appendFile(Path.of(file), Path.of(file).resolveSibling(""), 0, lines);
+    }
+    return lines;
+  }
+
+  /** Returns the canonical name. */
+  String getName() {
+    return RedisFormat.INSTANCE.normalizeName(SYNTAX.matcher(text).replaceFirst("$2"));
+  }
+
+  /** Returns the arguments, without the quotes of a single one. */
+  String getValue() {
+    return SYNTAX.matcher(text).replaceFirst("$3").replaceFirst("^([\"'])([^\"']*)\\1$", "$2");
+  }
+
+  /** Returns whether the directive sets an identity or could reach outside the trial. */
+  boolean isIsolated() {
+    return RedisFormat.INSTANCE.isOverridden(getName(), getValue());
+  }
+
+  UsageException createError(String problem) {
+    return new UsageException(location + ": " + problem);
+  }
+
+  /** Returns the server's working directory after {@code file}, from which includes start. */
+  private static Path appendFile(Path file, Path initialDirectory, int depth, List<RedisLine> lines)
+      throws IOException {
+    Path directory = initialDirectory;
+    for (SourceLine source : SourceLine.readLines(file, depth)) {
+      RedisLine line =
+          new RedisLine(source.text(), file.getFileName() + ", line " + source.number());
+      if (!line.getName().equals("include")) {
+        lines.add(line);
+        directory = line.getName().equals("dir") ? directory.resolve(line.getValue()) : directory;
+      } else if (depth == MAX_INCLUDE_DEPTH) {
+        throw line.createError("includes are nested more than " + MAX_INCLUDE_DEPTH + " deep");
+      } else {
+        for (Path included : expandPattern(directory, line.getValue())) {
+          directory = appendFile(included, directory, depth + 1, lines);
+        }
+      }
+    }
+    return directory;
+  }
+
+  private static List<Path> expandPattern(Path directory, String pattern) throws IOException {
+    String names =
+        pattern.matches(".*[*?\\[].*")
+            ? ServerPrograms.runProgram(
+                List.of("sh", "-c", GLOB_SCRIPT, "glob", directory.toString(), pattern))
+            : pattern;
+    return names.lines().map(directory::resolve).toList();
+  }
+}
