@@ -97,6 +97,16 @@ class LocalCampaignTest {
   }
 
   @Test
+  void estimatesLargestCampaign() throws Exception {
+    Files.writeString(
+        directory.resolve("campaign.yaml"),
+        "{faults: [kill-9], repeats: 100000, settings: {fault.count: 120}}");
+
+    assertThat(fixture.startCampaign("out", "--dry-run").awaitExit(0).readStdout())
+        .contains("100,000 trials with 12,000,000 rounds");
+  }
+
+  @Test
   void refusesOutputDirectoryWithForeignFiles() throws Exception {
     fixture.writeCampaign(1, 0, LOAD + "5s");
     Path file = Files.createDirectories(directory.resolve("out/data")).resolve("notes.txt");

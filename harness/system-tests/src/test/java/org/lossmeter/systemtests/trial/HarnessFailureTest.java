@@ -88,14 +88,14 @@ class HarnessFailureTest {
   }
 
   @Test
-  void interruptLeavesNoProcess() throws Exception {
+  void interruptFinishesTheRoundAndLeavesNoProcess() throws Exception {
     try (RunningTrial trial =
         new RunningTrial(directory, "fault.type=pause", "load.duration=10m")) {
       Collection<ProcessHandle> processes = trial.awaitLoad().values();
       trial.process.awaitStderr("fault step");
       trial.process.interruptGroup();
 
-      trial.process.awaitExit(4);
+      assertThat(trial.awaitResult(5).at("/rounds/0/verdict").asText()).isEqualTo("zero_loss");
       assertThat(processes).noneMatch(ProcessHandle::isAlive);
     }
   }
