@@ -5,8 +5,32 @@
 WITH outcomes AS (
   SELECT * FROM read_csv('outcomes.csv', types = ['INTEGER', 'BIGINT', 'BIGINT', 'VARCHAR', 'VARCHAR'])
 ),
+-- A large recording has markers-and-reads.csv.gz instead of markers.csv and reads.csv.
+marker_lines AS (
+  SELECT * FROM read_csv('markers*.csv*', all_varchar = true, header = true, delim = ',')
+  UNION ALL BY NAME
+  SELECT * FROM (VALUES ('', '', '', '', '', '', '', '', '', ''))
+    AS both_headers (client_id, step, before, after, line, name, source, client_deltas, start_deltas, end_offsets)
+  WHERE false
+),
+packed_deltas AS (
+  SELECT *, sum(client_delta) OVER (PARTITION BY line ORDER BY position)::INTEGER AS client_id
+  FROM (SELECT line::INTEGER AS line, name, source,
+               generate_subscripts(string_split(client_deltas, ' '), 1) AS position,
+               unnest(string_split(client_deltas, ' '))::BIGINT AS client_delta,
+               unnest(string_split(start_deltas, ' '))::BIGINT AS start_delta,
+               unnest(string_split(end_offsets, ' '))::BIGINT AS end_offset
+        FROM marker_lines WHERE client_deltas <> '')
+),
+packed_ranges AS (
+  SELECT name, source, client_id, range_end - end_offset AS range_start, range_end
+  FROM (SELECT *, sum(start_delta + end_offset) OVER ascending::BIGINT AS range_end FROM packed_deltas
+        WINDOW ascending AS (PARTITION BY source, client_id ORDER BY line, position))
+),
 markers AS (
-  SELECT * FROM read_csv('markers.csv', types = ['INTEGER', 'VARCHAR', 'BIGINT', 'BIGINT'])
+  SELECT client_id::INTEGER AS client_id, step, before::BIGINT AS before FROM marker_lines WHERE step IS NOT NULL
+  UNION ALL
+  SELECT client_id, name, range_start FROM packed_ranges WHERE source = 'marker'
 ),
 trial AS (
   SELECT content, (content ->> '$.settings.load.clients')::INTEGER AS slots FROM read_text('trial.json')
@@ -22,7 +46,11 @@ reads AS (
                    || json_extract(content, '$.observations.rounds[*].intermediate_reads[*]')) AS entry FROM trial)
 ),
 read_rows AS (
-  SELECT string_split(unnest(string_split(content, chr(10))), ',') AS field FROM read_text('reads*.csv')
+  SELECT * FROM packed_ranges WHERE source <> 'marker'
+  UNION ALL
+  SELECT field[1], field[2], field[3]::INTEGER, field[4]::BIGINT, field[5]::BIGINT
+  FROM (SELECT string_split(unnest(string_split(content, chr(10))), ',') AS field FROM read_text('reads*.csv'))
+  WHERE field[2] IN ('state', 'log', 'missing')
 ),
 -- A cut is a client's last write before a read. A client whose successor has the marker had died by then.
 cuts AS (
@@ -44,8 +72,8 @@ ranges (name, source, client_id, first_sequence, last_sequence) AS (
   FROM reads r JOIN cuts c ON c.name = r.name
   LEFT JOIN cuts previous ON previous.name = r.since AND previous.client_id = c.client_id
   UNION ALL
-  SELECT field[1], field[2], field[3]::INTEGER, field[4]::BIGINT, field[5]::BIGINT
-  FROM read_rows WHERE field[2] IN ('state', 'log')
+  -- A read lists the rows of earlier rounds only if they are missing.
+  SELECT name, if(source = 'missing', 'compared', source), client_id, range_start, range_end FROM read_rows
 ),
 read_segments AS (
   SELECT name, client_id, boundary,

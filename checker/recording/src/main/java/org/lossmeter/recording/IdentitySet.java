@@ -2,16 +2,13 @@ package org.lossmeter.recording;
 
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.function.IntToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,13 +17,12 @@ import org.jspecify.annotations.Nullable;
  * thread-safe.
  */
 public final class IdentitySet {
-  /** Holds no empty value, so that equal sets have equal maps. */
-  private final Map<Integer, RangeSet> rangesByClient = new HashMap<>();
+  private final RangesByClient rangesByClient = new RangesByClient();
 
   public void add(int clientId, long first, long last) {
     RangeSet ranges = getRanges(clientId);
     ranges.add(first, last);
-    rangesByClient.putIfAbsent(clientId, ranges);
+    rangesByClient.putRanges(clientId, ranges);
   }
 
   public void addRanges(IdentitySet other) {
@@ -37,8 +33,12 @@ public final class IdentitySet {
 
   /** Adds the members of {@code other}, and shares its range set for each client that is new. */
   void addAll(IdentitySet other) {
-    other.rangesByClient.forEach(
-        (clientId, ranges) -> rangesByClient.merge(clientId, ranges, RangeSet::union));
+    for (int clientId : other.getClientIds()) {
+      RangeSet own = getRanges(clientId);
+      rangesByClient.putRanges(
+          clientId,
+          own.isEmpty() ? other.getRanges(clientId) : own.union(other.getRanges(clientId)));
+    }
   }
 
   /**
@@ -46,23 +46,20 @@ public final class IdentitySet {
    * them.
    */
   public RangeSet getRanges(int clientId) {
-    RangeSet ranges = rangesByClient.get(clientId);
-    return ranges == null ? new RangeSet() : ranges;
+    return rangesByClient.getRanges(clientId);
   }
 
   /** Returns the IDs of the clients that have a member, in ascending order. */
   public int[] getClientIds() {
-    return rangesByClient.keySet().stream().mapToInt(Integer::intValue).sorted().toArray();
+    return rangesByClient.listClientIds();
   }
 
   public long getCardinality() {
-    return rangesByClient.values().stream()
-        .mapToLong(RangeSet::getCardinality)
-        .reduce(0, Math::addExact);
+    return streamRangeSets().mapToLong(RangeSet::getCardinality).reduce(0, Math::addExact);
   }
 
   public long getRangeCount() {
-    return rangesByClient.values().stream().mapToLong(RangeSet::getRangeCount).sum();
+    return streamRangeSets().mapToLong(RangeSet::getRangeCount).sum();
   }
 
   public boolean isEmpty() {
@@ -110,18 +107,20 @@ public final class IdentitySet {
   }
 
   public IdentitySet union(IdentitySet other) {
-    Set<Integer> clientIds = new HashSet<>(rangesByClient.keySet());
-    clientIds.addAll(other.rangesByClient.keySet());
+    int[] clientIds =
+        IntStream.concat(
+                Arrays.stream(getClientIds()),
+                Arrays.stream(other.getClientIds()).filter(id -> getRanges(id).isEmpty()))
+            .toArray();
     return combineWith(other, clientIds, RangeSet::union);
   }
 
   public IdentitySet intersect(IdentitySet other) {
-    return combineWith(
-        other, other.isEmpty() ? Set.of() : rangesByClient.keySet(), RangeSet::intersect);
+    return combineWith(other, other.isEmpty() ? new int[0] : getClientIds(), RangeSet::intersect);
   }
 
   public IdentitySet subtract(IdentitySet other) {
-    return combineWith(other, rangesByClient.keySet(), RangeSet::subtract);
+    return combineWith(other, getClientIds(), RangeSet::subtract);
   }
 
   /**
@@ -135,36 +134,40 @@ public final class IdentitySet {
     }
     List<IdentitySet> parts =
         Stream.generate(IdentitySet::new).limit(prefixes.size() + 1L).toList();
-    rangesByClient.forEach(
-        (clientId, ranges) -> {
-          IntToLongFunction findEnd =
-              index ->
-                  index == prefixes.size()
-                      ? RangeSet.MAX_VALUE
-                      : prefixes.get(index).getRanges(clientId).getMaximum();
-          int index = 0;
-          long end = findEnd.applyAsLong(index);
-          for (Iterator<RangeSet.Range> iterator = ranges.streamRanges().iterator();
-              iterator.hasNext(); ) {
-            RangeSet.Range range = iterator.next();
-            for (long first = range.first(); first <= range.last(); first = end + 1) {
-              while (end < first) {
-                end = findEnd.applyAsLong(++index);
-              }
-              parts.get(index).add(clientId, first, Math.min(range.last(), end));
-            }
+    for (int clientId : getClientIds()) {
+      RangeSet ranges = getRanges(clientId);
+      IntToLongFunction findEnd =
+          index ->
+              index == prefixes.size()
+                  ? RangeSet.MAX_VALUE
+                  : prefixes.get(index).getRanges(clientId).getMaximum();
+      int index = 0;
+      long end = findEnd.applyAsLong(index);
+      for (Iterator<RangeSet.Range> iterator = ranges.streamRanges().iterator();
+          iterator.hasNext(); ) {
+        RangeSet.Range range = iterator.next();
+        for (long first = range.first(); first <= range.last(); first = end + 1) {
+          while (end < first) {
+            end = findEnd.applyAsLong(++index);
           }
-        });
+          parts.get(index).add(clientId, first, Math.min(range.last(), end));
+        }
+      }
+    }
     return parts;
   }
 
+  private Stream<RangeSet> streamRangeSets() {
+    return Arrays.stream(getClientIds()).mapToObj(this::getRanges);
+  }
+
   private IdentitySet combineWith(
-      IdentitySet other, Set<Integer> clientIds, BinaryOperator<RangeSet> operation) {
+      IdentitySet other, int[] clientIds, BinaryOperator<RangeSet> operation) {
     IdentitySet result = new IdentitySet();
     for (int clientId : clientIds) {
       RangeSet ranges = operation.apply(getRanges(clientId), other.getRanges(clientId));
       if (!ranges.isEmpty()) {
-        result.rangesByClient.put(clientId, ranges);
+        result.rangesByClient.putRanges(clientId, ranges);
       }
     }
     return result;
@@ -172,16 +175,20 @@ public final class IdentitySet {
 
   @Override
   public boolean equals(@Nullable Object object) {
-    return object instanceof IdentitySet other && rangesByClient.equals(other.rangesByClient);
+    return object instanceof IdentitySet other
+        && Arrays.equals(getClientIds(), other.getClientIds())
+        && streamRangeSets().toList().equals(other.streamRangeSets().toList());
   }
 
   @Override
   public int hashCode() {
-    return rangesByClient.hashCode();
+    return streamRangeSets().toList().hashCode();
   }
 
   @Override
   public String toString() {
-    return new TreeMap<>(rangesByClient).toString();
+    return Arrays.stream(getClientIds())
+        .mapToObj(clientId -> clientId + "=" + getRanges(clientId))
+        .collect(Collectors.joining(", ", "{", "}"));
   }
 }

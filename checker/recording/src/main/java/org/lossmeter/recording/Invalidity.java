@@ -1,7 +1,10 @@
 package org.lossmeter.recording;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonValue;
+import com.fasterxml.jackson.annotation.Nulls;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -12,20 +15,27 @@ import org.jspecify.annotations.Nullable;
  * @param cause null without positive evidence that the harness stopped the attempt; a timeout is no
  *     such evidence
  * @param beforeFault true only if it is known that no fault step began
- * @param roundLoss the loss that the controller had published for finished rounds, or null
+ * @param roundLoss in format 2, the loss that the controller had published for finished rounds
+ * @param roundFindings what the controller had published, if it committed no recording
  */
 public record Invalidity(
     Reason reason,
     String detail,
     @Nullable Cause cause,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean beforeFault,
-    @Nullable LossBounds roundLoss) {
+    @Nullable LossBounds roundLoss,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<RoundFindings> roundFindings) {
   /** An observed event in the harness that ended an attempt, whatever the database did. */
   public enum Cause {
     /** The coordinator was cancelled or exited. */
     INTERRUPTED,
     /** An agent of the attempt exited, restarted or became unreachable. */
-    AGENT_LOST;
+    AGENT_LOST,
+    /** The disk of a machine that the attempt needs was full. */
+    DISK_FULL,
+    /** A fault step failed, so the cluster did not get the planned fault. */
+    STEP_FAILED;
 
     /** Returns the lowercase name used in files. */
     @JsonValue
@@ -40,7 +50,7 @@ public record Invalidity(
   }
 
   public Invalidity(Reason reason, String detail) {
-    this(reason, detail, null, false, null);
+    this(reason, detail, null, false, null, List.of());
   }
 
   /** Describes a seal that is missing, or whose quorum gap is too long. */
@@ -57,14 +67,18 @@ public record Invalidity(
   }
 
   public Invalidity withCause(Cause newCause) {
-    return new Invalidity(reason, detail, newCause, beforeFault, roundLoss);
+    return new Invalidity(reason, detail, newCause, beforeFault, roundLoss, roundFindings);
   }
 
   public Invalidity markBeforeFault() {
-    return new Invalidity(reason, detail, cause, true, roundLoss);
+    return new Invalidity(reason, detail, cause, true, roundLoss, roundFindings);
   }
 
   public Invalidity withRoundLoss(LossBounds newRoundLoss) {
-    return new Invalidity(reason, detail, cause, beforeFault, newRoundLoss);
+    return new Invalidity(reason, detail, cause, beforeFault, newRoundLoss, roundFindings);
+  }
+
+  public Invalidity withRoundFindings(List<RoundFindings> newFindings) {
+    return new Invalidity(reason, detail, cause, beforeFault, roundLoss, newFindings);
   }
 }

@@ -70,6 +70,16 @@ public final class Outcomes {
             groups.computeIfAbsent(group, unused -> new IdentitySet()).addAll(identities));
   }
 
+  /** Returns a copy that holds only the writes of {@code selection}. */
+  public Outcomes selectWrites(IdentitySet selection) {
+    Outcomes selected = new Outcomes();
+    selected.issued.addAll(issued.intersect(selection));
+    groups.forEach(
+        (group, identities) -> selected.groups.put(group, identities.intersect(selection)));
+    selected.groups.values().removeIf(IdentitySet::isEmpty);
+    return selected;
+  }
+
   /** Returns every write that has an outcome. Callers must not modify the set. */
   public IdentitySet getIssued() {
     return issued;

@@ -1,10 +1,10 @@
 package org.lossmeter.recording;
 
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -17,26 +17,21 @@ import org.lossmeter.common.Event;
  * @param reads the rows of each read under load, by its name. {@code state} and {@code log} are
  *     those of the final read
  * @param balances the accounts of the transfer workload in the final read
+ * @param planted the writes that a calibration trial's nodes dropped on purpose
  */
 public record Recording(
     TrialRecord trial,
     List<Event> events,
     Outcomes outcomes,
-    List<Marker> markers,
+    Markers markers,
     RowScan state,
     RowScan log,
     Map<String, ReadRows> reads,
-    List<AccountBalance> balances) {
+    List<AccountBalance> balances,
+    IdentitySet planted) {
   public Recording {
     reads = Collections.unmodifiableMap(new TreeMap<>(reads));
     events = List.copyOf(events);
-    markers =
-        markers.stream()
-            .sorted(
-                Comparator.comparingInt(Marker::clientId)
-                    .thenComparingLong(Marker::before)
-                    .thenComparing(Marker::step))
-            .toList();
   }
 
   /** Creates a recording whose only read is the final one. */
@@ -47,7 +42,17 @@ public record Recording(
       List<Marker> markers,
       RowScan state,
       RowScan log) {
-    this(trial, events, outcomes, markers, state, log, Map.of(), List.of());
+    this(trial, events, outcomes, Markers.of(markers), state, log);
+  }
+
+  public Recording(
+      TrialRecord trial,
+      List<Event> events,
+      Outcomes outcomes,
+      Markers markers,
+      RowScan state,
+      RowScan log) {
+    this(trial, events, outcomes, markers, state, log, Map.of(), List.of(), new IdentitySet());
   }
 
   /** Returns the rows of the reads under load and of the final read. */
@@ -60,11 +65,15 @@ public record Recording(
   }
 
   public Recording withReads(Map<String, ReadRows> newReads) {
-    return new Recording(trial, events, outcomes, markers, state, log, newReads, balances);
+    return new Recording(trial, events, outcomes, markers, state, log, newReads, balances, planted);
   }
 
   public Recording withBalances(List<AccountBalance> newBalances) {
-    return new Recording(trial, events, outcomes, markers, state, log, reads, newBalances);
+    return new Recording(trial, events, outcomes, markers, state, log, reads, newBalances, planted);
+  }
+
+  public Recording withPlanted(IdentitySet newPlanted) {
+    return new Recording(trial, events, outcomes, markers, state, log, reads, balances, newPlanted);
   }
 
   /**
@@ -72,19 +81,19 @@ public record Recording(
    */
   public long countTornAccounts() {
     int accountCount = trial.settings().at("/load/accounts").asInt();
-    return accountCount < 2 || trial.invalidity() != null
+    return accountCount < 2 || trial.invalidity() != null || trial.seal() == null
         ? 0
         : AccountBalance.countMismatches(balances, state.valid(), accountCount);
   }
 
   /** Returns a recording without writes, for a {@code trial} that states its invalidity. */
   public static Recording createInvalid(TrialRecord trial, List<Event> events) {
-    return createInvalid(trial, events, new Outcomes(), List.of());
+    return createInvalid(trial, events, new Outcomes(), new Markers());
   }
 
   /** Returns an invalid recording that keeps the sealed ledger's content. It gives no count. */
   public static Recording createInvalid(
-      TrialRecord trial, List<Event> events, Outcomes outcomes, List<Marker> markers) {
+      TrialRecord trial, List<Event> events, Outcomes outcomes, Markers markers) {
     if (trial.invalidity() == null) {
       throw new IllegalArgumentException(
           "trial.invalidity is null for attempt " + trial.attemptId());
@@ -93,16 +102,13 @@ public record Recording(
   }
 
   /**
-   * Returns a lookup from a marker's name to its markers by client ID. Only a window can be marked
-   * again, and then its latest marker applies.
+   * Returns a lookup from a marker's name to its markers by client ID. It caches the last result.
    */
   public Function<String, Map<Integer, Marker>> indexMarkers() {
-    Map<String, Map<Integer, Marker>> markersByName = new HashMap<>();
-    for (Marker marker : markers) {
-      markersByName
-          .computeIfAbsent(marker.step(), name -> new HashMap<>())
-          .put(marker.clientId(), marker);
-    }
-    return name -> markersByName.getOrDefault(name, Map.of());
+    Map<String, Map<Integer, Marker>> cache = new HashMap<>();
+    return name -> {
+      cache.keySet().retainAll(Set.of(name));
+      return cache.computeIfAbsent(name, markers::decodeStep);
+    };
   }
 }

@@ -8,12 +8,12 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
 import org.lossmeter.common.Json;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.recording.file.AnomalyTable;
 import org.lossmeter.recording.file.Manifest;
+import org.lossmeter.recording.file.PackedTable;
 import org.lossmeter.recording.file.ReadTable;
 import org.lossmeter.recording.file.RecordingTables;
 
@@ -61,31 +61,39 @@ public final class RecordingReader {
         AnomalyTable.STATE, decodeFile(Manifest.STATE, RecordingTables::decodeIdentities));
     validBySource.put(
         AnomalyTable.LOG, decodeFile(Manifest.LOG, RecordingTables::decodeIdentities));
-    Set<String> readNames =
-        manifest.listFiles().contains(Manifest.READS)
-            ? decodeFile(Manifest.READS, content -> ReadTable.decode(content, validBySource))
-            : Set.of();
+    ReadTable readTable = new ReadTable(validBySource);
+    Markers markers =
+        manifest.listFiles().contains(Manifest.PACKED)
+            ? decodeFile(Manifest.PACKED, content -> PackedTable.decode(content, readTable))
+            : decodeFile(Manifest.MARKERS, RecordingTables::decodeMarkers);
+    if (manifest.listFiles().contains(Manifest.READS)) {
+      decodeFile(Manifest.READS, readTable::decode);
+    }
     Function<String, RowScan> scans =
         decodeFile(Manifest.ANOMALIES, content -> AnomalyTable.decode(content, validBySource));
     Map<String, ReadRows> reads = new HashMap<>();
-    for (String name : readNames) {
+    for (String name : readTable.getNames()) {
       reads.put(
           name,
           new ReadRows(
               scans.apply(AnomalyTable.formatSource(name, AnomalyTable.STATE)),
-              scans.apply(AnomalyTable.formatSource(name, AnomalyTable.LOG))));
+              scans.apply(AnomalyTable.formatSource(name, AnomalyTable.LOG)),
+              scans.apply(AnomalyTable.formatSource(name, ReadTable.MISSING)).valid()));
     }
     return new Recording(
         decodeFile(Manifest.TRIAL, content -> decodeJson(content, TrialRecord.class)),
         decodeFile(Manifest.EVENTS, RecordingTables::decodeEvents),
         decodeFile(Manifest.OUTCOMES, RecordingTables::decodeOutcomes),
-        decodeFile(Manifest.MARKERS, RecordingTables::decodeMarkers),
+        markers,
         scans.apply(AnomalyTable.STATE),
         scans.apply(AnomalyTable.LOG),
         reads,
         manifest.listFiles().contains(Manifest.BALANCES)
             ? decodeFile(Manifest.BALANCES, RecordingTables::decodeBalances)
-            : List.of());
+            : List.of(),
+        manifest.listFiles().contains(Manifest.PLANTED)
+            ? decodeFile(Manifest.PLANTED, RecordingTables::decodeIdentities)
+            : new IdentitySet());
   }
 
   private static <T> T decodeJson(InputStream content, Class<T> type) {

@@ -5,12 +5,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.lossmeter.common.DurableFiles;
 import org.lossmeter.common.Json;
 import org.lossmeter.common.Sha256;
 import org.lossmeter.common.StreamedContent;
 import org.lossmeter.recording.file.AnomalyTable;
 import org.lossmeter.recording.file.Manifest;
+import org.lossmeter.recording.file.PackedTable;
 import org.lossmeter.recording.file.ReadTable;
 import org.lossmeter.recording.file.RecordingTables;
 
@@ -29,24 +33,12 @@ public final class RecordingWriter {
   public static String writeFiles(Recording recording, Path directory) throws IOException {
     Files.createDirectories(directory);
     DurableFiles.syncParent(directory);
-    return writeFile(directory, Manifest.ANOMALIES, AnomalyTable.encode(recording))
-        + (recording.balances().isEmpty()
-            ? ""
-            : writeFile(
-                directory, Manifest.BALANCES, RecordingTables.encodeBalances(recording.balances())))
-        + writeFile(directory, Manifest.EVENTS, RecordingTables.encodeEvents(recording.events()))
-        + writeFile(
-            directory, Manifest.LOG, RecordingTables.encodeIdentities(recording.log().valid()))
-        + writeFile(directory, Manifest.MARKERS, RecordingTables.encodeMarkers(recording.markers()))
-        + writeFile(
-            directory, Manifest.OUTCOMES, RecordingTables.encodeOutcomes(recording.outcomes()))
-        + (recording.reads().isEmpty()
-            ? ""
-            : writeFile(directory, Manifest.READS, ReadTable.encode(recording.reads())))
-        + writeFile(
-            directory, Manifest.STATE, RecordingTables.encodeIdentities(recording.state().valid()))
-        + writeFile(
-            directory, Manifest.TRIAL, output -> Json.writeIndented(recording.trial(), output));
+    StringBuilder checksums = new StringBuilder();
+    for (Map.Entry<String, StreamedContent> file : encodeFiles(recording).entrySet()) {
+      DurableFiles.replace(directory.resolve(file.getKey()), file.getValue());
+      checksums.append(Manifest.formatLine(directory.resolve(file.getKey())));
+    }
+    return checksums.toString();
   }
 
   /**
@@ -72,9 +64,28 @@ public final class RecordingWriter {
     return Sha256.computeHex(checksums.getBytes(UTF_8));
   }
 
-  private static String writeFile(Path directory, String fileName, StreamedContent content)
-      throws IOException {
-    DurableFiles.replace(directory.resolve(fileName), content);
-    return Manifest.formatLine(directory.resolve(fileName));
+  private static SortedMap<String, StreamedContent> encodeFiles(Recording recording) {
+    SortedMap<String, StreamedContent> files = new TreeMap<>();
+    files.put(Manifest.TRIAL, output -> Json.writeIndented(recording.trial(), output));
+    files.put(Manifest.EVENTS, RecordingTables.encodeEvents(recording.events()));
+    files.put(Manifest.OUTCOMES, RecordingTables.encodeOutcomes(recording.outcomes()));
+    files.put(Manifest.STATE, RecordingTables.encodeIdentities(recording.state().valid()));
+    files.put(Manifest.LOG, RecordingTables.encodeIdentities(recording.log().valid()));
+    files.put(Manifest.ANOMALIES, AnomalyTable.encode(recording));
+    if (PackedTable.isNeededFor(recording)) {
+      files.put(Manifest.PACKED, PackedTable.encode(recording));
+    } else {
+      files.put(Manifest.MARKERS, RecordingTables.encodeMarkers(recording.markers()));
+      if (!recording.reads().isEmpty()) {
+        files.put(Manifest.READS, ReadTable.encode(recording.reads()));
+      }
+    }
+    if (!recording.balances().isEmpty()) {
+      files.put(Manifest.BALANCES, RecordingTables.encodeBalances(recording.balances()));
+    }
+    if (!recording.planted().isEmpty()) {
+      files.put(Manifest.PLANTED, RecordingTables.encodeIdentities(recording.planted()));
+    }
+    return files;
   }
 }

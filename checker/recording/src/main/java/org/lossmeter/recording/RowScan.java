@@ -48,6 +48,12 @@ public record RowScan(
     return new RowScan(valid, new IdentitySet(), List.of(), 0, valid.getCardinality());
   }
 
+  /** Returns this scan with {@code subset} of its valid rows, and all its anomalies. */
+  public RowScan withValid(IdentitySet subset) {
+    long omittedCount = valid.getCardinality() - subset.getCardinality();
+    return new RowScan(subset, duplicates, corruptRows, corruptRowCount, rowCount - omittedCount);
+  }
+
   /**
    * Writes the scan for {@link #readFrom} of the same build. Flushes {@code stream} and leaves it
    * open.

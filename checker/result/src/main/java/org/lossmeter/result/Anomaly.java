@@ -23,12 +23,13 @@ public record Anomaly(
     Kind kind, long count, List<IdentityRange> identities, @Nullable Long omittedRangeCount) {
   /** Returns one anomaly for each kind that occurs, in the order of {@link Kind}. */
   public static List<Anomaly> listAnomalies(
-      Map<Kind, IdentitySet> identities, Recording recording) {
+      Map<Kind, IdentitySet> identities, Recording recording, long damagedNodeCount) {
     return Stream.concat(
             identities.entrySet().stream().map(entry -> of(entry.getKey(), entry.getValue())),
             Stream.of(
                 ofCorruptRows(recording.listRows()),
-                new Anomaly(Kind.TORN_TRANSFER, recording.countTornAccounts(), List.of(), null)))
+                new Anomaly(Kind.TORN_TRANSFER, recording.countTornAccounts(), List.of(), null),
+                new Anomaly(Kind.DAMAGED_NODE, damagedNodeCount, List.of(), null)))
         .filter(anomaly -> anomaly.count() > 0)
         .sorted(Comparator.comparing(Anomaly::kind))
         .toList();
@@ -76,7 +77,9 @@ public record Anomaly(
     /**
      * Counts the accounts that differ from the sum of the stored transfers. It has no identities.
      */
-    TORN_TRANSFER;
+    TORN_TRANSFER,
+    /** Counts the nodes, once per round, that a restore found damaged. It has no identities. */
+    DAMAGED_NODE;
 
     /** Returns the lowercase name used in files and reports. */
     @JsonValue

@@ -1,10 +1,5 @@
 package org.lossmeter.result;
 
-import java.util.List;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
-
 /**
  * Every issued write, counted once by its outcome in the ledger and its presence on the new
  * primary. Present means in the state, and absent means not in the state. The constructor checks
@@ -56,31 +51,6 @@ public record Counts(
 
   public long countLogOnly() {
     return acknowledgedLogOnly + unansweredLogOnly + rejectedLogOnly + uncoveredLogOnly;
-  }
-
-  /** {@code components} holds, in this record's order, each component's value in every group. */
-  public static List<Counts> ofGroups(Stream<LongStream> components) {
-    long[][] values = components.map(LongStream::toArray).toArray(long[][]::new);
-    return IntStream.range(0, values[0].length)
-        .mapToObj(
-            group ->
-                new Counts(
-                    values[0][group],
-                    values[1][group],
-                    values[2][group],
-                    values[3][group],
-                    values[4][group],
-                    values[5][group],
-                    values[6][group],
-                    values[7][group],
-                    values[8][group],
-                    values[9][group],
-                    values[10][group],
-                    values[11][group],
-                    values[12][group],
-                    values[13][group],
-                    values[14][group]))
-        .toList();
   }
 
   public Counts add(Counts other) {

@@ -7,6 +7,10 @@ public enum Deficiency {
   UNCOVERED_WRITES(
       Reason.UNCOVERED_ABSENT, "no outcome was recorded for %s, which may have been acknowledged"),
   ANOMALY(Reason.ANOMALY, "the reads found %,d %s"),
+  NODE_LACKS_ROWS(Reason.ANOMALY, "%s lacked %s that its own position includes"),
+  NODE_UNREADABLE(Reason.ANOMALY, "%s did not start on its own files: %s"),
+  OLDER_ROWS_UNVERIFIED(
+      Reason.UNREAD_PRIMARY, "%s was not shown to have the rows of the earlier rounds"),
   NO_FAULT_EVIDENCE(Reason.FAULT_MISSED, "the recording has no fault evidence"),
   NO_STEP(Reason.FAULT_MISSED, "no fault step was injected"),
   STEP_WITHOUT_EFFECT(Reason.FAULT_MISSED, "step '%s' had no effect (%s)"),

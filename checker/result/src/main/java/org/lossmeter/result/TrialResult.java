@@ -1,22 +1,26 @@
 package org.lossmeter.result;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.BiFunction;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Json;
+import org.lossmeter.recording.IdentityRange;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.Recording;
+import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.observation.ReadObservation;
 import org.lossmeter.recording.observation.RoleObservation;
@@ -28,6 +32,7 @@ import org.lossmeter.recording.observation.RoleObservation;
  * @param fault null only if the recording is damaged
  * @param counts null if and only if the verdict is invalid; likewise {@code lossBounds}
  * @param roundLoss what the finished rounds of an invalid trial had found; null if nothing
+ * @param roundFindings the parts of {@code roundLoss} and the other findings, by round
  * @param reasonDetails one description for each element of {@code reasons}
  * @param causes what the settings and events say about the cause of a loss
  * @param lostByNode lost writes by the node that acknowledged them
@@ -42,6 +47,8 @@ public record TrialResult(
     @Nullable Counts counts,
     @Nullable LossBounds lossBounds,
     @Nullable LossBounds roundLoss,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<RoundFindings> roundFindings,
     List<String> reasonDetails,
     List<String> causes,
     Diagnosis diagnosis,
@@ -101,6 +108,21 @@ public record TrialResult(
           Map.of());
     }
 
+    public RoundFindings toFindings(List<IdentityRange> lostWrites) {
+      Counts cells = Objects.requireNonNull(counts);
+      return new RoundFindings(
+          number,
+          newPrimary != null,
+          cells.issued(),
+          cells.countAcknowledged(),
+          cells.acknowledgedLogOnly(),
+          cells.uncoveredAbsent(),
+          Objects.requireNonNull(lossBounds),
+          reasons,
+          reasonDetails,
+          lostWrites);
+    }
+
     private Round withLostByNode(Map<String, Long> newLostByNode) {
       return new Round(
           number,
@@ -126,6 +148,7 @@ public record TrialResult(
         counts,
         lossBounds,
         roundLoss,
+        roundFindings,
         reasonDetails,
         newCauses,
         newDiagnosis,
@@ -139,6 +162,13 @@ public record TrialResult(
   }
 
   public static TrialResult createInvalid(Invalidity invalidity, @Nullable TrialRecord trial) {
+    return createInvalid(invalidity, trial, List.of());
+  }
+
+  public static TrialResult createInvalid(
+      Invalidity invalidity, @Nullable TrialRecord trial, List<RoundFindings> roundFindings) {
+    LossBounds roundLoss =
+        RoundFindings.sumLossBounds(roundFindings).mergeMaximum(invalidity.roundLoss());
     List<Reason> reasons = List.of(invalidity.reason());
     List<String> details = List.of(invalidity.detail());
     return new TrialResult(
@@ -147,7 +177,8 @@ public record TrialResult(
         trial == null ? null : trial.fault(),
         null,
         null,
-        LossBounds.ZERO.equals(invalidity.roundLoss()) ? null : invalidity.roundLoss(),
+        LossBounds.ZERO.equals(roundLoss) ? null : roundLoss,
+        roundFindings,
         details,
         List.of(),
         Diagnosis.NONE,
@@ -160,10 +191,7 @@ public record TrialResult(
         List.of());
   }
 
-  /**
-   * Adds the listings of {@code lostByRound} to the decisions about a valid trial. {@code findAcks}
-   * maps a round number and a node to its acks.
-   */
+  /** Adds the listings of {@code lostByRound} to the decisions about a valid trial. */
   public static TrialResult createValid(
       Recording recording,
       Verdict verdict,
@@ -173,22 +201,22 @@ public record TrialResult(
       List<Round> rounds,
       List<Anomaly> anomalies,
       List<IdentitySet> lostByRound,
-      BiFunction<Integer, String, IdentitySet> findAcks,
       List<Counts> countsByClient) {
     int[] clientIds = recording.outcomes().getIssued().getClientIds();
     List<ClientCounts> clients =
         IntStream.range(0, clientIds.length)
             .mapToObj(index -> new ClientCounts(clientIds[index], countsByClient.get(index)))
             .toList();
+    IdentitySet allLost = IdentitySet.unionAll(lostByRound);
+    Map<String, IdentitySet> lostAcksByNode =
+        recording.outcomes().getIdentitiesByNode(Outcome.ACKNOWLEDGED);
+    lostAcksByNode.replaceAll((node, acks) -> allLost.intersect(acks));
     List<Round> completed =
         rounds.stream()
             .map(
                 round ->
                     round.withLostByNode(
-                        countLostByNode(
-                            recording,
-                            lostByRound.get(round.number() - 1),
-                            node -> findAcks.apply(round.number(), node))))
+                        countLostByNode(lostAcksByNode, lostByRound.get(round.number() - 1))))
             .toList();
     Map<String, Long> lostByNode = new TreeMap<>();
     completed.forEach(
@@ -205,6 +233,7 @@ public record TrialResult(
         counts,
         lossBounds,
         null,
+        List.of(),
         reasons.listDetails(),
         List.of(),
         Diagnosis.NONE,
@@ -218,14 +247,9 @@ public record TrialResult(
   }
 
   private static Map<String, Long> countLostByNode(
-      Recording recording, IdentitySet lost, Function<String, IdentitySet> findAcks) {
+      Map<String, IdentitySet> acksByNode, IdentitySet lost) {
     Map<String, Long> lostByNode = new TreeMap<>();
-    recording
-        .outcomes()
-        .getIdentitiesByNode(Outcome.ACKNOWLEDGED)
-        .keySet()
-        .forEach(
-            node -> lostByNode.put(node, lost.intersect(findAcks.apply(node)).getCardinality()));
+    acksByNode.forEach((node, acks) -> lostByNode.put(node, lost.intersect(acks).getCardinality()));
     lostByNode.values().removeIf(count -> count == 0);
     return lostByNode;
   }

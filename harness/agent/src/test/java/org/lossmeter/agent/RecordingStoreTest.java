@@ -15,7 +15,6 @@ import org.lossmeter.common.Json;
 import org.lossmeter.control.AttemptListing;
 import org.lossmeter.control.FileTransfer;
 import org.lossmeter.recording.Invalidity;
-import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RecordingReader;
@@ -45,11 +44,7 @@ class RecordingStoreTest extends AgentFixture {
     assertThat(api.listAttempts().join())
         .containsExactly(
             new AttemptListing(
-                ATTEMPT_ID,
-                null,
-                false,
-                RecordingWriter.computeDigest(checksums),
-                LossBounds.ZERO));
+                ATTEMPT_ID, null, false, RecordingWriter.computeDigest(checksums), false));
     Path fetched = directory.resolve("fetched");
     client.fetchRecording(ATTEMPT_ID, fetched).join();
     assertThat(RecordingReader.read(fetched).trial().invalidity().detail()).isEqualTo(detail);

@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import org.lossmeter.adapter.ConfigurationInspection;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.process.Uptime;
-import org.lossmeter.recording.LossBounds;
+import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.settings.AttemptPlan;
@@ -97,8 +97,11 @@ public interface AgentApi {
    */
   CompletableFuture<Void> recordFaultStart(String attemptId);
 
-  /** Durably raises {@link AttemptStatus#roundLoss}, which outlasts the attempt's ledger. */
-  CompletableFuture<Void> recordRoundLoss(String attemptId, LossBounds loss);
+  /** Durably stores {@code findings}, which outlast the attempt's ledger. */
+  CompletableFuture<Void> recordRoundFindings(String attemptId, RoundFindings findings);
+
+  /** Returns what {@link #recordRoundFindings} stored, from the version {@code firstIndex} on. */
+  CompletableFuture<List<RoundFindings>> listRoundFindings(String attemptId, int firstIndex);
 
   /**
    * Applies the local part of {@code step}, and reverts it after the step's duration, if it has

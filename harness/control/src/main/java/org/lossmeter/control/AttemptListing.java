@@ -1,7 +1,6 @@
 package org.lossmeter.control;
 
 import org.jspecify.annotations.Nullable;
-import org.lossmeter.recording.LossBounds;
 import org.lossmeter.settings.AttemptPlan;
 
 /** An attempt that an agent holds. {@code plan} is null if it was never started. */
@@ -10,4 +9,4 @@ public record AttemptListing(
     @Nullable AttemptPlan plan,
     boolean active,
     @Nullable String committedDigest,
-    LossBounds roundLoss) {}
+    boolean hasRoundFinding) {}

@@ -3,7 +3,6 @@ package org.lossmeter.control;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.lossmeter.recording.LossBounds;
 
 /**
  * One agent's view of an attempt.
@@ -11,7 +10,7 @@ import org.lossmeter.recording.LossBounds;
  * @param progress null except on the controller's agent
  * @param agentCpuNanos the CPU time of the agent's whole process
  * @param faultBegan whether a controller has called {@link AgentApi#recordFaultStart} here
- * @param roundLoss the highest values of {@link AgentApi#recordRoundLoss}
+ * @param roundFindingsCount the number of versions that {@link AgentApi#listRoundFindings} has
  */
 public record AttemptStatus(
     boolean active,
@@ -23,4 +22,4 @@ public record AttemptStatus(
     long agentPeakResidentBytes,
     boolean faultBegan,
     List<ProcessFailure> failures,
-    LossBounds roundLoss) {}
+    int roundFindingsCount) {}

@@ -18,7 +18,7 @@ import org.lossmeter.recording.RowScan;
  * The identities in a node's state and log. {@code log} is empty unless {@code logReadable}.
  *
  * @param logPurged whether {@code state} may hold rows that {@code log} lacks
- * @param complete false if rows from before a cursor were skipped
+ * @param skippedRowCount the rows from before a cursor that the node has and {@code state} omits
  * @param balances the accounts at the time of {@code state}, if they were read
  */
 public record FinalRows(
@@ -26,7 +26,7 @@ public record FinalRows(
     RowScan log,
     boolean logReadable,
     boolean logPurged,
-    boolean complete,
+    long skippedRowCount,
     List<AccountBalance> balances) {
   private static final int MAX_SCAN_COUNT = 3;
 
@@ -39,7 +39,7 @@ public record FinalRows(
     boolean logPurged =
         reader.isLogReadable() && reader.readLog(node, log::createSink) == LogCoverage.PURGED;
     return new FinalRows(
-        state.finish(), log.finish(), reader.isLogReadable(), logPurged, true, List.of());
+        state.finish(), log.finish(), reader.isLogReadable(), logPurged, 0, List.of());
   }
 
   /**
@@ -52,8 +52,7 @@ public record FinalRows(
       List<AccountBalance> balances = reader.readBalances(node);
       FinalRows rows = scanNode(reader, attemptId, node);
       if (balances.equals(reader.readBalances(node))) {
-        return new FinalRows(
-            rows.state, rows.log, rows.logReadable, rows.logPurged, true, balances);
+        return new FinalRows(rows.state, rows.log, rows.logReadable, rows.logPurged, 0, balances);
       }
     }
     throw new IOException(
@@ -61,18 +60,23 @@ public record FinalRows(
   }
 
   /**
-   * Reads and checks the rows after {@code cursor}, or every row if it is not valid on {@code
-   * node}.
+   * Reads and checks the rows after {@code cursor}, or every row if it is not valid on {@code node}
+   * or the older rows cannot be counted.
    */
   public static FinalRows scanNewRows(
       RowReader reader, String attemptId, String node, String cursor) throws IOException {
     RowCollector state = new RowCollector(attemptId);
     RowCollector log = new RowCollector(attemptId);
-    return !cursor.equals(RowReader.NO_CURSOR)
-            && reader.readNewRows(node, cursor, state::createSink, log::createSink)
-        ? new FinalRows(
-            state.finish(), log.finish(), reader.isLogReadable(), true, false, List.of())
-        : scanNode(reader, attemptId, node);
+    if (!cursor.equals(RowReader.NO_CURSOR)
+        && reader.readNewRows(node, cursor, state::createSink, log::createSink)) {
+      // Without older rows in the state, the log may still hold some.
+      long skippedRowCount = reader.countOlderRows(node, cursor).orElse(0);
+      if (skippedRowCount > 0) {
+        return new FinalRows(
+            state.finish(), log.finish(), reader.isLogReadable(), true, skippedRowCount, List.of());
+      }
+    }
+    return scanNode(reader, attemptId, node);
   }
 
   public void writeFile(Path file) throws IOException {
@@ -81,7 +85,7 @@ public record FinalRows(
       log.writeTo(output);
       output.writeBoolean(logReadable);
       output.writeBoolean(logPurged);
-      output.writeBoolean(complete);
+      output.writeLong(skippedRowCount);
       output.write(Json.toBytes(balances));
     }
   }
@@ -94,7 +98,7 @@ public record FinalRows(
           RowScan.readFrom(input),
           input.readBoolean(),
           input.readBoolean(),
-          input.readBoolean(),
+          input.readLong(),
           List.of(Json.fromBytes(input.readAllBytes(), AccountBalance[].class)));
     }
   }

@@ -16,7 +16,7 @@ import org.lossmeter.control.BoundStep;
 import org.lossmeter.control.ProcessStatus;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.port.AgentPort;
-import org.lossmeter.recording.LossBounds;
+import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.recording.observation.UnplannedFault;
@@ -48,7 +48,7 @@ final class FakeAgent implements AgentPort {
   /** A failure of the whole machine, which every process reports. */
   UnplannedFault.@Nullable Kind machineFault;
 
-  LossBounds roundLoss = LossBounds.ZERO;
+  final List<RoundFindings> roundFindings = new ArrayList<>();
 
   /** Runs after each SIGKILL. */
   Runnable killListener = () -> {};
@@ -93,7 +93,7 @@ final class FakeAgent implements AgentPort {
                     0,
                     faultBegan,
                     List.of(),
-                    roundLoss));
+                    roundFindings.size()));
   }
 
   @Override
@@ -156,8 +156,8 @@ final class FakeAgent implements AgentPort {
   }
 
   @Override
-  public CompletableFuture<Void> recordRoundLoss(LossBounds loss) {
-    return handleRequest(() -> roundLoss = roundLoss.mergeMaximum(loss));
+  public CompletableFuture<Void> recordRoundFindings(RoundFindings findings) {
+    return handleRequest(() -> roundFindings.add(findings));
   }
 
   @Override

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -18,13 +19,16 @@ import org.lossmeter.control.AttemptProgress;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.port.ControllerPorts;
 import org.lossmeter.controller.port.LedgerPort;
+import org.lossmeter.controller.port.NewRows;
 import org.lossmeter.controller.port.ProgressPort;
 import org.lossmeter.controller.port.ReadRequest;
 import org.lossmeter.controller.port.RecordingPort;
 import org.lossmeter.controller.port.Scheduler;
 import org.lossmeter.controller.port.StoredRows;
+import org.lossmeter.load.Checkpoint;
+import org.lossmeter.load.CommittedWrites;
 import org.lossmeter.recording.Invalidity;
-import org.lossmeter.recording.LossBounds;
+import org.lossmeter.recording.ReadRows;
 import org.lossmeter.recording.SealEvidence;
 import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.observation.Observations;
@@ -53,7 +57,8 @@ final class FakeTrial implements LedgerPort, RecordingPort, ProgressPort {
   Runnable readListener = () -> {};
 
   final List<ReadRequest> readRequests = new ArrayList<>();
-  LossBounds lossPerRead = LossBounds.ZERO;
+  final FakeRows rows;
+  final List<ReadRows> storedRows = new ArrayList<>();
   Map<String, StoredRows> stagedReads = Map.of();
   final CompletableFuture<Void> stopRequest = new CompletableFuture<>();
   boolean streamsReplayed;
@@ -103,6 +108,7 @@ final class FakeTrial implements LedgerPort, RecordingPort, ProgressPort {
             .toList();
     plan = new AttemptPlan("attempt", "token", labels, settings, processes, List.of(), 0);
     worker = new FakeWorker(scheduler, cluster, settings.load());
+    rows = new FakeRows(settings.load().clients());
     agent = new FakeAgent(plan, scheduler, cluster);
   }
 
@@ -189,12 +195,31 @@ final class FakeTrial implements LedgerPort, RecordingPort, ProgressPort {
   }
 
   @Override
-  public CompletableFuture<StoredRows> storeNewRows(ReadRequest request) {
+  public CompletableFuture<NewRows> readNewRows(ReadRequest request) {
     readRequests.add(request);
-    return readRows(request.node())
-        .thenApply(
-            unused ->
-                new StoredRows(request.name(), 0, 1, request.cursor().isEmpty(), lossPerRead));
+    return readRows(request.node()).thenApply(unused -> rows.readRows(request));
+  }
+
+  @Override
+  public CompletableFuture<StoredRows> storeRows(ReadRows read) {
+    storedRows.add(read);
+    return CompletableFuture.completedFuture(
+        new StoredRows("rows", storedRows.size() - 1, storedRows.size()));
+  }
+
+  @Override
+  public CompletableFuture<ReadRows> loadRows(StoredRows stored) {
+    return CompletableFuture.completedFuture(storedRows.get((int) stored.firstIndex()));
+  }
+
+  @Override
+  public CompletableFuture<CommittedWrites> replayCommitted(List<Checkpoint> checkpoints) {
+    return CompletableFuture.completedFuture(rows);
+  }
+
+  @Override
+  public <T> CompletableFuture<T> runComputation(Supplier<T> computation) {
+    return CompletableFuture.completedFuture(computation.get());
   }
 
   @Override

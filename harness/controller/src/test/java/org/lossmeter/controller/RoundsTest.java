@@ -8,9 +8,14 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.controller.port.ReadRequest;
-import org.lossmeter.recording.LossBounds;
+import org.lossmeter.recording.IdentityRange;
+import org.lossmeter.recording.Reason;
+import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.observation.ReadObservation;
+import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.RoundObservation;
 
@@ -48,7 +53,7 @@ class RoundsTest {
     assertThat(resultCounts).containsExactly(1L, 1L, 2L, 2L);
     ReadRequest second = trial.readRequests.get(1);
     assertThat(Long.parseLong(second.cursor()))
-        .isLessThan(trial.worker.markerMillis.get(second.previousName()));
+        .isLessThan(trial.worker.markerMillis.get(trial.readRequests.get(0).name()));
   }
 
   @Test
@@ -91,12 +96,60 @@ class RoundsTest {
   @Test
   void agentsKeepTheLossOfFinishedRoundsAfterAMajorityLoss() {
     FakeTrial trial = createTrial(5);
-    trial.lossPerRead = new LossBounds(3, 4);
+    trial.rows.absent.add(1, 98, 103);
     trial.runAt(21_000, trial::startController);
     trial.runAt(40_000, () -> trial.majorityLoss.complete("two nodes are dead"));
 
     assertThat(trial.runToAbort().beforeFault()).isFalse();
-    assertThat(trial.agent.roundLoss).isEqualTo(new LossBounds(6, 8));
+    assertThat(RoundFindings.mergeByRound(trial.agent.roundFindings))
+        .extracting(RoundFindings::lostWrites)
+        .containsExactly(
+            List.of(new IdentityRange(1, 98, 100)), List.of(new IdentityRange(1, 101, 103)));
+  }
+
+  @Test
+  void olderRowsThatAPrimaryLacksCauseOneCompleteReadAndALossInItsRound() {
+    FakeTrial trial = createTrial(5);
+    trial.readListener =
+        () -> {
+          if (trial.readRequests.size() == 3) {
+            trial.rows.absent.add(1, 11, 30);
+          }
+        };
+    trial.runToRecording();
+    assertThat(trial.readRequests)
+        .extracting(request -> request.cursor().isEmpty())
+        .containsExactly(true, false, false, true, false);
+    assertThat(trial.getObservations().rounds())
+        .extracting(round -> round.read().olderRowCount())
+        .containsExactly(null, 100L, 180L, 280L, null);
+    assertThat(trial.agent.roundFindings)
+        .extracting(round -> round.lossBounds().lower())
+        .containsExactly(0L, 0L, 20L, 0L);
+    assertThat(trial.storedRows).extracting(rows -> rows.state().rowCount()).containsOnly(100L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void damageThatARestoreReportsIsPublishedAndRecordedOnce(boolean restoreFails) {
+    FakeTrial trial = createTrial(3);
+    RestoreObservation damage =
+        new RestoreObservation(1, "database-1", RestoreObservation.Kind.MISSING_ROWS, 4, "");
+    trial.agent.restoreListener =
+        () -> {
+          trial.agent.restoreObservations.add(damage);
+          if (restoreFails) {
+            throw new IllegalStateException("the rewind failed");
+          }
+        };
+    trial.runAt(21_000, trial::startController);
+    trial.runToRecording();
+    assertThat(trial.getObservations().rounds())
+        .hasSize(restoreFails ? 1 : 3)
+        .flatExtracting(RoundObservation::restore)
+        .containsExactly(damage);
+    assertThat(RoundFindings.mergeByRound(trial.agent.roundFindings).get(0).reasons())
+        .contains(Reason.ANOMALY);
   }
 
   @Test

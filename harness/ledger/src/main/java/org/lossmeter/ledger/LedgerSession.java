@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.lossmeter.ledger.client.ControllerSession;
 import org.lossmeter.ledger.network.SocketNetwork;
@@ -86,6 +87,14 @@ public final class LedgerSession implements AutoCloseable {
       String stream, long firstIndex, long endIndex, Consumer<byte[]> consumer) {
     Objects.checkFromToIndex(firstIndex, endIndex, endIndex);
     return submitOperation(() -> session.readCommitted(stream, firstIndex, endIndex, consumer));
+  }
+
+  /**
+   * Returns the number of committed entries of each stream that {@code nameFilter} accepts. Their
+   * writers must have stopped appending.
+   */
+  public CompletableFuture<Map<String, Long>> measureEndedStreams(Predicate<String> nameFilter) {
+    return submitOperation(() -> session.measureEndedStreams(nameFilter));
   }
 
   /**

@@ -1,6 +1,5 @@
 package org.lossmeter.load;
 
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,7 +9,7 @@ import org.lossmeter.load.stream.StreamNames;
 import org.lossmeter.load.stream.WorkerReplay;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Marker;
-import org.lossmeter.recording.Outcome;
+import org.lossmeter.recording.Markers;
 import org.lossmeter.recording.Outcomes;
 
 /**
@@ -20,7 +19,7 @@ import org.lossmeter.recording.Outcomes;
  * <p>Different streams may be fed from different threads. Malformed or inconsistent streams cause
  * an {@link IllegalArgumentException}, and no result can be built afterwards.
  */
-public final class StreamReplay {
+public final class StreamReplay implements CommittedWrites {
   private final Map<String, WorkerReplay> workers = new ConcurrentHashMap<>();
   private volatile @Nullable IllegalArgumentException failure;
 
@@ -61,24 +60,25 @@ public final class StreamReplay {
     return outcomes;
   }
 
-  /** Returns the markers by client ID, and each client's in the order of the steps. */
-  public List<Marker> buildMarkers() {
+  public Markers buildMarkers() {
     requireConsistency();
-    return workers.values().stream()
-        .flatMap(worker -> worker.getMarkers().stream())
-        .sorted(Comparator.comparingInt(Marker::clientId))
-        .toList();
+    Markers markers = new Markers();
+    workers.values().forEach(worker -> worker.exportMarkers(markers));
+    return markers;
   }
 
-  /**
-   * Returns the writes with {@code outcome} after the marker {@code startStep}, up to {@code
-   * endStep}. More entries may follow. A client without the second marker is left out.
-   */
-  public IdentitySet selectWrites(Outcome outcome, @Nullable String startStep, String endStep) {
+  @Override
+  public List<Marker> listMarkers(String step) {
     requireConsistency();
-    return workers.values().stream()
-        .map(worker -> worker.selectWrites(outcome, startStep, endStep))
-        .reduce(new IdentitySet(), IdentitySet::union);
+    return workers.values().stream().flatMap(worker -> worker.listMarkers(step).stream()).toList();
+  }
+
+  @Override
+  public Outcomes selectOutcomes(IdentitySet selection) {
+    requireConsistency();
+    Outcomes outcomes = new Outcomes();
+    workers.values().forEach(worker -> outcomes.addAll(worker.selectOutcomes(selection)));
+    return outcomes;
   }
 
   private WorkerReplay getWorker(String stream) {

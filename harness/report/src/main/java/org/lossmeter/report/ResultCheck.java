@@ -5,43 +5,60 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Numbers;
 import org.lossmeter.common.Sha256;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.RecordingReader;
+import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.result.Counts;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.rules.trial.VerdictRules;
 
-/** Compares one {@code result.json} with the result that its recording gives. */
-final class ResultCheck {
-  private ResultCheck() {}
+/**
+ * The comparison of one {@code result.json} with the result that its recording gives.
+ *
+ * @param correction how an intact result of an earlier format differs from the current one
+ */
+record ResultCheck(Optional<String> problem, Optional<String> correction) {
 
-  static Optional<String> findProblem(Path resultFile, Path recordingDirectory, TrialResult result)
+  static ResultCheck compareResult(Path resultFile, Path recordingDirectory, TrialResult result)
       throws IOException {
-    if (result.trial() == null) {
-      return Optional.of("the recording is damaged: " + result.reasonDetails().get(0));
+    TrialRecord trial = result.trial();
+    if (trial == null) {
+      return ofProblem("the recording is damaged: " + result.reasonDetails().get(0));
     }
     if (!Files.exists(resultFile)) {
-      return Optional.of("result.json is missing");
+      return ofProblem("result.json is missing");
     }
-    boolean matches =
-        Sha256.computeHex(resultFile).equals(Sha256.computeHex(result::writeJson))
-            || (result.trial().hasFormat1()
-                && Format1Migration.matchesPublishedResult(
-                    resultFile, RecordingReader.read(recordingDirectory), result));
-    return matches
-        ? Optional.empty()
-        : Optional.of("result.json differs from the result that the recording gives");
+    if (Sha256.computeHex(resultFile).equals(Sha256.computeHex(result::writeJson))) {
+      return ofIntact(Optional.empty());
+    }
+    if (trial.hasFormat1()
+        && Format1Migration.matchesPublishedResult(
+            resultFile, RecordingReader.read(recordingDirectory), result)) {
+      return ofIntact(describeFormat1Correction(result.counts()));
+    }
+    Optional<Format2Result> published =
+        trial.formatVersion() == 2
+            ? Format2Result.readIfIntact(resultFile, recordingDirectory, result)
+            : Optional.empty();
+    return published
+        .map(document -> ofIntact(document.describeCorrection()))
+        .orElseGet(() -> ofProblem("result.json differs from the result that the recording gives"));
   }
 
-  /** Describes how the counts of {@code result} differ from those that format 1 published. */
-  static Optional<String> describeCorrection(TrialResult result) {
-    Counts counts = result.counts();
-    if (result.trial() == null
-        || !result.trial().hasFormat1()
-        || counts == null
-        || counts.countLogOnly() == 0) {
+  private static ResultCheck ofProblem(String problem) {
+    return new ResultCheck(Optional.of(problem), Optional.empty());
+  }
+
+  private static ResultCheck ofIntact(Optional<String> correction) {
+    return new ResultCheck(Optional.empty(), correction);
+  }
+
+  /** Describes how {@code counts} differ from those that format 1 published. */
+  private static Optional<String> describeFormat1Correction(@Nullable Counts counts) {
+    if (counts == null || counts.countLogOnly() == 0) {
       return Optional.empty();
     }
     LossBounds published =

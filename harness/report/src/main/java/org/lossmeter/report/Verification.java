@@ -24,7 +24,7 @@ import org.lossmeter.result.TrialSummary;
  * The outcome of checking published results against their recordings.
  *
  * @param problems one line per mismatch; empty if everything agrees
- * @param corrections one line per intact format 1 result that counted log-only writes as present
+ * @param corrections one line per intact result of an earlier format that a corrected rule changes
  */
 public record Verification(int recordingCount, List<String> problems, List<String> corrections) {
   private static final String TRIALS_DIRECTORY = "trials";
@@ -40,10 +40,9 @@ public record Verification(int recordingCount, List<String> problems, List<Strin
     Path resultFile =
         recordingDirectory.toAbsolutePath().normalize().resolveSibling(TrialFiles.RESULT);
     TrialResult result = TrialAnalyzer.analyze(recordingDirectory);
+    ResultCheck check = ResultCheck.compareResult(resultFile, recordingDirectory, result);
     return new Verification(
-        1,
-        ResultCheck.findProblem(resultFile, recordingDirectory, result).stream().toList(),
-        ResultCheck.describeCorrection(result).stream().toList());
+        1, check.problem().stream().toList(), check.correction().stream().toList());
   }
 
   /**
@@ -117,31 +116,31 @@ public record Verification(int recordingCount, List<String> problems, List<Strin
   private static Verification verifyAttempt(
       Path campaignDirectory, TrialSummary trial, AttemptSummary attempt) {
     try {
-      TrialResult result =
-          TrialAnalyzer.analyze(
-              campaignDirectory.resolve(attempt.directory()).resolve(TrialFiles.RECORDING));
+      Path directory = campaignDirectory.resolve(attempt.directory());
+      Path recordingDirectory = directory.resolve(TrialFiles.RECORDING);
+      TrialResult result = TrialAnalyzer.analyze(recordingDirectory);
+      ResultCheck check =
+          ResultCheck.compareResult(
+              directory.resolve(TrialFiles.RESULT), recordingDirectory, result);
+      Optional<String> problem =
+          check.problem().isPresent()
+              ? check.problem()
+              : checkEntry(campaignDirectory, trial, attempt, result);
       String prefix = attempt.directory() + ": ";
       return new Verification(
           1,
-          checkAttempt(campaignDirectory, trial, attempt, result).map(prefix::concat).stream()
-              .toList(),
-          ResultCheck.describeCorrection(result).map(prefix::concat).stream().toList());
+          problem.map(prefix::concat).stream().toList(),
+          check.correction().map(prefix::concat).stream().toList());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private static Optional<String> checkAttempt(
+  private static Optional<String> checkEntry(
       Path campaignDirectory, TrialSummary trial, AttemptSummary attempt, TrialResult result)
       throws IOException {
     Path directory = campaignDirectory.resolve(attempt.directory());
 
-    Optional<String> problem =
-        ResultCheck.findProblem(
-            directory.resolve(TrialFiles.RESULT), directory.resolve(TrialFiles.RECORDING), result);
-    if (problem.isPresent()) {
-      return problem;
-    }
     if (!AttemptReader.readSummary(campaignDirectory, directory, result).equals(attempt)) {
       return Optional.of("the entry in campaign.json differs from the recording");
     }

@@ -26,6 +26,7 @@ import org.lossmeter.recording.CorruptRow;
 import org.lossmeter.recording.DamagedRecordingException;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.Marker;
+import org.lossmeter.recording.Markers;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.Recording;
@@ -166,11 +167,11 @@ class RecordingTest {
     builder.invalidity = new Invalidity(Reason.FINAL_READ_FAILED, "timeout");
     Recording recording =
         Recording.createInvalid(
-            builder.build().trial(), builder.events, builder.outcomes, builder.markers);
+            builder.build().trial(), builder.events, builder.outcomes, Markers.of(builder.markers));
     RecordingWriter.commit(directory, RecordingWriter.writeFiles(recording, directory));
 
     assertThat(RecordingReader.read(directory).outcomes()).isEqualTo(builder.outcomes);
-    assertThat(RecordingReader.read(directory).markers()).isEqualTo(builder.markers);
+    assertThat(RecordingReader.read(directory).markers().listByClient()).isEqualTo(builder.markers);
     TrialResult result = TrialAnalyzer.analyze(directory);
     assertThat(result.counts()).isNull();
     assertThat(result.rounds())

@@ -80,14 +80,13 @@ final class SyntheticRounds {
             createLoad(1000L * ROUND_SECONDS * rounds.size()),
             null);
     return new Recording(
-        EvidenceSummaries.addObservations(trial, observations),
-        events,
-        outcomes,
-        markers,
-        RowScan.of(present),
-        RowScan.of(present),
-        reads,
-        List.of());
+            EvidenceSummaries.addObservations(trial, observations),
+            events,
+            outcomes,
+            markers,
+            RowScan.of(present),
+            RowScan.of(present))
+        .withReads(reads);
   }
 
   private void addRound(int number) {
@@ -134,7 +133,8 @@ final class SyntheticRounds {
                 readMillis,
                 readMillis + 100,
                 readName,
-                number == 1 ? null : Marker.formatReadName(number - 1, 1))));
+                number == 1 ? null : Marker.formatReadName(number - 1, 1),
+                present.getCardinality() - rows.getCardinality())));
   }
 
   /** Returns the round's writes that its new primary has. */

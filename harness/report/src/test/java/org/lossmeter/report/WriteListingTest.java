@@ -26,7 +26,9 @@ class WriteListingTest {
   private static List<String> listLostWrites(Integer round) throws IOException {
     RoundsBuilder builder = new RoundsBuilder(2, 1);
     IdentitySet first = builder.sendWrites(1, Outcome.ACKNOWLEDGED);
-    builder.addCleanRounds(1).injectFault();
+    builder.injectFault();
+    builder.finishRound(builder.createRows(first), false);
+    builder.injectFault();
     Recording recording =
         builder.build(builder.createRows(first, builder.sendWrites(1, Outcome.ACKNOWLEDGED)));
     StringBuilder output = new StringBuilder();

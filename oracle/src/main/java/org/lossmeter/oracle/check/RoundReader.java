@@ -3,15 +3,16 @@ package org.lossmeter.oracle.check;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /** Divides a recording's writes into rounds, by the cut markers of its reads. */
 final class RoundReader {
-  private final Map<String, Map<Integer, Marker>> markersByStep = new HashMap<>();
-  private final Map<String, IdentitySet> rowsBySource = new HashMap<>();
+  private final RecordedRanges ranges;
+  private final IdentitySet finalState;
   private final JsonNode result;
   private final IdentitySet issued;
   private final WireHistory wire;
@@ -21,27 +22,18 @@ final class RoundReader {
     this.result = result;
     this.issued = issued;
     this.wire = wire;
-    files.readRecordingRows(
-        "markers.csv",
-        row ->
-            markersByStep
-                .computeIfAbsent(row.get("step"), unused -> new HashMap<>())
-                .put(Integer.valueOf(row.get("client_id")), Marker.parseRow(row)));
-    if (files.hasFile("recording/reads.csv")) {
-      files.readRecordingRows(
-          "reads.csv",
-          row -> {
-            if (!row.get("source").isEmpty()) {
-              TrialFiles.addRow(getRows(row.get("read"), row.get("source")), row);
-            }
-          });
-    }
+    ranges = new RecordedRanges(files);
+    finalState = files.readIdentities("state.csv");
   }
 
   List<RecordedRound> listRounds() {
     int roundCount = Math.max(1, result.path("rounds").size());
     List<RecordedRound> rounds = new ArrayList<>();
-    IdentitySet remaining = issued;
+    List<IdentitySet> laterLosses =
+        result.at("/trial/format_version").asInt() < 3
+            ? Collections.nCopies(roundCount, new IdentitySet())
+            : findLaterLosses(roundCount);
+    IdentitySet remaining = laterLosses.stream().reduce(issued, IdentitySet::subtractSet);
     for (int index = 0; index < roundCount; index++) {
       JsonNode observation = result.at("/trial/observations/rounds/" + index);
       RecordedRead read =
@@ -59,8 +51,8 @@ final class RoundReader {
               observation.has("draw")
                   ? observation.at("/draw/steps")
                   : result.at("/trial/settings/fault/steps"),
-              markersByStep,
-              writes,
+              ranges.markersByStep,
+              writes.unionWith(laterLosses.get(index)),
               read,
               observation.path("intermediate_reads").valueStream().map(this::parseRead).toList()));
     }
@@ -72,16 +64,18 @@ final class RoundReader {
     IdentitySet beforeCut = findWritesBeforeCut(name);
     return new RecordedRead(
         read.required("node").asText(),
-        wire.findMarkerMillis(markersByStep.getOrDefault(name, Map.of())),
+        wire.findMarkerMillis(ranges.getMarkers(name)),
         read.required("end_millis").asLong() - read.required("start_millis").asLong(),
         beforeCut,
-        beforeCut.subtractSet(findWritesBeforeCut(read.path("since").asText())),
-        getRows(name, "log").subtractSet(getRows(name, "state")));
+        beforeCut
+            .subtractSet(findWritesBeforeCut(read.path("since").asText()))
+            .unionWith(ranges.getRows(name, "missing")),
+        ranges.getRows(name, "log").subtractSet(ranges.getRows(name, "state")));
   }
 
   /** A client without the marker precedes the cut if its replacement has the marker. */
   private IdentitySet findWritesBeforeCut(String readName) {
-    Map<Integer, Marker> markers = markersByStep.getOrDefault(readName, Map.of());
+    Map<Integer, Marker> markers = ranges.getMarkers(readName);
     int clientCount = result.requiredAt("/trial/settings/load/clients").asInt();
     IdentitySet writes = new IdentitySet();
     markers.forEach(
@@ -96,7 +90,29 @@ final class RoundReader {
     return writes.intersectWith(issued);
   }
 
-  private IdentitySet getRows(String readName, String source) {
-    return rowsBySource.computeIfAbsent(readName + "/" + source, unused -> new IdentitySet());
+  /** Returns, by round index, the writes of earlier rounds that the round is the first to lack. */
+  private List<IdentitySet> findLaterLosses(int roundCount) {
+    List<IdentitySet> losses = new ArrayList<>();
+    IdentitySet neverAbsent = issued;
+    IdentitySet verified = new IdentitySet();
+    for (int index = 0; index < roundCount; index++) {
+      JsonNode round = result.at("/trial/observations/rounds/" + index);
+      IdentitySet candidates = neverAbsent.intersectWith(verified);
+      for (JsonNode read :
+          Stream.concat(
+                  round.path("intermediate_reads").valueStream(), Stream.of(round.path("read")))
+              .filter(entry -> entry.has("name"))
+              .toList()) {
+        RecordedRead parsed = parseRead(read);
+        neverAbsent =
+            neverAbsent.subtractSet(
+                parsed.covered().subtractSet(ranges.getRows(read.path("name").asText(), "state")));
+        verified = parsed.beforeCut();
+      }
+      losses.add(
+          candidates.subtractSet(
+              index == roundCount - 1 ? neverAbsent.intersectWith(finalState) : neverAbsent));
+    }
+    return losses;
   }
 }

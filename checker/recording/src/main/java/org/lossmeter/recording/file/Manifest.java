@@ -37,10 +37,16 @@ public final class Manifest {
   /** Listed only by a recording with reads under load. */
   public static final String READS = "reads.csv";
 
+  /** Replaces {@link #MARKERS} and {@link #READS} in a large recording. */
+  public static final String PACKED = "markers-and-reads.csv.gz";
+
   /** Listed only by a recording of the transfer workload. */
   public static final String BALANCES = "balances.csv";
 
-  /** The files that every manifest lists, sorted by name. */
+  /** Listed only by a calibration trial that planted losses. */
+  public static final String PLANTED = "planted.csv";
+
+  /** The files that a manifest without {@link #PACKED} lists, sorted by name. */
   public static final List<String> LISTED_FILES =
       List.of(ANOMALIES, EVENTS, LOG, MARKERS, OUTCOMES, STATE, TRIAL);
 
@@ -59,7 +65,7 @@ public final class Manifest {
 
   /**
    * Parses {@code text}, which must list each of {@link #LISTED_FILES} once, and besides them at
-   * most {@link #READS} and {@link #BALANCES}.
+   * most the optional files.
    */
   public static Manifest parse(String text) throws DamagedRecordingException {
     Map<String, String> digestsByFile = new TreeMap<>();
@@ -73,7 +79,11 @@ public final class Manifest {
       }
     }
     Set<String> requiredFiles = new HashSet<>(digestsByFile.keySet());
-    requiredFiles.removeAll(Set.of(READS, BALANCES));
+    if (Collections.disjoint(requiredFiles, Set.of(MARKERS, READS))
+        && requiredFiles.remove(PACKED)) {
+      requiredFiles.add(MARKERS);
+    }
+    requiredFiles.removeAll(Set.of(READS, BALANCES, PLANTED));
     if (!requiredFiles.equals(Set.copyOf(LISTED_FILES))) {
       throw new DamagedRecordingException(
           FILE_NAME + " lists " + digestsByFile.keySet() + ", expected " + LISTED_FILES);

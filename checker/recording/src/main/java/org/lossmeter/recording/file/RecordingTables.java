@@ -15,6 +15,7 @@ import org.lossmeter.common.StreamedContent;
 import org.lossmeter.recording.AccountBalance;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Marker;
+import org.lossmeter.recording.Markers;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Outcomes;
 
@@ -90,22 +91,22 @@ public final class RecordingTables {
     return outcomes;
   }
 
-  public static StreamedContent encodeMarkers(List<Marker> markers) {
+  public static StreamedContent encodeMarkers(Markers markers) {
     return output ->
         MARKERS.encode(
-            markers.stream()
+            markers.listByClient().stream()
                 .map(
                     marker ->
                         List.of(marker.clientId(), marker.step(), marker.before(), marker.after())),
             output);
   }
 
-  public static List<Marker> decodeMarkers(InputStream content) {
-    List<Marker> markers = new ArrayList<>();
+  public static Markers decodeMarkers(InputStream content) {
+    Markers markers = new Markers();
     MARKERS.decode(
         content,
         row ->
-            markers.add(
+            markers.addMarker(
                 new Marker(
                     Integer.parseInt(row.get(0)),
                     row.get(1),

@@ -9,11 +9,18 @@ import org.jspecify.annotations.Nullable;
  * @param startMillis a time before the read's cut marker was requested
  * @param name the name of its cut marker and of its rows in the recording; null for the final read.
  *     Every write up to the marker's {@code before} had its outcome when the read began
- * @param since the name of the read from whose cursor this one started, so that it saw only writes
- *     after that read's marker; null if it read every row
+ * @param since the name of the previous round's read, if this read's rows cover only the writes
+ *     after that read's marker
+ * @param olderRowCount how many rows the node had of those up to the marker of {@code since} that
+ *     were verified; null without {@code since}, and before format 3
  */
 public record ReadObservation(
-    String node, long startMillis, long endMillis, @Nullable String name, @Nullable String since) {
+    String node,
+    long startMillis,
+    long endMillis,
+    @Nullable String name,
+    @Nullable String since,
+    @Nullable Long olderRowCount) {
   public ReadObservation {
     Objects.requireNonNull(node, "node");
   }
@@ -21,5 +28,15 @@ public record ReadObservation(
   /** Creates the observation of the final read. */
   public ReadObservation(String node, long startMillis, long endMillis) {
     this(node, startMillis, endMillis, null, null);
+  }
+
+  /** Creates the observation of a read that counted no older rows. */
+  public ReadObservation(
+      String node,
+      long startMillis,
+      long endMillis,
+      @Nullable String name,
+      @Nullable String since) {
+    this(node, startMillis, endMillis, name, since, null);
   }
 }

@@ -78,6 +78,22 @@ public record RoundObservation(
         List.of());
   }
 
+  public RoundObservation withIntermediateReads(List<ReadObservation> reads) {
+    return new RoundObservation(
+        steps,
+        completed,
+        effectsEndMillis,
+        windowStart,
+        faultStart,
+        promotion,
+        end,
+        read,
+        reads,
+        draw,
+        externalWindow,
+        restore);
+  }
+
   public RoundObservation withRestore(List<RestoreObservation> observations) {
     return new RoundObservation(
         steps,

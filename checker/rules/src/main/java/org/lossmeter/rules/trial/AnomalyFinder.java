@@ -1,13 +1,14 @@
 package org.lossmeter.rules.trial;
 
-import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.ReadRows;
 import org.lossmeter.recording.Recording;
+import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.result.Anomaly;
 import org.lossmeter.result.Anomaly.Kind;
 import org.lossmeter.result.Deficiency;
@@ -16,68 +17,114 @@ import org.lossmeter.result.WriteClass;
 
 /** Compares the reads with each other and with the ledger. */
 public final class AnomalyFinder {
-  private final Map<Kind, IdentitySet> identities = new EnumMap<>(Kind.class);
-
-  private final Map<Kind, long[]> countsByRound = new EnumMap<>(Kind.class);
   final List<Anomaly> anomalies;
+  private final Rounds rounds;
+  private final Map<Kind, IdentitySet> identities = new EnumMap<>(Kind.class);
+  private final Map<Kind, long[]> countsByRound = new EnumMap<>(Kind.class);
 
   public AnomalyFinder(Rounds rounds, Classification classes) {
+    this.rounds = rounds;
     Recording recording = rounds.recording;
-    IdentitySet state = recording.state().valid();
-    IdentitySet log = recording.log().valid();
-    IdentitySet lost = classes.getIdentities(WriteClass.LOST);
     IdentitySet anyState = recording.unionRows(rows -> rows.state().valid());
     IdentitySet anyRow = anyState.union(recording.unionRows(rows -> rows.log().valid()));
-    // A commit that waits for a replica is logged, but neither visible nor answered.
-    // Format 1 read after a replicated barrier write, when no commit could still be waiting.
-    IdentitySet waiting =
-        recording.trial().hasFormat1()
-            ? new IdentitySet()
-            : classes.getIdentities(Outcome.UNANSWERED);
-    identities.put(
-        Kind.LOG_ONLY, log.subtract(state).union(classes.getLogOnly()).subtract(waiting));
+    identities.put(Kind.LOG_ONLY, findLogOnly(recording, classes));
     if (recording.trial().hasCompleteLog()) {
-      identities.put(Kind.STATE_ONLY, state.subtract(log));
+      identities.put(Kind.STATE_ONLY, recording.state().valid().subtract(recording.log().valid()));
     }
     identities.put(Kind.DUPLICATE, recording.unionRows(ReadRows::findDuplicates));
     identities.put(Kind.UNEXPECTED, anyRow.subtract(recording.outcomes().getIssued()));
     identities.put(
         Kind.REJECTED_PRESENT, anyState.intersect(classes.getIdentities(Outcome.REJECTED)));
-
-    IdentitySet missing = new IdentitySet();
-    IdentitySet returned = new IdentitySet();
-    IdentitySet found = new IdentitySet();
-    IdentitySet disappeared = new IdentitySet();
-    for (Rounds.Read read : rounds.reads) {
-      IdentitySet readState = read.rows().state().valid();
-      IdentitySet absent = read.covered().subtract(readState);
-      returned.addRanges(missing.intersect(readState));
-      disappeared.addRanges(found.intersect(absent));
-      missing.addRanges(absent.subtract(read.rows().log().valid()));
-      if (read.settled()) {
-        found.addRanges(read.covered().intersect(readState));
-      }
-    }
-    identities.put(Kind.REAPPEARED, returned.union(state).intersect(lost));
-    identities.put(Kind.DISAPPEARED, disappeared.union(found.subtract(state)));
-    identities.forEach((kind, set) -> countsByRound.put(kind, rounds.countByRound(set).toArray()));
-    anomalies = Anomaly.listAnomalies(identities, recording);
+    identities.put(
+        Kind.REAPPEARED,
+        findReappeared(rounds, classes.getIdentities(WriteClass.LOST).intersect(anyState)));
+    identities.put(Kind.DISAPPEARED, IdentitySet.unionAll(rounds.disappearances.rowsByRound));
+    long damagedNodeCount =
+        rounds.observations.rounds().stream()
+            .mapToLong(
+                round ->
+                    RestoreRules.listUnexplainedDamage(round).stream()
+                        .map(RestoreObservation::node)
+                        .distinct()
+                        .count())
+            .sum();
+    anomalies = Anomaly.listAnomalies(identities, recording, damagedNodeCount);
   }
 
-  /** Returns a new map of the identities of each kind but {@link Kind#CORRUPT}. */
+  /** Returns a new map of the identities of each kind that has them, but {@link Kind#CORRUPT}. */
   public Map<Kind, IdentitySet> getIdentities() {
     return new EnumMap<>(identities);
   }
 
-  /** A corrupt row or torn transfer may be of any round; a write may disappear in a later one. */
   void checkRound(int number, Reasons reasons) {
     for (Anomaly anomaly : anomalies) {
-      long[] counts = countsByRound.get(anomaly.kind());
-      int from = anomaly.kind() == Kind.DISAPPEARED ? 0 : number - 1;
-      long count = counts == null ? anomaly.count() : Arrays.stream(counts, from, number).sum();
+      long count =
+          switch (anomaly.kind()) {
+            // These may be of any round.
+            case CORRUPT, TORN_TRANSFER -> anomaly.count();
+            case DAMAGED_NODE -> 0;
+            default ->
+                countsByRound.computeIfAbsent(anomaly.kind(), this::countByRound)[number - 1];
+          };
       if (count > 0) {
         reasons.add(Deficiency.ANOMALY, count, anomaly.kind().getLabel());
       }
     }
+    RestoreRules.checkRestore(rounds.observations.getRound(number), reasons);
+  }
+
+  private long[] countByRound(Kind kind) {
+    IdentitySet rows = Objects.requireNonNull(identities.get(kind));
+    if (kind == Kind.DISAPPEARED && !rounds.hasOlderRowCounts()) {
+      // Without counts of the older rows, a row may have disappeared in any round from its own on.
+      long[] counts = countRows(rounds.splitBySendingRound(rows));
+      for (int index = 1; index < counts.length; index++) {
+        counts[index] += counts[index - 1];
+      }
+      return counts;
+    }
+    return countRows(
+        switch (kind) {
+          case DISAPPEARED -> rounds.disappearances.rowsByRound;
+          case LOG_ONLY, REAPPEARED -> rounds.splitByRound(rows);
+          default -> rounds.splitBySendingRound(rows);
+        });
+  }
+
+  private static long[] countRows(List<IdentitySet> parts) {
+    return parts.stream().mapToLong(IdentitySet::getCardinality).toArray();
+  }
+
+  /**
+   * A commit that waits for a replica is logged, but neither visible nor answered. Format 1 read
+   * after a replicated barrier write, when no commit could still be waiting.
+   */
+  private static IdentitySet findLogOnly(Recording recording, Classification classes) {
+    IdentitySet waiting =
+        recording.trial().hasFormat1()
+            ? new IdentitySet()
+            : classes.getIdentities(Outcome.UNANSWERED);
+    return recording
+        .log()
+        .valid()
+        .subtract(recording.state().valid())
+        .union(classes.getLogOnly())
+        .subtract(waiting);
+  }
+
+  /** {@code candidates} are the lost writes that any read returned, before or after their loss. */
+  private static IdentitySet findReappeared(Rounds rounds, IdentitySet candidates) {
+    IdentitySet reappeared = candidates.intersect(rounds.recording.state().valid());
+
+    IdentitySet missing = new IdentitySet();
+    for (Rounds.Read read : rounds.reads) {
+      reappeared.addRanges(missing.intersect(read.rows().state().valid()));
+      missing.addRanges(
+          candidates
+              .intersect(read.covered())
+              .subtract(read.rows().state().valid())
+              .subtract(read.rows().log().valid()));
+    }
+    return reappeared;
   }
 }

@@ -4,10 +4,9 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.lossmeter.recording.IdentitySet;
-import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Outcomes;
 import org.lossmeter.result.Counts;
@@ -22,10 +21,7 @@ public final class Classification {
   private final IdentitySet lost;
   private final IdentitySet indeterminate;
 
-  /** The bounds that the reads under load give without the final read. */
-  final LossBounds roundLoss;
-
-  /** Classifies the writes. The caller checks that the trial is valid before using the classes. */
+  /** Classifies the writes. Without a final read, a write is present unless a read lacked it. */
   public Classification(Rounds rounds) {
     outcomes = rounds.recording.outcomes();
     IdentitySet acknowledged = getIdentities(Outcome.ACKNOWLEDGED);
@@ -33,7 +29,7 @@ public final class Classification {
     IdentitySet absent = new IdentitySet();
     IdentitySet missing = new IdentitySet();
     for (Rounds.Read read : rounds.reads) {
-      IdentitySet absentFromRead = read.covered().subtract(read.rows().state().valid());
+      IdentitySet absentFromRead = read.findAbsent();
       absent.addRanges(absentFromRead);
       missing.addRanges(absentFromRead.subtract(read.rows().log().valid()));
     }
@@ -41,10 +37,11 @@ public final class Classification {
     IdentitySet promised = acknowledged.union(getIdentities(Outcome.UNCOVERED));
     absent = absent.intersect(promised);
     missing = missing.intersect(promised);
-    roundLoss =
-        new LossBounds(missing.intersect(acknowledged).getCardinality(), absent.getCardinality());
 
-    IdentitySet finallyAbsent = outcomes.getIssued().subtract(rounds.recording.state().valid());
+    IdentitySet finallyAbsent =
+        rounds.hasFinalRead()
+            ? outcomes.getIssued().subtract(rounds.recording.state().valid())
+            : new IdentitySet();
     absent = absent.union(finallyAbsent);
     missing = missing.union(finallyAbsent.subtract(rounds.recording.log().valid()));
     present = outcomes.getIssued().subtract(absent);
@@ -75,16 +72,46 @@ public final class Classification {
    * Each field comes from its own set, so that {@link Counts} checks the partition.
    */
   List<Counts> countWrites(Function<IdentitySet, LongStream> countByGroup) {
-    Stream<IdentitySet> cells =
-        Stream.of(Outcome.values())
-            .flatMap(outcome -> listColumns(outcome).map(getIdentities(outcome)::intersect));
-    Stream<IdentitySet> totals = Stream.of(outcomes.getIssued(), present, lost, indeterminate);
-    return Counts.ofGroups(Stream.concat(totals, cells).map(countByGroup));
+    Function<IdentitySet, long[]> counter = writes -> countByGroup.apply(writes).toArray();
+    long[] issuedCounts = counter.apply(outcomes.getIssued());
+    long[] presentCounts = counter.apply(present);
+    long[] lostCounts = counter.apply(lost);
+    long[] indeterminateCounts = counter.apply(indeterminate);
+    OutcomeCounts acknowledged = countOutcome(Outcome.ACKNOWLEDGED, counter);
+    OutcomeCounts unanswered = countOutcome(Outcome.UNANSWERED, counter);
+    OutcomeCounts rejected = countOutcome(Outcome.REJECTED, counter);
+    OutcomeCounts uncovered = countOutcome(Outcome.UNCOVERED, counter);
+    return IntStream.range(0, issuedCounts.length)
+        .mapToObj(
+            group ->
+                new Counts(
+                    issuedCounts[group],
+                    presentCounts[group],
+                    lostCounts[group],
+                    indeterminateCounts[group],
+                    acknowledged.present[group],
+                    acknowledged.logOnly[group],
+                    unanswered.present[group],
+                    unanswered.indeterminate[group],
+                    unanswered.logOnly[group],
+                    rejected.present[group],
+                    rejected.indeterminate[group],
+                    rejected.logOnly[group],
+                    uncovered.present[group],
+                    uncovered.indeterminate[group],
+                    uncovered.logOnly[group]))
+        .toList();
   }
 
-  private Stream<IdentitySet> listColumns(Outcome outcome) {
-    return outcome == Outcome.ACKNOWLEDGED
-        ? Stream.of(present, logOnly)
-        : Stream.of(present, indeterminate, logOnly);
+  private OutcomeCounts countOutcome(Outcome outcome, Function<IdentitySet, long[]> counter) {
+    IdentitySet writes = getIdentities(outcome);
+    return new OutcomeCounts(
+        counter.apply(writes.intersect(present)),
+        counter.apply(writes.intersect(indeterminate)),
+        counter.apply(writes.intersect(logOnly)));
   }
+
+  /** The writes of one outcome, indexed by group. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record OutcomeCounts(long[] present, long[] indeterminate, long[] logOnly) {}
 }

@@ -8,6 +8,7 @@ import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Recording;
+import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.result.Anomaly;
@@ -24,14 +25,15 @@ public final class Reconciler {
   private Reconciler() {}
 
   public static TrialResult reconcile(Recording recording) {
-    Rounds rounds = new Rounds(recording);
-    Classification classes = new Classification(rounds);
     Invalidity invalidity = VerdictRules.findInvalidity(recording.trial()).orElse(null);
     if (invalidity != null) {
-      // Without a sealed ledger, only the controller's published bounds remain of the rounds.
-      LossBounds roundLoss = classes.roundLoss.mergeMaximum(invalidity.roundLoss());
-      return TrialResult.createInvalid(invalidity.withRoundLoss(roundLoss), recording.trial());
+      List<RoundFindings> findings = new ArrayList<>(invalidity.roundFindings());
+      findings.addAll(listRoundFindings(recording));
+      return TrialResult.createInvalid(
+          invalidity, recording.trial(), RoundFindings.mergeByRound(findings));
     }
+    Rounds rounds = new Rounds(recording);
+    Classification classes = new Classification(rounds);
     AnomalyFinder finder = new AnomalyFinder(rounds, classes);
     List<Round> results = decideRounds(rounds, classes, finder);
     Reasons reasons = Reasons.mergeRounds(results);
@@ -48,14 +50,29 @@ public final class Reconciler {
     List<IdentitySet> lost = rounds.splitByRound(classes.getIdentities(WriteClass.LOST));
     List<Anomaly> found = finder.anomalies;
     return TrialResult.createValid(
-        recording, verdict, reasons, total, bounds, results, found, lost, rounds::getAcks, clients);
+        recording, verdict, reasons, total, bounds, results, found, lost, clients);
+  }
+
+  /** Returns what each round with a read under load found in a running or invalid attempt. */
+  public static List<RoundFindings> listRoundFindings(Recording recording) {
+    Rounds rounds = new Rounds(recording);
+    Classification classes = new Classification(rounds);
+    List<IdentitySet> lost = rounds.splitByRound(classes.getIdentities(WriteClass.LOST));
+    int maxRangeCount = TrialResult.MAX_LISTED_RANGES / recording.trial().countPlannedRounds();
+    return decideRounds(rounds, classes, new AnomalyFinder(rounds, classes)).stream()
+        .map(
+            round ->
+                round.toFindings(
+                    lost.get(round.number() - 1).streamRanges().limit(maxRangeCount).toList()))
+        .toList();
   }
 
   private static List<Round> decideRounds(
       Rounds rounds, Classification classes, AnomalyFinder finder) {
     List<Round> results = new ArrayList<>();
-    for (Counts counts : classes.countWrites(rounds::countByRound)) {
-      int number = results.size() + 1;
+    List<Counts> countsByRound = classes.countWrites(rounds::countByRound);
+    for (int number : rounds.listReadRounds()) {
+      Counts counts = countsByRound.get(number - 1);
       RoundObservation observed = rounds.observations.getRound(number);
       Reasons reasons = new Reasons();
       if (counts.uncoveredAbsent() > 0) {
@@ -63,10 +80,15 @@ public final class Reconciler {
         reasons.add(Deficiency.UNCOVERED_WRITES, writes);
       }
       finder.checkRound(number, reasons);
+      rounds.checkOlderRows(number, reasons);
       if (rounds.recording.trial().hasFormat1()) {
         Format1Rules.checkEvidence(rounds.recording.trial(), counts, reasons);
-      } else {
+      } else if (rounds.hasFinalRead()) {
         new RoundRules(rounds, number, observed).checkEvidence(reasons);
+      } else if (observed.read() != null) {
+        FailoverRules failover =
+            new FailoverRules(new RoundRules(rounds, number, observed), rounds.history, reasons);
+        observed.findFirstInjection().ifPresent(step -> failover.checkFailover(step.startMillis()));
       }
       Verdict verdict = VerdictRules.decideVerdict(counts, reasons.listReasons());
       LossBounds bounds = VerdictRules.computeLossBounds(counts);

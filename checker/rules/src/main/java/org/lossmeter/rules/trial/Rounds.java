@@ -5,40 +5,60 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Marker;
-import org.lossmeter.recording.RangeSet;
 import org.lossmeter.recording.ReadRows;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.observation.Observations;
 import org.lossmeter.recording.observation.ReadObservation;
 import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.recording.observation.StepObservation;
+import org.lossmeter.result.Deficiency;
+import org.lossmeter.result.Reasons;
 
 /**
  * Decides which writes belong to each round, and which writes each read under load is compared
- * with. A read's <em>cut</em> is the set of writes that had their outcome before it began.
+ * with.
  */
 public final class Rounds {
+  private static final int FIRST_FORMAT_WITH_OLDER_ROWS = 3;
+
   /**
    * A read that returned each write of {@code covered} that the primary had.
    *
    * @param successionIndex the primary's index in {@link RoleHistory#listSuccession} from the fault
    * @param settled false for the read of an intermediate primary
+   * @param olderRowsVerified whether it accounts for each row that the previous round verified
    */
   record Read(
-      int round, int successionIndex, boolean settled, IdentitySet covered, ReadRows rows) {}
+      int round,
+      ReadObservation observation,
+      int successionIndex,
+      boolean settled,
+      boolean olderRowsVerified,
+      IdentitySet covered,
+      ReadRows rows) {
+    IdentitySet findAbsent() {
+      return covered.subtract(rows.state().valid());
+    }
+  }
+
+  /** What a round's read leaves to the next: its cut, and the rows up to it that it verified. */
+  private record Baseline(IdentitySet cut, OptionalLong rowCount) {}
 
   final Recording recording;
   final Observations observations;
   final RoleHistory history;
   final Function<String, Map<Integer, Marker>> markers;
   final List<Read> reads = new ArrayList<>();
+  final Disappearances disappearances;
   private final List<IdentitySet> roundEnds = new ArrayList<>();
-  private final Map<String, IdentitySet> settledCuts = new HashMap<>();
+  private final Map<String, Baseline> baselineByRead = new HashMap<>();
   private final Map<String, List<IdentitySet>> acksByNode = new HashMap<>();
 
   public Rounds(Recording recording) {
@@ -48,73 +68,131 @@ public final class Rounds {
     markers = recording.indexMarkers();
     for (RoundObservation round : observations.rounds()) {
       round.intermediateReads().forEach(read -> addRead(round, read, false));
-      IdentitySet cut = round.read() == null ? null : addRead(round, round.read(), true);
-      roundEnds.add(Objects.requireNonNullElseGet(cut, IdentitySet::new));
+      roundEnds.add(round.read() == null ? new IdentitySet() : addRead(round, round.read(), true));
+    }
+    disappearances = new Disappearances(Math.max(1, roundEnds.size()));
+    reads.forEach(disappearances::addRead);
+    if (hasFinalRead()) {
+      disappearances.addFinalRead(recording.state().valid());
     }
   }
 
-  /** Returns the part of {@code writes} in each round. A round ends at its cut, except the last. */
+  /**
+   * Returns the part of {@code writes} that counts in each round. A write counts where it was sent,
+   * unless a later round is the first to lack it.
+   */
   public List<IdentitySet> splitByRound(IdentitySet writes) {
+    IdentitySet moved = writes.intersect(IdentitySet.unionAll(disappearances.firstAbsentByRound));
+    if (moved.isEmpty() || !hasOlderRowCounts()) {
+      return splitBySendingRound(writes);
+    }
+    List<IdentitySet> unmoved = splitBySendingRound(writes.subtract(moved));
+    return IntStream.range(0, unmoved.size())
+        .mapToObj(
+            index ->
+                unmoved
+                    .get(index)
+                    .union(disappearances.firstAbsentByRound.get(index).intersect(moved)))
+        .toList();
+  }
+
+  /** A round's writes end at the cut of its read, except the last round's. */
+  List<IdentitySet> splitBySendingRound(IdentitySet writes) {
     return writes.splitAt(roundEnds.subList(0, Math.max(0, roundEnds.size() - 1)));
   }
 
+  /** Returns the writes that were sent in round {@code number} and acknowledged by {@code node}. */
   IdentitySet getAcks(int number, String node) {
     IdentitySet acks = recording.outcomes().getAcks(node);
-    return acksByNode.computeIfAbsent(node, absent -> splitByRound(acks)).get(number - 1);
+    return acksByNode.computeIfAbsent(node, absent -> splitBySendingRound(acks)).get(number - 1);
   }
 
   LongStream countByRound(IdentitySet writes) {
     return splitByRound(writes).stream().mapToLong(IdentitySet::getCardinality);
   }
 
-  /**
-   * Returns the read's cut, if known. The read counts only if its extent is known and its node was
-   * the latest primary throughout; another node may lack a write that is not lost.
-   */
-  private @Nullable IdentitySet addRead(
-      RoundObservation round, ReadObservation read, boolean settled) {
-    IdentitySet cut = read.name() == null ? null : findCut(read.name());
-    if (cut == null) {
-      return null;
+  /** Returns the numbers of the rounds whose writes a read has covered. */
+  List<Integer> listReadRounds() {
+    return IntStream.rangeClosed(1, Math.max(1, roundEnds.size()))
+        .filter(number -> hasFinalRead() || hasRecordedRead(observations.getRound(number)))
+        .boxed()
+        .toList();
+  }
+
+  private boolean hasRecordedRead(RoundObservation round) {
+    return Stream.concat(round.intermediateReads().stream(), Stream.ofNullable(round.read()))
+        .anyMatch(read -> read.name() != null && recording.reads().containsKey(read.name()));
+  }
+
+  /** An invalid or running attempt has only its reads under load. */
+  boolean hasFinalRead() {
+    return VerdictRules.findInvalidity(recording.trial()).isEmpty();
+  }
+
+  boolean hasOlderRowCounts() {
+    return recording.trial().formatVersion() >= FIRST_FORMAT_WITH_OLDER_ROWS;
+  }
+
+  /** Each read of round {@code number} must account for the rows of the earlier rounds. */
+  void checkOlderRows(int number, Reasons reasons) {
+    for (Read read : reads) {
+      if (hasOlderRowCounts() && read.round() == number && !read.olderRowsVerified()) {
+        reasons.add(Deficiency.OLDER_ROWS_UNVERIFIED, read.observation().node());
+      }
     }
-    IdentitySet skipped = read.since() == null ? new IdentitySet() : settledCuts.get(read.since());
-    ReadRows rows = recording.reads().get(read.name());
+  }
+
+  /** Returns the read's cut, which is empty if unknown. A read of unknown extent does not count. */
+  private IdentitySet addRead(RoundObservation round, ReadObservation read, boolean settled) {
+    String name = Objects.requireNonNullElse(read.name(), "");
+    int slotCount = recording.trial().settings().at("/load/clients").asInt(Integer.MAX_VALUE);
+    IdentitySet cut = Cuts.findCut(markers.apply(name), slotCount).orElse(null);
+    if (cut == null) {
+      return new IdentitySet();
+    }
+    Baseline baseline =
+        read.since() == null
+            ? new Baseline(new IdentitySet(), OptionalLong.of(0))
+            : baselineByRead.get(read.since());
+    ReadRows rows = recording.reads().get(name);
     long faultMillis =
         round.findFirstInjection().map(StepObservation::startMillis).orElse(read.startMillis());
-    List<String> succession = history.listSuccession(faultMillis, read.startMillis());
-    int index = succession.lastIndexOf(read.node());
-    if (skipped != null
-        && rows != null
-        && index >= 0
-        && index == history.listSuccession(faultMillis, read.endMillis()).size() - 1
-        && history.listPromotions(read.startMillis(), read.endMillis()).stream()
-            .noneMatch(restart -> restart.node().equals(read.node()))) {
-      reads.add(new Read(roundEnds.size() + 1, index, settled, cut.subtract(skipped), rows));
+    int index = history.listSuccession(faultMillis, read.startMillis()).lastIndexOf(read.node());
+    if (baseline != null && rows != null && isLatestPrimary(read, faultMillis, index)) {
+      IdentitySet covered = cut.subtract(baseline.cut()).union(rows.missing());
+      boolean verified =
+          baseline.rowCount().isPresent()
+              && baseline.rowCount().equals(addOlderRowCount(read, rows.missing()));
+      reads.add(new Read(roundEnds.size() + 1, read, index, settled, verified, covered, rows));
     }
     if (settled) {
-      settledCuts.put(read.name(), cut);
+      OptionalLong rowCount =
+          rows == null
+              ? OptionalLong.empty()
+              : addOlderRowCount(read, rows.state().valid().intersect(cut));
+      baselineByRead.put(name, new Baseline(cut, rowCount));
     }
     return cut;
   }
 
+  /** Only the latest primary must have every ack, and only while it is not restarted. */
+  private boolean isLatestPrimary(ReadObservation read, long faultMillis, int successionIndex) {
+    return successionIndex >= 0
+        && successionIndex == history.listSuccession(faultMillis, read.endMillis()).size() - 1
+        && history.listPromotions(read.startMillis(), read.endMillis()).stream()
+            .noneMatch(restart -> restart.node().equals(read.node()));
+  }
+
   /**
-   * Every slot of {@code load.clients} needs a marker. A slot's client is replaced, after its
-   * death, by one whose ID is higher by a multiple of {@code load.clients}.
+   * Returns the size of {@code rows} plus the older rows of {@code read}; empty if they were not
+   * counted.
    */
-  private @Nullable IdentitySet findCut(String readName) {
-    int slotCount = recording.trial().settings().at("/load/clients").asInt(Integer.MAX_VALUE);
-    Map<Integer, Marker> marked = markers.apply(readName);
-    Map<Integer, Integer> latestIdBySlot = new HashMap<>();
-    marked.keySet().forEach(id -> latestIdBySlot.merge(id % slotCount, id, Math::max));
-    IdentitySet cut = new IdentitySet();
-    for (int clientId : recording.outcomes().getIssued().getClientIds()) {
-      Marker marker = marked.get(clientId);
-      if (marker == null && clientId < latestIdBySlot.getOrDefault(clientId % slotCount, 0)) {
-        cut.add(clientId, 1, RangeSet.MAX_VALUE);
-      } else if (marker != null && marker.before() > 0) {
-        cut.add(clientId, 1, marker.before());
-      }
+  private static OptionalLong addOlderRowCount(ReadObservation read, IdentitySet rows) {
+    if (read.since() == null) {
+      return OptionalLong.of(rows.getCardinality());
     }
-    return latestIdBySlot.size() == slotCount ? cut : null;
+    return read.olderRowCount() == null
+        ? OptionalLong.empty()
+        : OptionalLong.of(read.olderRowCount() + rows.getCardinality());
   }
 }

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.lossmeter.common.Json;
 import org.lossmeter.recording.IdentitySet;
@@ -53,6 +54,7 @@ public final class RoundsBuilder {
   private long millis;
   private long sentCount;
   private String previousRead;
+  private VerifiedRows verified = VerifiedRows.createEmpty();
   private StepObservation step;
   private LoadObservation windowStart;
   private LoadObservation faultStart;
@@ -133,7 +135,13 @@ public final class RoundsBuilder {
   public void finishRound(ReadRows rows, boolean complete) {
     ReadObservation read = recordRead(rows, complete);
     previousRead = read.name();
+    verified = verified.addRound(reads.get(read.name()), outcomes.getIssued());
     addRound(read);
+  }
+
+  /** Replaces the observation of the last finished round. */
+  public void changeLastRound(UnaryOperator<RoundObservation> change) {
+    rounds.add(change.apply(rounds.remove(rounds.size() - 1)));
   }
 
   public RoundsBuilder addCleanRounds(int count) {
@@ -201,10 +209,17 @@ public final class RoundsBuilder {
   private ReadObservation recordRead(ReadRows rows, boolean complete) {
     String name = Marker.formatReadName(rounds.size() + 1, intermediateReads.size());
     markStep(name);
-    reads.put(name, rows);
+    long skippedCount =
+        complete ? 0 : verified.identities().subtract(rows.state().valid()).getCardinality();
+    reads.put(name, verified.omitOlderRows(rows, skippedCount));
     millis += 100;
     return new ReadObservation(
-        getPrimary(), millis - 100, millis, name, complete ? null : previousRead);
+        getPrimary(),
+        millis - 100,
+        millis,
+        name,
+        previousRead,
+        verified.countOlderRows(rows, skippedCount));
   }
 
   private void addRound(ReadObservation read) {

@@ -1,8 +1,10 @@
 package org.lossmeter.rules.trial;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import org.lossmeter.recording.IdentitySet;
@@ -22,14 +24,19 @@ public final class RoundsModel {
     int clientId;
     long sequence;
     Outcome outcome;
+    int sendingRound;
+
+    /** The round in which the write counts. */
     int round;
+
+    boolean verified;
     boolean inState;
     boolean inLog;
     boolean everAbsent;
     boolean everMissing;
     boolean found;
     boolean reappeared;
-    boolean disappeared;
+    final Set<Integer> disappearanceRounds = new HashSet<>();
 
     boolean isPromised() {
       return outcome == Outcome.ACKNOWLEDGED || outcome == Outcome.UNCOVERED;
@@ -41,6 +48,12 @@ public final class RoundsModel {
       }
       return (isPromised() ? everAbsent : !inState) ? WriteClass.INDETERMINATE : WriteClass.PRESENT;
     }
+  }
+
+  private enum ReadKind {
+    INTERMEDIATE,
+    SETTLED,
+    FINAL
   }
 
   private static final int CLIENT_COUNT = 3;
@@ -63,18 +76,18 @@ public final class RoundsModel {
       builder.injectFault();
       while (random.nextInt(3) == 0) {
         boolean complete = random.nextInt(4) == 0;
-        builder.readIntermediatePrimary(drawRows(complete, false), complete);
+        builder.readIntermediatePrimary(drawRows(complete, ReadKind.INTERMEDIATE), complete);
         builder.promoteNode(random.nextBoolean() ? 1 : -1);
         builder.sendWrites(1, Outcome.ACKNOWLEDGED);
       }
       sendRandomWrites();
       if (round < roundCount || random.nextBoolean()) {
         boolean complete = random.nextInt(4) == 0;
-        builder.finishRound(drawRows(complete, true), complete);
+        builder.finishRound(drawRows(complete, ReadKind.SETTLED), complete);
       }
     }
     sendRandomWrites();
-    recording = builder.build(drawRows(true, true));
+    recording = builder.build(drawRows(true, ReadKind.FINAL));
   }
 
   IdentitySet selectWrites(Predicate<Write> condition) {
@@ -97,24 +110,34 @@ public final class RoundsModel {
   }
 
   /** A read from a cursor also returns an arbitrary part of the older rows. */
-  private ReadRows drawRows(boolean complete, boolean settled) {
+  private ReadRows drawRows(boolean complete, ReadKind kind) {
     builder
         .outcomes
         .streamRanges(builder.outcomes.getIssued().subtract(selectWrites(write -> true)))
         .forEach(this::addWrites);
     for (Write write : writes) {
-      boolean compared = complete || write.round == round;
+      boolean compared =
+          kind == ReadKind.FINAL || (complete && write.verified) || write.sendingRound == round;
       boolean stored =
           (random.nextDouble() < absenceProbability) == (write.outcome == Outcome.REJECTED);
       write.inState = stored && (compared || random.nextInt(4) == 0);
       write.inLog = write.inState || (write.outcome != Outcome.REJECTED && random.nextInt(3) == 0);
       write.reappeared |=
-          write.outcome == Outcome.ACKNOWLEDGED && write.everMissing && write.inState;
-      if (compared) {
-        write.disappeared |= write.found && !write.inState;
-        write.found |= settled && write.inState;
-        write.everAbsent |= !write.inState;
-        write.everMissing |= !write.inState && !write.inLog;
+          write.outcome == Outcome.ACKNOWLEDGED
+              && write.everMissing
+              && write.inState
+              && (kind == ReadKind.FINAL || !write.verified);
+      if (compared && !write.inState) {
+        if (kind == ReadKind.FINAL ? write.found : write.verified) {
+          write.disappearanceRounds.add(round);
+          write.round = write.everAbsent ? write.round : round;
+        }
+        write.everAbsent = true;
+        write.everMissing |= !write.inLog;
+      }
+      if (kind == ReadKind.SETTLED) {
+        write.verified = write.inState || (write.verified && !complete);
+        write.found = write.verified && (write.found || write.sendingRound == round);
       }
     }
     return new ReadRows(
@@ -128,6 +151,7 @@ public final class RoundsModel {
       write.clientId = range.clientId();
       write.sequence = sequence;
       write.outcome = range.outcome();
+      write.sendingRound = round;
       write.round = round;
       writes.add(write);
     }

@@ -59,7 +59,9 @@ class RoundsPropertyTest {
     result.anomalies().forEach(anomaly -> anomalyKinds.add(anomaly.kind()));
     assertThat(new AnomalyFinder(rounds, classes).getIdentities())
         .containsEntry(Anomaly.Kind.REAPPEARED, model.selectWrites(write -> write.reappeared))
-        .containsEntry(Anomaly.Kind.DISAPPEARED, model.selectWrites(write -> write.disappeared));
+        .containsEntry(
+            Anomaly.Kind.DISAPPEARED,
+            model.selectWrites(write -> !write.disappearanceRounds.isEmpty()));
     for (TrialResult.Round round : result.rounds()) {
       int number = round.number();
       for (WriteClass writeClass : WriteClass.values()) {
@@ -76,7 +78,7 @@ class RoundsPropertyTest {
       assertThat(round.lossBounds()).isEqualTo(new LossBounds(lostCount, upperBound));
       assertThat(round.verdict() == Verdict.LOSS).isEqualTo(lostCount > 0);
       if (upperBound > 0
-          || model.writes.stream().anyMatch(write -> write.disappeared && write.round <= number)) {
+          || model.writes.stream().anyMatch(write -> write.disappearanceRounds.contains(number))) {
         assertThat(round.verdict()).isNotEqualTo(Verdict.ZERO_LOSS);
       }
     }

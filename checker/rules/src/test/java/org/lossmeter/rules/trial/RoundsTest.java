@@ -47,12 +47,12 @@ class RoundsTest {
   }
 
   @Test
-  void oldWriteThatFinalReadLacksLeavesNoLaterRoundClean() {
+  void oldWriteThatOnlyFinalReadLacksIsLostInLastRound() {
     IdentitySet old = builder.sendWrites(1, Outcome.ACKNOWLEDGED);
     builder.addCleanRounds(1).injectFault();
     assertThat(builder.reconcile(old).rounds())
         .extracting(TrialResult.Round::verdict)
-        .containsExactly(ZERO_LOSS, LOSS, INCONCLUSIVE);
+        .containsExactly(ZERO_LOSS, ZERO_LOSS, LOSS);
   }
 
   @Test

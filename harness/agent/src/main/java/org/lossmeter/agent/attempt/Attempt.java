@@ -27,8 +27,9 @@ import org.lossmeter.control.AttemptProgress;
 import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.control.KeptData;
 import org.lossmeter.control.Phase;
+import org.lossmeter.control.RoundFindingsStore;
 import org.lossmeter.process.BlockingTasks;
-import org.lossmeter.recording.LossBounds;
+import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.TrialSettings;
 
@@ -40,11 +41,11 @@ public final class Attempt {
   private static final String RUNNING_MARKER = "running";
 
   private static final String FAULT_MARKER = "fault-began";
-  private static final String ROUND_LOSS_FILE = "round-loss.json";
 
   private final String attemptId;
   private final AttemptFiles files;
   private final AgentContext context;
+  private final RoundFindingsStore roundFindings;
 
   private final ChangeCounter changes = new ChangeCounter();
   private final Set<String> confirmedSteps = ConcurrentHashMap.newKeySet();
@@ -55,7 +56,8 @@ public final class Attempt {
   private volatile long leaseEndNanos = System.nanoTime();
   private volatile boolean retentionDecided;
   private volatile boolean stopRequested;
-  private volatile LossBounds roundLoss = LossBounds.ZERO;
+  private volatile int roundFindingsCount;
+  private volatile boolean hasRoundFinding;
 
   /**
    * What survives a restart of the agent. A process or proxy is local if its address is in {@code
@@ -67,6 +69,7 @@ public final class Attempt {
     this.attemptId = attemptId;
     this.files = files;
     this.context = context;
+    this.roundFindings = new RoundFindingsStore(resolveMarker("."));
     this.network = new ProxyBackend(context.options(), context.group().next());
   }
 
@@ -104,10 +107,9 @@ public final class Attempt {
 
   /** Takes over from an agent that died. Its database nodes stay down, as after any crash. */
   public synchronized void recoverFromDisk() throws IOException {
-    if (Files.exists(resolveMarker(ROUND_LOSS_FILE))) {
-      roundLoss =
-          Json.fromBytes(Files.readAllBytes(resolveMarker(ROUND_LOSS_FILE)), LossBounds.class);
-    }
+    List<RoundFindings> versions = listRoundFindings(0);
+    roundFindingsCount = versions.size();
+    hasRoundFinding = versions.stream().anyMatch(RoundFindings::hasFinding);
     if (Files.exists(files.getStateFile())) {
       State saved = Json.fromBytes(Files.readAllBytes(files.getStateFile()), State.class);
       state =
@@ -181,9 +183,16 @@ public final class Attempt {
     DurableFiles.replace(resolveMarker(FAULT_MARKER), new byte[0]);
   }
 
-  public synchronized void recordRoundLoss(LossBounds loss) throws IOException {
-    roundLoss = roundLoss.mergeMaximum(loss);
-    DurableFiles.replace(resolveMarker(ROUND_LOSS_FILE), Json.toBytes(roundLoss));
+  public synchronized void recordRoundFindings(RoundFindings findings) throws IOException {
+    roundFindingsCount = roundFindings.addVersion(findings);
+    if (findings.hasFinding()) {
+      hasRoundFinding = true;
+      changes.recordChange();
+    }
+  }
+
+  public List<RoundFindings> listRoundFindings(int firstIndex) throws IOException {
+    return roundFindings.listVersions(firstIndex);
   }
 
   public synchronized void commitRecording(String checksums) throws IOException {
@@ -243,7 +252,7 @@ public final class Attempt {
 
   public AttemptListing getListing() {
     return new AttemptListing(
-        attemptId, state.plan(), state.active(), files.getCommittedDigest(), roundLoss);
+        attemptId, state.plan(), state.active(), files.getCommittedDigest(), hasRoundFinding);
   }
 
   public AttemptStatus getStatus() {
@@ -259,7 +268,7 @@ public final class Attempt {
         // An unreadable directory is no evidence that the fault never began.
         !Files.notExists(resolveMarker(FAULT_MARKER)),
         current == null ? List.of() : current.listFailures(),
-        roundLoss);
+        roundFindingsCount);
   }
 
   public AttemptFiles getFiles() {

@@ -96,7 +96,7 @@ public record ProcessLauncher(
 
   private LaunchCommand prepareCommand(ProcessConfiguration configuration) throws IOException {
     return switch (process.role()) {
-      case CONTROLLER -> RoleCommands.CONTROLLER;
+      case CONTROLLER -> RoleCommands.createController(plan.settings());
       case WORKER -> RoleCommands.createWorker(plan.settings().load());
       case LEDGER -> RoleCommands.LEDGER;
       case FAILOVER_MANAGER ->

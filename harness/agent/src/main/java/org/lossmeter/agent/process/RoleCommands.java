@@ -11,9 +11,13 @@ import org.lossmeter.settings.TrialSettings;
 
 /** The main class and the heap and direct memory limits of each harness role. */
 final class RoleCommands {
-  static final JavaMain CONTROLLER = new JavaMain(ControllerMain.class.getName(), 512, 256);
 
   static final JavaMain LEDGER = new JavaMain(LedgerNodeMain.class.getName(), 96, 128);
+
+  private static final int CONTROLLER_BASE_MIB = 512;
+
+  /** The ranges of a client in the reads of one round, and its markers. */
+  private static final long HEAP_BYTES_PER_CLIENT_ROUND = 256;
 
   private static final int WORKER_BASE_MIB = 256;
   private static final long HEAP_BYTES_PER_CLIENT = 16 << 10;
@@ -51,6 +55,15 @@ final class RoleCommands {
         load.getPeakRate() > MAX_UNOPTIMIZED_RATE
             || load.computeWriteCount() > MAX_UNOPTIMIZED_WRITES;
     return handlesEachWrite && heavyLoad ? JitMode.OPTIMIZING : JitMode.QUICK;
+  }
+
+  static JavaMain createController(TrialSettings settings) {
+    long roundBytes =
+        HEAP_BYTES_PER_CLIENT_ROUND * settings.load().clients() * settings.fault().count();
+    return new JavaMain(
+        ControllerMain.class.getName(),
+        Math.toIntExact(CONTROLLER_BASE_MIB + (roundBytes >> 20)),
+        256);
   }
 
   static JavaMain createWorker(LoadSettings load) {

@@ -35,7 +35,7 @@ import org.lossmeter.control.KeptData;
 import org.lossmeter.control.MachineInfo;
 import org.lossmeter.process.BlockingTasks;
 import org.lossmeter.process.Uptime;
-import org.lossmeter.recording.LossBounds;
+import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.settings.AttachedCluster;
@@ -234,8 +234,14 @@ public final class AgentService implements AgentApi {
   }
 
   @Override
-  public CompletableFuture<Void> recordRoundLoss(String attemptId, LossBounds loss) {
-    return runAsync(() -> attempts.getAttempt(attemptId).recordRoundLoss(loss));
+  public CompletableFuture<Void> recordRoundFindings(String attemptId, RoundFindings findings) {
+    return runAsync(() -> attempts.getAttempt(attemptId).recordRoundFindings(findings));
+  }
+
+  @Override
+  public CompletableFuture<List<RoundFindings>> listRoundFindings(
+      String attemptId, int firstIndex) {
+    return callAsync(() -> attempts.getAttempt(attemptId).listRoundFindings(firstIndex));
   }
 
   @Override

@@ -17,7 +17,7 @@ import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.async.Timers;
 import org.lossmeter.controller.port.AgentPort;
-import org.lossmeter.recording.LossBounds;
+import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.Role;
@@ -117,9 +117,9 @@ public final class AgentGroup {
         () -> timers.awaitReply(getLocalAgent().recordFaultStart(), REPLY_TIMEOUT));
   }
 
-  /** Leaves {@code loss} with every reachable agent. */
-  public CompletableFuture<?> recordRoundLoss(LossBounds loss) {
-    return callAll(agent -> agent.recordRoundLoss(loss));
+  /** Leaves {@code findings} with every reachable agent. */
+  public CompletableFuture<?> recordRoundFindings(RoundFindings findings) {
+    return callAll(agent -> agent.recordRoundFindings(findings));
   }
 
   /** Has every reachable agent kill its workers and release their unsent reservations. */

@@ -6,7 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import org.lossmeter.common.Event;
 import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.control.BoundStep;
-import org.lossmeter.recording.LossBounds;
+import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.recording.observation.StepEffect;
 
@@ -28,7 +28,7 @@ public interface AgentPort {
 
   CompletableFuture<String> takeCursor(String primary, String previousCursor);
 
-  CompletableFuture<Void> recordRoundLoss(LossBounds loss);
+  CompletableFuture<Void> recordRoundFindings(RoundFindings findings);
 
   CompletableFuture<Void> restoreNode(int round, String node, String primary, String cursor);
 

@@ -3,11 +3,18 @@ package org.lossmeter.controller.port;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.lossmeter.common.Event;
+import org.lossmeter.load.Checkpoint;
+import org.lossmeter.load.CommittedWrites;
+import org.lossmeter.recording.ReadRows;
 import org.lossmeter.recording.SealEvidence;
 import org.lossmeter.recording.TrialRecord;
 
-/** Builds and stores the recording. Rows and outcomes never pass through the state machine. */
+/**
+ * Builds and stores the recording. The state machine works on rows and outcomes only in {@link
+ * #runComputation}.
+ */
 public interface RecordingPort {
   /** Replays the sealed streams, and keeps their outcomes and markers for the recording. */
   CompletableFuture<Void> replayStreams(SealEvidence seal);
@@ -18,10 +25,20 @@ public interface RecordingPort {
    */
   CompletableFuture<Boolean> readRows(String node);
 
-  /**
-   * Reads the rows after the request's cursor, and completes once the ledger has committed them.
-   */
-  CompletableFuture<StoredRows> storeNewRows(ReadRequest request);
+  /** Reads the rows after the request's cursor, or every row if that is not valid on its node. */
+  CompletableFuture<NewRows> readNewRows(ReadRequest request);
+
+  /** Completes once the ledger has committed {@code rows}. */
+  CompletableFuture<StoredRows> storeRows(ReadRows rows);
+
+  /** Loads the rows that any controller stored. */
+  CompletableFuture<ReadRows> loadRows(StoredRows stored);
+
+  /** Replays the workers' streams through {@code checkpoints}, and those of dead workers. */
+  CompletableFuture<CommittedWrites> replayCommitted(List<Checkpoint> checkpoints);
+
+  /** Runs the pure {@code computation} without delaying the controller's timers. */
+  <T> CompletableFuture<T> runComputation(Supplier<T> computation);
 
   /**
    * Stores the recording uncommitted, and returns its checksums.

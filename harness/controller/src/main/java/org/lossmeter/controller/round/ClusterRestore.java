@@ -10,9 +10,11 @@ import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.async.Timers;
 import org.lossmeter.controller.fault.StepInjector;
 import org.lossmeter.controller.port.AgentPort;
+import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.observation.ReadObservation;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.RoundObservation;
+import org.lossmeter.rules.trial.RestoreRules;
 import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.Role;
 
@@ -29,6 +31,7 @@ final class ClusterRestore {
   private final TrialContext context;
   private final RestoreLog restoreLog;
   private final int roundNumber;
+  private final RoundObservation round;
   private final String idPrefix;
   private final List<String> targets;
   private final ReadObservation read;
@@ -50,6 +53,7 @@ final class ClusterRestore {
     this.context = context;
     this.restoreLog = restoreLog;
     this.roundNumber = roundNumber;
+    this.round = round;
     this.idPrefix = RoundPlan.formatIdPrefix(roundNumber);
     this.targets =
         round.steps().stream().flatMap(step -> step.targets().stream()).distinct().toList();
@@ -93,8 +97,24 @@ final class ClusterRestore {
     CompletableFuture<Void> restore = agent.restoreNode(roundNumber, node, read.node(), cursor);
     return restore
         .exceptionally(failure -> null)
-        .thenCompose(unused -> restoreLog.saveObservations(agent))
+        .thenCompose(unused -> saveObservations(agent))
         .thenCompose(unused -> restore);
+  }
+
+  private CompletableFuture<?> saveObservations(AgentPort agent) {
+    return restoreLog
+        .fetchObservations(agent)
+        .thenCompose(
+            unused -> {
+              RoundFindings findings =
+                  RestoreRules.assessRestore(
+                      roundNumber, round.withRestore(restoreLog.listObservations(roundNumber)));
+              CompletableFuture<?> published =
+                  findings.hasFinding()
+                      ? context.agents().recordRoundFindings(findings)
+                      : Futures.createCompleted();
+              return CompletableFuture.allOf(published, restoreLog.awaitDecisions());
+            });
   }
 
   /**
@@ -103,8 +123,7 @@ final class ClusterRestore {
   private CompletableFuture<Void> saveAndFail(Throwable failure) {
     List<String> nodes =
         context.plan().getProcesses(Role.DATABASE).stream().map(ProcessPlan::name).toList();
-    return Futures.awaitAll(
-            context.agents().getHosts(nodes).stream().map(restoreLog::saveObservations))
+    return Futures.awaitAll(context.agents().getHosts(nodes).stream().map(this::saveObservations))
         .exceptionally(unreachable -> null)
         .thenCompose(unused -> CompletableFuture.failedFuture(failure));
   }

@@ -32,16 +32,16 @@ final class RestoreLog {
     return observations.stream().filter(observation -> observation.round() == round).toList();
   }
 
-  /** Completes once everything that {@code agent} has observed is decided. */
-  CompletableFuture<?> saveObservations(AgentPort agent) {
+  /** Adds what {@code agent} has observed, and starts to decide it. */
+  CompletableFuture<Void> fetchObservations(AgentPort agent) {
     return context
         .timers()
         .awaitReply(agent.listRestoreObservations(), AgentGroup.REPLY_TIMEOUT)
-        .thenCompose(
-            reported -> {
-              reported.forEach(this::addObservation);
-              return lastDecision;
-            });
+        .thenAccept(reported -> reported.forEach(this::addObservation));
+  }
+
+  CompletableFuture<?> awaitDecisions() {
+    return lastDecision;
   }
 
   private void addObservation(RestoreObservation observation) {

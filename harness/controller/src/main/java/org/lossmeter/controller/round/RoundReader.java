@@ -2,6 +2,7 @@ package org.lossmeter.controller.round;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -10,12 +11,15 @@ import org.lossmeter.adapter.RowReader;
 import org.lossmeter.controller.TrialContext;
 import org.lossmeter.controller.cluster.PrimaryRead;
 import org.lossmeter.controller.cluster.SettleCondition;
+import org.lossmeter.controller.port.NewRows;
 import org.lossmeter.controller.port.ReadRequest;
 import org.lossmeter.controller.port.RecordingPort;
 import org.lossmeter.controller.port.StoredRows;
-import org.lossmeter.recording.LossBounds;
+import org.lossmeter.load.Checkpoint;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.observation.ReadObservation;
+import org.lossmeter.recording.observation.RoundObservation;
+import org.lossmeter.rules.trial.VerifiedRows;
 
 /**
  * Reads a primary while the load runs. The order is cursor, checkpoint, rows: every write up to the
@@ -27,25 +31,43 @@ final class RoundReader {
 
   private final TrialContext context;
   private final RecordingPort recording;
+  private final RoundChecks checks;
+  private final List<RoundRead> intermediateReads = new ArrayList<>();
 
   /**
-   * Precedes the marker {@code previousName}. A successor controller has none, and reads every row
-   * once.
+   * Precedes the marker of the last finished round's read. A successor controller has none, and
+   * reads every row once.
    */
   private String cursor = RowReader.NO_CURSOR;
 
   private String previousCursor = RowReader.NO_CURSOR;
-  private @Nullable String previousName;
-  private LossBounds earlierLoss = LossBounds.ZERO;
-  private int finishedCount;
+
+  /**
+   * Whether the last round's read was complete, so that it may have found rows that {@code cursor}
+   * omits.
+   */
+  private boolean cursorStale;
+
+  private List<Checkpoint> latestCheckpoints = List.of();
   private int lastReadIndex;
 
-  /** {@code since} is null if every row was read. */
-  record Scan(String name, @Nullable String since, StoredRows rows, String nextCursor) {
+  /** {@code since} and {@code olderRowCount} are null in the first round. */
+  record Scan(
+      String name,
+      @Nullable String since,
+      @Nullable Long olderRowCount,
+      boolean complete,
+      StoredRows rows,
+      String nextCursor) {
     RoundRead createRead(ReadObservation interval) {
       return new RoundRead(
           new ReadObservation(
-              interval.node(), interval.startMillis(), interval.endMillis(), name, since),
+              interval.node(),
+              interval.startMillis(),
+              interval.endMillis(),
+              name,
+              since,
+              olderRowCount),
           rows);
     }
   }
@@ -53,6 +75,7 @@ final class RoundReader {
   RoundReader(TrialContext context, RecordingPort recording) {
     this.context = context;
     this.recording = recording;
+    this.checks = new RoundChecks(context, recording);
   }
 
   /** Reads the primary that ends a round, and fails if there is no single one. */
@@ -70,15 +93,16 @@ final class RoundReader {
               Scan scan = Objects.requireNonNull(result.value());
               previousCursor = cursor;
               cursor = scan.nextCursor();
-              return publishLoss(scan.createRead(Objects.requireNonNull(result.read())));
+              cursorStale = scan.complete() && scan.since() != null;
+              return CompletableFuture.completedFuture(
+                  scan.createRead(Objects.requireNonNull(result.read())));
             });
   }
 
-  /** Makes later reads start where the last of a finished round's {@code reads} ended. */
-  void finishRound(List<RoundRead> reads) {
-    finishedCount++;
-    previousName = reads.get(reads.size() - 1).getName();
-    earlierLoss = earlierLoss.add(RoundRead.findHighestLoss(reads));
+  /** Makes later reads start where the read of {@code report} ended. */
+  void finishRound(RoundReport report) {
+    checks.finishRound(report);
+    intermediateReads.clear();
   }
 
   /** Returns the cursor from which the last finished round was read. */
@@ -90,32 +114,71 @@ final class RoundReader {
     // The time also differs from the indexes of earlier controllers. Otherwise the workers refuse
     // it.
     lastReadIndex = Math.max(lastReadIndex + 1, Math.toIntExact(context.clock().getMillis()));
-    String name = Marker.formatReadName(finishedCount + 1, lastReadIndex);
-    String startCursor = cursor;
-    String startName = previousName;
+    String name = Marker.formatReadName(checks.countFinishedRounds() + 1, lastReadIndex);
+    ReadRequest request = new ReadRequest(node, cursor, name);
+    String since = checks.findPreviousRead().map(RoundRead::getName).orElse(null);
     return context
         .workers()
         .checkReady()
         .thenCompose(unused -> context.workers().takeCheckpoints(name))
         .thenCompose(
-            checkpoints ->
-                recording.storeNewRows(
-                    new ReadRequest(node, startCursor, name, startName, checkpoints)))
-        .thenApply(rows -> new Scan(name, rows.complete() ? null : startName, rows, nextCursor));
+            checkpoints -> {
+              latestCheckpoints = checkpoints;
+              CompletableFuture<NewRows> firstRead = recording.readNewRows(request);
+              return checks
+                  .loadVerifiedRows(checkpoints)
+                  .thenCompose(
+                      verified ->
+                          firstRead
+                              .thenCompose(
+                                  read ->
+                                      verified.needsCompleteRead(
+                                              read.rows(), read.skippedRowCount())
+                                          ? recording.readNewRows(
+                                              new ReadRequest(node, RowReader.NO_CURSOR, name))
+                                          : firstRead)
+                              .thenCompose(
+                                  read -> storeScan(name, since, verified, read, nextCursor)));
+            });
   }
 
-  /** Leaves the loss so far with the agents, in case the attempt ends without a recording. */
-  CompletableFuture<RoundRead> publishLoss(RoundRead read) {
-    LossBounds loss = read.rows().loss();
-    return loss.upper() == 0
-        ? CompletableFuture.completedFuture(read)
-        : context.agents().recordRoundLoss(earlierLoss.add(loss)).thenApply(unused -> read);
+  /** Leaves what the read of an intermediate primary found with the agents. */
+  CompletableFuture<?> publishLoss(RoundRead read) {
+    intermediateReads.add(read);
+    RoundObservation round =
+        RoundObservation.NONE.withIntermediateReads(
+            intermediateReads.stream().map(RoundRead::observation).toList());
+    return checks.publishFindings(round, intermediateReads, latestCheckpoints);
+  }
+
+  /** Leaves what the reads of a round found with the agents. */
+  CompletableFuture<?> publishFindings(RoundReport report) {
+    return checks.publishFindings(report.observation(), report.reads(), latestCheckpoints);
+  }
+
+  private CompletableFuture<Scan> storeScan(
+      String name, @Nullable String since, VerifiedRows verified, NewRows read, String nextCursor) {
+    long skippedCount = read.skippedRowCount();
+    return recording
+        .runComputation(() -> verified.omitOlderRows(read.rows(), skippedCount))
+        .thenCompose(recording::storeRows)
+        .thenCombine(
+            recording.runComputation(() -> verified.countOlderRows(read.rows(), skippedCount)),
+            (stored, olderRowCount) ->
+                new Scan(
+                    name,
+                    since,
+                    since == null ? null : olderRowCount,
+                    skippedCount == 0,
+                    stored,
+                    nextCursor));
   }
 
   private CompletableFuture<String> takeCursor(String node) {
+    String knownCursor = cursorStale ? RowReader.NO_CURSOR : cursor;
     return context
         .timers()
-        .awaitReply(context.agents().getHost(node).takeCursor(node, cursor), CURSOR_TIMEOUT)
+        .awaitReply(context.agents().getHost(node).takeCursor(node, knownCursor), CURSOR_TIMEOUT)
         .exceptionally(failure -> RowReader.NO_CURSOR);
   }
 }

@@ -198,6 +198,7 @@ public final class RoundSequence {
                         .readSettledPrimary(
                             Round.createSettleCondition(context, report.observation()))
                         .thenApply(rows -> report.withRead(end, rows)))
+            .thenCompose(result -> reader.publishFindings(result).thenApply(unused -> result))
             .thenCompose(
                 result ->
                     CompletableFuture.allOf(
@@ -278,7 +279,7 @@ public final class RoundSequence {
   private void addFinishedRound(RoundReport report) {
     finishedRounds.add(report);
     unread = RoundObservation.NONE;
-    reader.finishRound(report.reads());
+    reader.finishRound(report);
     restored = null;
   }
 

@@ -9,7 +9,7 @@ import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.control.BoundStep;
 import org.lossmeter.control.EventTransfer;
 import org.lossmeter.controller.port.AgentPort;
-import org.lossmeter.recording.LossBounds;
+import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.recording.observation.StepEffect;
 
@@ -64,8 +64,8 @@ final class RemoteAgent implements AgentPort {
   }
 
   @Override
-  public CompletableFuture<Void> recordRoundLoss(LossBounds loss) {
-    return agent.recordRoundLoss(attemptId, loss);
+  public CompletableFuture<Void> recordRoundFindings(RoundFindings findings) {
+    return agent.recordRoundFindings(attemptId, findings);
   }
 
   @Override

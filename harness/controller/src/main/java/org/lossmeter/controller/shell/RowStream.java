@@ -15,12 +15,10 @@ import java.util.function.Supplier;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
-import org.lossmeter.control.FinalRows;
 import org.lossmeter.controller.port.StoredRows;
 import org.lossmeter.ledger.LedgerSession;
 import org.lossmeter.ledger.LedgerWriter;
 import org.lossmeter.network.Dialer;
-import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.ReadRows;
 import org.lossmeter.recording.RowScan;
 import org.lossmeter.settings.AttemptPlan;
@@ -60,7 +58,9 @@ final class RowStream implements LedgerWriter.Listener {
     try (InputStream input =
         new BufferedInputStream(
             new GZIPInputStream(new ByteArrayInputStream(bytes.toByteArray())))) {
-      ReadRows rows = new ReadRows(RowScan.readFrom(input), RowScan.readFrom(input));
+      ReadRows rows =
+          new ReadRows(
+              RowScan.readFrom(input), RowScan.readFrom(input), RowScan.readFrom(input).valid());
       // The checksum is verified at the end of the input.
       if (input.read() >= 0) {
         throw new IOException("trailing bytes follow " + stored);
@@ -72,11 +72,12 @@ final class RowStream implements LedgerWriter.Listener {
   /**
    * Encodes {@code rows} on the calling thread, and completes once the ledger has committed them.
    */
-  CompletableFuture<StoredRows> appendRows(FinalRows rows, LossBounds loss) throws IOException {
+  CompletableFuture<StoredRows> appendRows(ReadRows rows) throws IOException {
     ByteArrayOutputStream buffer = new ByteArrayOutputStream();
     try (OutputStream output = new GZIPOutputStream(buffer)) {
       rows.state().writeTo(output);
       rows.log().writeTo(output);
+      RowScan.of(rows.missing()).writeTo(output);
     }
     byte[] bytes = buffer.toByteArray();
     CompletableFuture<StoredRows> result = new CompletableFuture<>();
@@ -89,8 +90,7 @@ final class RowStream implements LedgerWriter.Listener {
             entryCount++;
           }
           pendingCommits.add(
-              new PendingCommit(
-                  new StoredRows(name, firstIndex, entryCount, rows.complete(), loss), result));
+              new PendingCommit(new StoredRows(name, firstIndex, entryCount), result));
           sendEntries();
         });
     return result;

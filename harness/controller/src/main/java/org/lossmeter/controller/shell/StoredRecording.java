@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.lossmeter.adapter.Adapters;
 import org.lossmeter.adapter.DatabaseAdapter;
 import org.lossmeter.common.Endpoint;
@@ -19,10 +20,13 @@ import org.lossmeter.common.Event;
 import org.lossmeter.common.Polling;
 import org.lossmeter.control.AgentClient;
 import org.lossmeter.control.FinalRows;
+import org.lossmeter.controller.port.NewRows;
 import org.lossmeter.controller.port.ReadRequest;
 import org.lossmeter.controller.port.RecordingPort;
 import org.lossmeter.controller.port.StoredRows;
 import org.lossmeter.ledger.LedgerSession;
+import org.lossmeter.load.Checkpoint;
+import org.lossmeter.load.CommittedWrites;
 import org.lossmeter.load.StreamReplay;
 import org.lossmeter.process.BlockingTasks;
 import org.lossmeter.recording.ReadRows;
@@ -52,7 +56,7 @@ final class StoredRecording implements RecordingPort {
   private final LedgerSession ledger;
   private final Path stagingDirectory;
   private final RowStream rowStream;
-  private CheckpointReplay checkpointReplay;
+  private StreamFollower streamFollower;
   private CompletableFuture<StreamReplay> latestReplay =
       CompletableFuture.completedFuture(new StreamReplay());
   private CompletableFuture<FinalRows> latestRead =
@@ -74,14 +78,14 @@ final class StoredRecording implements RecordingPort {
             .toList();
     this.ledger = ledger;
     this.rowStream = rowStream;
-    this.checkpointReplay = new CheckpointReplay(ledger);
+    this.streamFollower = new StreamFollower(ledger);
     this.stagingDirectory = stagingDirectory;
   }
 
   @Override
   public CompletableFuture<Void> replayStreams(SealEvidence seal) {
     // Frees the outcomes so far. The recording uses only entries that match the seal's digests.
-    checkpointReplay = new CheckpointReplay(ledger);
+    streamFollower = new StreamFollower(ledger);
     StreamReplay replay = new StreamReplay();
     CompletableFuture<Void> reads =
         CompletableFuture.allOf(
@@ -103,16 +107,34 @@ final class StoredRecording implements RecordingPort {
   }
 
   @Override
-  public CompletableFuture<StoredRows> storeNewRows(ReadRequest request) {
-    CheckpointReplay replay = checkpointReplay;
+  public CompletableFuture<NewRows> readNewRows(ReadRequest request) {
     return agents
         .apply(plan.getProcess(request.node()).agent())
         .readNewRows(plan.attemptId(), request.node(), request.cursor())
-        .thenCompose(
-            rows ->
-                BlockingTasks.callAsync(
-                    () -> rowStream.appendRows(rows, replay.countLoss(request, rows))))
+        .thenApply(
+            rows -> new NewRows(new ReadRows(rows.state(), rows.log()), rows.skippedRowCount()));
+  }
+
+  @Override
+  public CompletableFuture<StoredRows> storeRows(ReadRows rows) {
+    return BlockingTasks.callAsync(() -> rowStream.appendRows(rows))
         .thenCompose(Function.identity());
+  }
+
+  @Override
+  public CompletableFuture<ReadRows> loadRows(StoredRows stored) {
+    return BlockingTasks.callAsync(() -> RowStream.loadRows(ledger, stored));
+  }
+
+  @Override
+  public CompletableFuture<CommittedWrites> replayCommitted(List<Checkpoint> checkpoints) {
+    StreamFollower follower = streamFollower;
+    return BlockingTasks.callAsync(() -> follower.replayThrough(checkpoints));
+  }
+
+  @Override
+  public <T> CompletableFuture<T> runComputation(Supplier<T> computation) {
+    return BlockingTasks.callAsync(computation::get);
   }
 
   @Override

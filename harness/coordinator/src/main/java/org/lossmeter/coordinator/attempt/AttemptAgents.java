@@ -21,6 +21,7 @@ import org.lossmeter.coordinator.fleet.Fleet;
 import org.lossmeter.coordinator.fleet.Replies;
 import org.lossmeter.coordinator.placement.Placement;
 import org.lossmeter.recording.Invalidity;
+import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.rpc.RpcException;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.TrialSettings;
@@ -87,6 +88,14 @@ public final class AttemptAgents {
   /** Also renews the attempt's leases. */
   Replies<AttemptStatus> pollStatuses() {
     return callApi(agents, STATUS_TIMEOUT, api -> api.getAttempt(attemptId));
+  }
+
+  /** Returns the result of {@link AgentApi#listRoundFindings}; empty if the call failed. */
+  List<RoundFindings> listRoundFindings(Endpoint agent, int firstIndex) {
+    return callApi(
+            List.of(agent), STATUS_TIMEOUT, api -> api.listRoundFindings(attemptId, firstIndex))
+        .values()
+        .getOrDefault(agent, List.of());
   }
 
   /** Returns the result of {@link AgentApi#awaitChange}, or null if the call failed. */

@@ -67,7 +67,7 @@ public record AttemptInfo(
             settings.seed(),
             Json.fromBytes(Json.toBytes(settings), JsonNode.class),
             placement,
-            new RoundLossFile(attemptDirectory).addLoss(invalidity),
+            PublishedFindings.addFindings(attemptDirectory, invalidity),
             /* seal= */ null,
             /* faultEvidence= */ null,
             /* failover= */ null,

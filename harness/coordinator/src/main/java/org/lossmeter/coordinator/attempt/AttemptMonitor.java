@@ -118,6 +118,7 @@ final class AttemptMonitor {
   AttemptPoll pollStatuses() throws IOException {
     Replies<AttemptStatus> replies = agents.pollStatuses();
     context.fleet().requireControl();
+    state.findings.copyNewVersions(replies.values(), agents::listRoundFindings);
     state.recordStatuses(replies.values(), AttemptPlans.getControllerAgent(plan));
     Set<Endpoint> lostAgents = new LinkedHashSet<>();
     replies

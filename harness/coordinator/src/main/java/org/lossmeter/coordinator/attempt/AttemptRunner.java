@@ -241,12 +241,14 @@ public final class AttemptRunner {
       agents.pollStatuses();
     }
     try {
-      if (!fetchRecording()) {
+      if (fetchRecording()) {
+        state.findings.deleteCopies();
+      } else {
         context.fleet().requireControl();
         // A recording that could not be fetched may hold a loss from before the fault.
         boolean beforeFault =
             state.getPhase() != Phase.DONE && !recordingUnfetched && isStoppedBeforeFault();
-        new RoundLossFile(directory).recordStatuses(agents.pollStatuses().values().values());
+        state.findings.copyNewVersions(agents.pollStatuses().values(), agents::listRoundFindings);
         info.writeInvalidRecording(
             directory, beforeFault ? invalidity.markBeforeFault() : invalidity, events);
       }

@@ -21,6 +21,7 @@ import org.lossmeter.control.ProcessStatus;
  * the attempt's thread, except for {@link #getProgress()}.
  */
 final class AttemptState {
+  final PublishedFindings findings;
   private final Path directory;
   private final long startNanos = System.nanoTime();
   private final Map<Endpoint, AttemptStatus> statuses = new HashMap<>();
@@ -33,11 +34,12 @@ final class AttemptState {
 
   AttemptState(Path directory) {
     this.directory = directory;
+    this.findings = new PublishedFindings(directory);
   }
 
   void recordStatuses(Map<Endpoint, AttemptStatus> replies, Endpoint controllerAgent)
       throws IOException {
-    new RoundLossFile(directory).recordStatuses(replies.values());
+
     Phase previousPhase = getPhase();
     replies.forEach(
         (agent, status) -> {

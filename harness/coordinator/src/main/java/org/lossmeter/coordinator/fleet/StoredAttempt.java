@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.control.AttemptListing;
-import org.lossmeter.recording.LossBounds;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.rules.campaign.AttemptRules;
 import org.lossmeter.settings.AttemptPlan;
@@ -26,7 +25,7 @@ public record StoredAttempt(
     List<Endpoint> agents,
     boolean active,
     @Nullable String committedDigest,
-    LossBounds roundLoss) {
+    boolean hasRoundFinding) {
   private static final Duration LISTING_TIMEOUT = Duration.ofMinutes(1);
 
   /** Asks every agent, and returns the attempts that were started, by attempt ID. */
@@ -47,7 +46,7 @@ public record StoredAttempt(
                           List.of(agent),
                           listing.active(),
                           listing.committedDigest(),
-                          listing.roundLoss()),
+                          listing.hasRoundFinding()),
                       StoredAttempt::mergeWith);
                 }
               }
@@ -70,15 +69,13 @@ public record StoredAttempt(
   }
 
   /**
-   * Returns whether the agents hold a recording that {@code summary} lacks, or a loss that its
+   * Returns whether the agents hold a recording that {@code summary} lacks, or a finding that its
    * rerun would hide.
    */
   public boolean hasEvidenceBeyond(AttemptSummary summary) {
     return committedDigest != null
         ? !committedDigest.equals(summary.recordingDigest())
-        : (roundLoss.upper() > 0
-            && summary.counts() == null
-            && AttemptRules.isReplaceable(summary));
+        : (hasRoundFinding && summary.counts() == null && AttemptRules.isReplaceable(summary));
   }
 
   private StoredAttempt mergeWith(StoredAttempt other) {
@@ -87,6 +84,6 @@ public record StoredAttempt(
         Stream.concat(agents.stream(), other.agents.stream()).toList(),
         active || other.active,
         committedDigest != null ? committedDigest : other.committedDigest,
-        roundLoss.mergeMaximum(other.roundLoss));
+        hasRoundFinding || other.hasRoundFinding);
   }
 }

@@ -18,7 +18,6 @@ import org.lossmeter.control.Phase;
 import org.lossmeter.control.ProcessFailure;
 import org.lossmeter.network.LoopbackPlans;
 import org.lossmeter.recording.Invalidity;
-import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessPlan;
@@ -104,8 +103,7 @@ class AttemptPollTest {
   }
 
   private static AttemptStatus createStatus(boolean faultBegan, List<ProcessFailure> failures) {
-    return new AttemptStatus(
-        true, null, List.of(), null, Set.of(), 0, 0, faultBegan, failures, LossBounds.ZERO);
+    return new AttemptStatus(true, null, List.of(), null, Set.of(), 0, 0, faultBegan, failures, 0);
   }
 
   private static AttemptPlan createPlan() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -13,11 +14,13 @@ import org.lossmeter.common.Endpoint;
 import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.coordinator.fleet.StoredAttempt;
 import org.lossmeter.recording.LossBounds;
+import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.report.AttemptReader;
 import org.lossmeter.report.TrialAnalyzer;
 import org.lossmeter.report.TrialFiles;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.TrialResult;
+import org.lossmeter.rules.trial.InvalidityRules;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.SettingsLoader;
 import org.lossmeter.settings.TrialSettings;
@@ -25,6 +28,8 @@ import org.lossmeter.settings.TrialSettings;
 class RoundLossTest {
   private static final Endpoint AGENT = new Endpoint("agent.invalid", 1);
   private static final TrialSettings SETTINGS = SettingsLoader.load(null, List.of(), 2);
+
+  private final List<RoundFindings> agentVersions = new ArrayList<>();
 
   @TempDir Path directory;
 
@@ -50,13 +55,12 @@ class RoundLossTest {
   void returningAgentReopensOnlyAnAttemptThatLacksItsLoss() throws IOException {
     AttemptPlan plan =
         new AttemptPlan("attempt", "token", Map.of(), SETTINGS, List.of(), List.of(), 0);
-    StoredAttempt clean = new StoredAttempt(plan, List.of(AGENT), false, null, LossBounds.ZERO);
-    StoredAttempt losing =
-        new StoredAttempt(plan, List.of(AGENT), false, null, new LossBounds(7, 7));
+    StoredAttempt clean = new StoredAttempt(plan, List.of(AGENT), false, null, false);
+    StoredAttempt losing = new StoredAttempt(plan, List.of(AGENT), false, null, true);
     assertThat(clean.hasEvidenceBeyond(summarizeInterruption())).isFalse();
     assertThat(losing.hasEvidenceBeyond(summarizeInterruption())).isTrue();
 
-    recordPoll(new AttemptState(directory), losing.roundLoss());
+    recordPoll(new AttemptState(directory), new LossBounds(7, 7));
 
     assertThat(losing.hasEvidenceBeyond(summarizeInterruption())).isFalse();
   }
@@ -65,17 +69,40 @@ class RoundLossTest {
     return AttemptReader.readSummary(directory, directory, interruptAttempt());
   }
 
-  private static void recordPoll(AttemptState state, LossBounds loss) throws IOException {
-    state.recordStatuses(
+  /** Adds a version of round 1 to the agent, and polls it. */
+  private void recordPoll(AttemptState state, LossBounds loss) throws IOException {
+    agentVersions.add(
+        new RoundFindings(
+            1,
+            true,
+            20,
+            10,
+            0,
+            loss.upper() - loss.lower(),
+            loss,
+            List.of(),
+            List.of(),
+            List.of()));
+    state.findings.copyNewVersions(
         Map.of(
             AGENT,
-            new AttemptStatus(true, null, List.of(), null, Set.of(), 0, 0, true, List.of(), loss)),
-        AGENT);
+            new AttemptStatus(
+                true,
+                null,
+                List.of(),
+                null,
+                Set.of(),
+                0,
+                0,
+                true,
+                List.of(),
+                agentVersions.size())),
+        (agent, firstIndex) -> agentVersions.subList(firstIndex, agentVersions.size()));
   }
 
   private TrialResult interruptAttempt() throws IOException {
     new AttemptInfo("attempt", Map.of(), SETTINGS, Map.of())
-        .writeInvalidRecording(directory, Interruptions.COORDINATOR_EXIT, List.of());
+        .writeInvalidRecording(directory, InvalidityRules.COORDINATOR_EXIT, List.of());
     return TrialAnalyzer.analyze(directory.resolve(TrialFiles.RECORDING));
   }
 }

@@ -1,9 +1,12 @@
 package org.lossmeter.ledger.client;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.lossmeter.common.Json;
 import org.lossmeter.ledger.MajorityLostException;
 import org.lossmeter.ledger.SupersededException;
@@ -34,11 +37,14 @@ public final class ControllerSession implements Participant {
   private final StreamReader reader;
   private final MajorityMonitor monitor;
   private final CompletableFuture<RuntimeException> failure = new CompletableFuture<>();
+  private final int nodeCount;
+  private final List<EndedStreams> streamQueries = new ArrayList<>();
   private boolean fencing;
 
   public ControllerSession(Membership membership, long controllerId, Network network) {
     this.controllerId = controllerId;
     this.network = network;
+    nodeCount = membership.nodeCount();
     proposer = new Proposer(membership, controllerId, network);
     sealer = new Sealer(membership);
     reader = new StreamReader(membership, network);
@@ -86,6 +92,12 @@ public final class ControllerSession implements Participant {
   public CompletableFuture<Void> readCommitted(
       String stream, long firstIndex, long endIndex, Consumer<byte[]> consumer) {
     return reader.readCommitted(stream, firstIndex, endIndex, consumer);
+  }
+
+  public CompletableFuture<Map<String, Long>> measureEndedStreams(Predicate<String> nameFilter) {
+    EndedStreams query = new EndedStreams(nodeCount, nameFilter);
+    streamQueries.add(query);
+    return query.entryCounts;
   }
 
   @Override
@@ -140,6 +152,8 @@ public final class ControllerSession implements Participant {
     monitor.handleStatus(nodeIndex, status);
     reader.handleStatus(nodeIndex, status);
     proposer.handleStatus(nodeIndex, status);
+    List.copyOf(streamQueries).forEach(query -> query.handleStatus(nodeIndex, status));
+    streamQueries.removeIf(query -> query.entryCounts.isDone());
     if (fencing) {
       sealer.handleStatus(nodeIndex, status);
     }

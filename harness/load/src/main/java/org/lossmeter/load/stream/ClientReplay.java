@@ -1,11 +1,6 @@
 package org.lossmeter.load.stream;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Objects;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import org.lossmeter.recording.IdentitySet;
+import java.util.BitSet;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Outcomes;
@@ -16,7 +11,7 @@ final class ClientReplay {
   private final Outcomes outcomes;
 
   /** By the index of the step in the worker's stream. */
-  private final List<@Nullable Marker> markers = new ArrayList<>();
+  private final BitSet markedSteps = new BitSet();
 
   private Outcome openRunOutcome = Outcome.ACKNOWLEDGED;
   private long openRunFirstSequence = 1;
@@ -52,38 +47,14 @@ final class ClientReplay {
     resolvedThrough = requireReserved(Math.addExact(resolvedThrough, count));
   }
 
-  /** A repeated window marker replaces the earlier one. */
-  void addMarker(int stepIndex, String step, long before, long after) {
-    if (findMarker(stepIndex) != null && !step.endsWith(Marker.WINDOW_STEP)) {
+  /** Only a window may be marked again. */
+  Marker createMarker(int stepIndex, String step, long before, long after) {
+    if (markedSteps.get(stepIndex) && !step.endsWith(Marker.WINDOW_STEP)) {
       throw createFailure("has two markers for step " + step);
     }
     markedThrough = Math.max(markedThrough, requireReserved(after));
-    while (markers.size() <= stepIndex) {
-      markers.add(null);
-    }
-    markers.set(stepIndex, new Marker(clientId, step, before, after));
-  }
-
-  Stream<Marker> streamMarkers() {
-    return markers.stream().filter(Objects::nonNull);
-  }
-
-  /**
-   * Adds the writes between two markers to {@code interval}, and exports their outcomes. Without
-   * the first marker, the interval starts at the client's first write.
-   */
-  void exportInterval(int startStepIndex, int endStepIndex, IdentitySet interval) {
-    Marker start = findMarker(startStepIndex);
-    Marker end = findMarker(endStepIndex);
-    long firstSequence = start == null ? 1 : start.before() + 1;
-    if (end != null && firstSequence <= end.before()) {
-      closeRun();
-      interval.add(clientId, firstSequence, end.before());
-    }
-  }
-
-  private @Nullable Marker findMarker(int stepIndex) {
-    return stepIndex >= 0 && stepIndex < markers.size() ? markers.get(stepIndex) : null;
+    markedSteps.set(stepIndex);
+    return new Marker(clientId, step, before, after);
   }
 
   /** Applies the worker's own release, which follows the outcomes of all writes that it sent. */
@@ -122,16 +93,18 @@ final class ClientReplay {
     return requireReserved(sentThrough) >= Math.max(resolvedThrough, markedThrough);
   }
 
-  /** Adds the remaining issued writes. Released numbers were never issued. */
-  void completeOutcomes() {
-    closeRun();
-    long issuedThrough = Math.min(reservedThrough, releasedAbove);
+  /**
+   * Adds the issued writes without an outcome, up to {@code lastSequence}, to {@code destination}.
+   * Released numbers were never issued.
+   */
+  void exportUncovered(long lastSequence, Outcomes destination) {
+    long issuedThrough = Math.min(lastSequence, Math.min(reservedThrough, releasedAbove));
     if (resolvedThrough < issuedThrough) {
-      outcomes.add(clientId, resolvedThrough + 1, issuedThrough, Outcome.UNCOVERED, "");
+      destination.add(clientId, resolvedThrough + 1, issuedThrough, Outcome.UNCOVERED, "");
     }
   }
 
-  private void closeRun() {
+  void closeRun() {
     if (openRunFirstSequence <= resolvedThrough) {
       outcomes.add(clientId, openRunFirstSequence, resolvedThrough, openRunOutcome, node);
       openRunFirstSequence = resolvedThrough + 1;

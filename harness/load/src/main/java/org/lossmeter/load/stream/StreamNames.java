@@ -1,5 +1,8 @@
 package org.lossmeter.load.stream;
 
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.lossmeter.settings.ProcessConfiguration;
 
 /** The names of the two ledger streams that describe one worker process. */
@@ -15,5 +18,16 @@ public final class StreamNames {
 
   public static String formatReleaseStream(ProcessConfiguration worker) {
     return RELEASE_PREFIX + formatWorkerStream(worker);
+  }
+
+  /**
+   * Returns both streams of each earlier process of the worker that writes {@code workerStream}.
+   */
+  public static List<String> listEarlierStreams(String workerStream) {
+    String prefix = workerStream.substring(0, workerStream.lastIndexOf('.') + 1);
+    return IntStream.range(1, Integer.parseInt(workerStream.substring(prefix.length())))
+        .mapToObj(incarnation -> prefix + incarnation)
+        .flatMap(stream -> Stream.of(stream, RELEASE_PREFIX + stream))
+        .toList();
   }
 }

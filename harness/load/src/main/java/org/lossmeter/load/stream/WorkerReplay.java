@@ -1,6 +1,5 @@
 package org.lossmeter.load.stream;
 
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -8,9 +7,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.agrona.collections.Int2ObjectHashMap;
-import org.jspecify.annotations.Nullable;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Marker;
+import org.lossmeter.recording.Markers;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Outcomes;
 
@@ -22,7 +21,7 @@ public final class WorkerReplay {
   private final Int2ObjectHashMap<ClientReplay> clients = new Int2ObjectHashMap<>();
   private final Map<Integer, Long> markByClientId = new TreeMap<>();
   private final Outcomes recordedOutcomes = new Outcomes();
-  private final List<String> steps = new ArrayList<>();
+  private final Markers markers = new Markers();
   private final Map<String, Integer> indexByStep = new HashMap<>();
 
   private boolean completed;
@@ -42,9 +41,10 @@ public final class WorkerReplay {
         case RELEASE -> client.releaseAfterDrain(reader.readNumber());
         case NODE -> client.setNode(reader.readText());
         case MARKER -> {
-          int stepIndex = registerStep(reader.readText());
-          client.addMarker(
-              stepIndex, steps.get(stepIndex), reader.readNumber(), reader.readNumber());
+          String step = reader.readText();
+          int stepIndex = indexByStep.computeIfAbsent(step, unused -> indexByStep.size());
+          markers.addMarker(
+              client.createMarker(stepIndex, step, reader.readNumber(), reader.readNumber()));
         }
       }
     }
@@ -77,44 +77,43 @@ public final class WorkerReplay {
   }
 
   private void completeOutcomes() {
-    // The marks come from one file, so one that the worker's stream contradicts voids them all.
-    boolean marksValid = true;
+    findValidMarks().forEach((clientId, mark) -> getClient(clientId).releaseAbove(mark));
+    for (ClientReplay client : clients.values()) {
+      client.closeRun();
+      client.exportUncovered(Long.MAX_VALUE, recordedOutcomes);
+    }
+  }
+
+  /** The marks come from one file, so one that the worker's stream contradicts voids them all. */
+  private Map<Integer, Long> findValidMarks() {
+    boolean valid = true;
     for (Map.Entry<Integer, Long> mark : markByClientId.entrySet()) {
-      marksValid &= getClient(mark.getKey()).agreesWithRelease(mark.getValue());
+      valid &= getClient(mark.getKey()).agreesWithRelease(mark.getValue());
     }
-    if (marksValid) {
-      markByClientId.forEach((clientId, mark) -> getClient(clientId).releaseAbove(mark));
-    }
-    clients.values().forEach(ClientReplay::completeOutcomes);
+    return valid ? markByClientId : Map.of();
   }
 
-  public synchronized List<Marker> getMarkers() {
-    return clients.values().stream().flatMap(ClientReplay::streamMarkers).toList();
+  public synchronized void exportMarkers(Markers destination) {
+    markers.streamMarkers().forEach(destination::addMarker);
   }
 
-  /**
-   * Returns the writes with {@code outcome} after the marker {@code startStep}, up to {@code
-   * endStep}.
-   */
-  public synchronized IdentitySet selectWrites(
-      Outcome outcome, @Nullable String startStep, String endStep) {
-    IdentitySet interval = new IdentitySet();
-    int startStepIndex = indexByStep.getOrDefault(startStep, -1);
-    int endStepIndex = indexByStep.getOrDefault(endStep, -1);
-    clients
-        .values()
-        .forEach(client -> client.exportInterval(startStepIndex, endStepIndex, interval));
-    return recordedOutcomes.getIdentitiesByNode(outcome).values().stream()
-        .map(interval::intersect)
-        .reduce(new IdentitySet(), IdentitySet::union);
+  public synchronized List<Marker> listMarkers(String step) {
+    return List.copyOf(markers.decodeStep(step).values());
   }
 
-  private int registerStep(String step) {
-    int stepIndex = indexByStep.computeIfAbsent(step, unused -> steps.size());
-    if (stepIndex == steps.size()) {
-      steps.add(step);
-    }
-    return stepIndex;
+  /** See {@link org.lossmeter.load.CommittedWrites#selectOutcomes}. */
+  public synchronized Outcomes selectOutcomes(IdentitySet selection) {
+    Map<Integer, Long> marks = findValidMarks();
+    clients.values().forEach(ClientReplay::closeRun);
+    Outcomes selected = recordedOutcomes.selectWrites(selection);
+    clients.forEach(
+        (clientId, client) ->
+            client.exportUncovered(
+                Math.min(
+                    selection.getRanges(clientId).getMaximum(),
+                    marks.getOrDefault(clientId, Long.MAX_VALUE)),
+                selected));
+    return selected;
   }
 
   private ClientReplay getClient(int clientId) {

@@ -12,9 +12,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.lossmeter.load.StreamReplay;
+import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.OutcomeRange;
+import org.lossmeter.recording.RangeSet;
 
 class StreamReplayTest {
   private static final String WORKER = "worker-1.1";
@@ -54,6 +56,19 @@ class StreamReplayTest {
             new OutcomeRange(1, 5, 6, Outcome.UNANSWERED, "database-1"),
             new OutcomeRange(1, 7, 7, Outcome.REJECTED, "database-2"),
             new OutcomeRange(1, 8, 9, Outcome.UNCOVERED, ""));
+  }
+
+  @Test
+  void selectsOutcomesOfDeadWorkerBeforeAndAfterItsRelease() {
+    IdentitySet selection = new IdentitySet();
+    selection.add(1, 3, RangeSet.MAX_VALUE);
+    appendFirstEntry(WORKER, 1);
+    OutcomeRange acks = new OutcomeRange(1, 3, 4, Outcome.ACKNOWLEDGED, "database-1");
+    assertThat(replay.selectOutcomes(selection).streamRanges())
+        .containsExactly(acks, new OutcomeRange(1, 5, 10, Outcome.UNCOVERED, ""));
+    appendEntry(RELEASE, createRecord(RecordType.RELEASE, 1, 6));
+    assertThat(replay.selectOutcomes(selection).streamRanges())
+        .containsExactly(acks, new OutcomeRange(1, 5, 6, Outcome.UNCOVERED, ""));
   }
 
   @Test

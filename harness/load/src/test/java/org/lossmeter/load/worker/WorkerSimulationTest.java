@@ -180,7 +180,7 @@ class WorkerSimulationTest {
       Outcomes outcomes = replay.buildOutcomes();
       checkOutcomes(outcomes);
       assertThat(outcomes.getIssued().getCardinality()).isEqualTo(database.writes.size());
-      assertThat(replay.buildMarkers()).isSubsetOf(expectedMarkers);
+      assertThat(replay.buildMarkers().listByClient()).isSubsetOf(expectedMarkers);
     }
 
     private void checkDrain() throws IOException {
@@ -197,7 +197,7 @@ class WorkerSimulationTest {
           .isEqualTo(database.writes.size())
           .isEqualTo(stopped.join().sent());
       assertThat(outcomes.getIdentities(Outcome.UNCOVERED).getCardinality()).isZero();
-      assertThat(replay.buildMarkers()).isSubsetOf(expectedMarkers);
+      assertThat(replay.buildMarkers().listByClient()).isSubsetOf(expectedMarkers);
     }
 
     /** Every sent write is issued, once, and either uncovered or recorded with its true outcome. */

@@ -11,8 +11,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.load.Checkpoint;
+import org.lossmeter.load.StreamReplay;
 import org.lossmeter.load.WorkerStatus;
 import org.lossmeter.recording.IdentityRange;
+import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Outcomes;
@@ -257,7 +259,11 @@ class WorkerTest {
     simulated.worker.markAfter("fault");
     simulated.worker.markAfter("after-only");
     simulated.runTicks(20);
-    assertThat(simulated.replayStreams(simulated.ledger.committedCount, true).buildMarkers())
+    assertThat(
+            simulated
+                .replayStreams(simulated.ledger.committedCount, true)
+                .buildMarkers()
+                .listByClient())
         .containsExactly(new Marker(1, "fault", 100, 150));
   }
 
@@ -271,7 +277,11 @@ class WorkerTest {
       simulated.worker.markAfter("fault");
       simulated.runTicks(20);
     }
-    assertThat(simulated.replayStreams(simulated.ledger.committedCount, true).buildMarkers())
+    assertThat(
+            simulated
+                .replayStreams(simulated.ledger.committedCount, true)
+                .buildMarkers()
+                .listByClient())
         .containsExactly(new Marker(1, "fault", 0, 10));
   }
 
@@ -293,23 +303,23 @@ class WorkerTest {
 
     assertThat(checkpoint).as("later writes need no outcome").isDone();
     assertThat(simulated.getStatus().sent()).as("the load does not pause").isEqualTo(300);
-    assertThat(
-            simulated
-                .replayStreams((int) checkpoint.join().entryCount(), false)
-                .selectWrites(Outcome.ACKNOWLEDGED, null, "first")
-                .streamRanges())
+    assertThat(selectAcks(simulated, checkpoint.join(), "first").streamRanges())
         .containsExactly(new IdentityRange(1, 1, 100));
     assertThat(simulated.worker.takeCheckpoint("first")).isCompletedExceptionally();
 
     simulated.databaseReplies = true;
     CompletableFuture<Checkpoint> second = simulated.worker.takeCheckpoint("second");
     simulated.runTicks(100);
-    assertThat(
-            simulated
-                .replayStreams((int) second.join().entryCount(), false)
-                .selectWrites(Outcome.ACKNOWLEDGED, "first", "second")
-                .streamRanges())
-        .containsExactly(new IdentityRange(1, 101, 300));
+    assertThat(selectAcks(simulated, second.join(), "second").streamRanges())
+        .containsExactly(new IdentityRange(1, 1, 300));
+  }
+
+  private static IdentitySet selectAcks(
+      SimulatedWorker simulated, Checkpoint checkpoint, String name) throws IOException {
+    StreamReplay replay = simulated.replayStreams((int) checkpoint.entryCount(), false);
+    IdentitySet cut = new IdentitySet();
+    replay.listMarkers(name).forEach(marker -> cut.add(marker.clientId(), 1, marker.before()));
+    return replay.selectOutcomes(cut).getIdentities(Outcome.ACKNOWLEDGED);
   }
 
   @Test
@@ -322,7 +332,11 @@ class WorkerTest {
       simulated.worker.markAfter(Marker.WINDOW_STEP);
     }
     simulated.runTicks(20);
-    assertThat(simulated.replayStreams(simulated.ledger.committedCount, true).buildMarkers())
+    assertThat(
+            simulated
+                .replayStreams(simulated.ledger.committedCount, true)
+                .buildMarkers()
+                .listByClient())
         .containsExactly(new Marker(1, Marker.WINDOW_STEP, 200, 200));
   }
 

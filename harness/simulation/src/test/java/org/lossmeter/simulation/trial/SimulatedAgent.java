@@ -16,7 +16,7 @@ import org.lossmeter.control.ProcessStatus;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.port.AgentPort;
 import org.lossmeter.controller.port.ProgressPort;
-import org.lossmeter.recording.LossBounds;
+import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.settings.Role;
@@ -32,7 +32,7 @@ final class SimulatedAgent implements AgentPort, ProgressPort {
   private final List<Event> events = new ArrayList<>();
   private AttemptProgress progress;
   private boolean faultBegan;
-  private LossBounds roundLoss = LossBounds.ZERO;
+  final List<RoundFindings> roundFindings = new ArrayList<>();
 
   SimulatedAgent(TrialEnvironment environment, Endpoint endpoint) {
     this.environment = environment;
@@ -47,7 +47,16 @@ final class SimulatedAgent implements AgentPort, ProgressPort {
     List<ProcessStatus> statuses = processes.stream().map(SupervisedProcess::getStatus).toList();
     return CompletableFuture.completedFuture(
         new AttemptStatus(
-            true, progress, statuses, null, Set.of(), 0, 0, faultBegan, List.of(), roundLoss));
+            true,
+            progress,
+            statuses,
+            null,
+            Set.of(),
+            0,
+            0,
+            faultBegan,
+            List.of(),
+            roundFindings.size()));
   }
 
   @Override
@@ -104,8 +113,8 @@ final class SimulatedAgent implements AgentPort, ProgressPort {
   }
 
   @Override
-  public CompletableFuture<Void> recordRoundLoss(LossBounds loss) {
-    roundLoss = roundLoss.mergeMaximum(loss);
+  public CompletableFuture<Void> recordRoundFindings(RoundFindings findings) {
+    roundFindings.add(findings);
     return CompletableFuture.completedFuture(null);
   }
 

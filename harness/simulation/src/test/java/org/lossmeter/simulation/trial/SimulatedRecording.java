@@ -4,19 +4,26 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.lossmeter.common.Event;
+import org.lossmeter.controller.port.NewRows;
 import org.lossmeter.controller.port.ReadRequest;
 import org.lossmeter.controller.port.RecordingPort;
 import org.lossmeter.controller.port.StoredRows;
 import org.lossmeter.database.replication.DatabaseNode;
-import org.lossmeter.recording.LossBounds;
+import org.lossmeter.load.Checkpoint;
+import org.lossmeter.load.CommittedWrites;
+import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Marker;
+import org.lossmeter.recording.Markers;
 import org.lossmeter.recording.Outcomes;
 import org.lossmeter.recording.ReadRows;
 import org.lossmeter.recording.Recording;
@@ -27,7 +34,7 @@ import org.lossmeter.simulation.database.WriteIds;
 import org.lossmeter.simulation.kernel.Simulator;
 
 /** Keeps the recording in memory, and reads the rows directly from a node. */
-final class SimulatedRecording implements RecordingPort {
+final class SimulatedRecording implements RecordingPort, CommittedWrites {
   private static final long MAX_READ_MILLIS = 500;
   private static final long POLL_INTERVAL_NANOS = 100 * Simulator.MILLISECOND;
 
@@ -36,6 +43,10 @@ final class SimulatedRecording implements RecordingPort {
   private Outcomes outcomes;
   private List<Marker> markers;
   private final List<ReadRows> storedRows = new ArrayList<>();
+
+  /** A read may skip only these rows, so that it counts none that arrived late. */
+  private final Set<Integer> seenIds = new HashSet<>();
+
   private ReadRows finalRows;
   private Recording committed;
 
@@ -62,7 +73,7 @@ final class SimulatedRecording implements RecordingPort {
         node,
         Set.of(),
         rows -> {
-          finalRows = rows;
+          finalRows = rows.rows();
           return true;
         });
   }
@@ -71,7 +82,7 @@ final class SimulatedRecording implements RecordingPort {
    * Skips every row that the cursor allows it to skip, unless the seed makes the cursor invalid.
    */
   @Override
-  public CompletableFuture<StoredRows> storeNewRows(ReadRequest request) {
+  public CompletableFuture<NewRows> readNewRows(ReadRequest request) {
     DatabaseNode database = environment.cluster().getNode(request.node()).getDatabase();
     if (database == null || database.getPrimaryRole() == null) {
       return CompletableFuture.failedFuture(
@@ -80,23 +91,55 @@ final class SimulatedRecording implements RecordingPort {
     if (!database.createReport().backlogApplied()) {
       CompletableFuture<Void> delay = new CompletableFuture<>();
       environment.getSimulator().scheduleTask(POLL_INTERVAL_NANOS, () -> delay.complete(null));
-      return delay.thenCompose(unused -> storeNewRows(request));
+      return delay.thenCompose(unused -> readNewRows(request));
     }
     environment.truth().recordRead(request.name(), database);
     boolean complete = request.cursor().isEmpty() || environment.getSimulator().drawBoolean(0.1);
     int skippedCount = complete ? 0 : Integer.parseInt(request.cursor());
     return scanNode(
         request.node(),
-        Set.copyOf(environment.ledger().getIssueOrder().subList(0, skippedCount)),
-        rows -> {
-          storedRows.add(rows);
-          return new StoredRows(
-              "rows", storedRows.size() - 1, storedRows.size(), complete, LossBounds.ZERO);
-        });
+        environment.ledger().getIssueOrder().subList(0, skippedCount).stream()
+            .filter(seenIds::contains)
+            .collect(Collectors.toSet()),
+        Function.identity());
+  }
+
+  @Override
+  public CompletableFuture<StoredRows> storeRows(ReadRows rows) {
+    storedRows.add(rows);
+    return CompletableFuture.completedFuture(
+        new StoredRows("rows", storedRows.size() - 1, storedRows.size()));
+  }
+
+  @Override
+  public CompletableFuture<ReadRows> loadRows(StoredRows stored) {
+    return CompletableFuture.completedFuture(storedRows.get((int) stored.firstIndex()));
+  }
+
+  @Override
+  public CompletableFuture<CommittedWrites> replayCommitted(List<Checkpoint> checkpoints) {
+    return CompletableFuture.completedFuture(this);
+  }
+
+  @Override
+  public List<Marker> listMarkers(String step) {
+    return environment.ledger().listMarkers().stream()
+        .filter(marker -> marker.step().equals(step))
+        .toList();
+  }
+
+  @Override
+  public Outcomes selectOutcomes(IdentitySet selection) {
+    return environment.ledger().replayOutcomes().selectWrites(selection);
+  }
+
+  @Override
+  public <T> CompletableFuture<T> runComputation(Supplier<T> computation) {
+    return CompletableFuture.completedFuture(computation.get());
   }
 
   private <T> CompletableFuture<T> scanNode(
-      String node, Set<Integer> skippedIds, Function<ReadRows, T> consumer) {
+      String node, Set<Integer> skippedIds, Function<NewRows, T> consumer) {
     DatabaseNode database = environment.cluster().getNode(node).getDatabase();
     if (database == null) {
       return CompletableFuture.failedFuture(new IOException(node + " is not running"));
@@ -104,11 +147,13 @@ final class SimulatedRecording implements RecordingPort {
     Function<Collection<Integer>, RowScan> scanner =
         ids -> Identities.createScan(ids.stream().filter(id -> !skippedIds.contains(id)).toList());
     try {
+      Collection<Integer> stateIds = WriteIds.readStateIds(database);
+      seenIds.addAll(stateIds);
       T value =
           consumer.apply(
-              new ReadRows(
-                  scanner.apply(WriteIds.readStateIds(database)),
-                  scanner.apply(WriteIds.readLog(database))));
+              new NewRows(
+                  new ReadRows(scanner.apply(stateIds), scanner.apply(WriteIds.readLog(database))),
+                  stateIds.stream().filter(skippedIds::contains).count()));
       CompletableFuture<T> reply = new CompletableFuture<>();
       Simulator simulator = environment.getSimulator();
       simulator.scheduleTask(simulator.drawNanos(MAX_READ_MILLIS), () -> reply.complete(value));
@@ -124,7 +169,7 @@ final class SimulatedRecording implements RecordingPort {
     Recording recording =
         includeRows
             ? new Recording(trial, events, outcomes, markers, finalRows.state(), finalRows.log())
-            : Recording.createInvalid(trial, events, outcomes, markers);
+            : Recording.createInvalid(trial, events, outcomes, Markers.of(markers));
     Map<String, ReadRows> rowsByRead = new TreeMap<>();
     reads.forEach(
         (name, stored) -> rowsByRead.put(name, storedRows.get((int) stored.firstIndex())));

@@ -99,15 +99,14 @@ enum TrialMutation {
     ObjectNode observations = Json.getMapper().valueToTree(recording.trial().observations());
     observations.putArray("harness_steps");
     return new Recording(
-        EvidenceSummaries.addObservations(
-            recording.trial(), Json.getMapper().convertValue(observations, Observations.class)),
-        recording.events(),
-        recording.outcomes(),
-        recording.markers(),
-        recording.state(),
-        recording.log(),
-        recording.reads(),
-        List.of());
+            EvidenceSummaries.addObservations(
+                recording.trial(), Json.getMapper().convertValue(observations, Observations.class)),
+            recording.events(),
+            recording.outcomes(),
+            recording.markers(),
+            recording.state(),
+            recording.log())
+        .withReads(recording.reads());
   }
 
   Verdict alterVerdict(TrialResult.Round result) {

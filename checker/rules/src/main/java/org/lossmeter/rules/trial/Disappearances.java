@@ -1,0 +1,45 @@
+package org.lossmeter.rules.trial;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.lossmeter.recording.IdentitySet;
+
+/** Finds the rows that a settled primary had and a later read lacks. Takes the reads in order. */
+final class Disappearances {
+  /** The rows that disappeared, by the index of the round whose read lacks them. */
+  final List<IdentitySet> rowsByRound;
+
+  /** The part of {@link #rowsByRound} that no earlier read lacked. */
+  final List<IdentitySet> firstAbsentByRound;
+
+  private final IdentitySet everAbsent = new IdentitySet();
+
+  /** The rows that the latest settled primary is known to have. */
+  private IdentitySet found = new IdentitySet();
+
+  Disappearances(int roundCount) {
+    rowsByRound = Stream.generate(IdentitySet::new).limit(roundCount).toList();
+    firstAbsentByRound = Stream.generate(IdentitySet::new).limit(roundCount).toList();
+  }
+
+  void addRead(Rounds.Read read) {
+    IdentitySet absent = read.findAbsent();
+    IdentitySet disappeared =
+        read.observation().since() == null ? absent.intersect(found) : read.rows().missing();
+    addDisappeared(read.round() - 1, disappeared);
+    everAbsent.addRanges(absent);
+    if (read.settled()) {
+      found = disappeared.isEmpty() ? found : found.subtract(disappeared);
+      found.addRanges(read.covered().subtract(absent));
+    }
+  }
+
+  void addFinalRead(IdentitySet state) {
+    addDisappeared(rowsByRound.size() - 1, found.subtract(state));
+  }
+
+  private void addDisappeared(int roundIndex, IdentitySet rows) {
+    rowsByRound.get(roundIndex).addRanges(rows);
+    firstAbsentByRound.get(roundIndex).addRanges(rows.subtract(everAbsent));
+  }
+}

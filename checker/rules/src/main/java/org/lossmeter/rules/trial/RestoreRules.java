@@ -1,0 +1,61 @@
+package org.lossmeter.rules.trial;
+
+import java.util.List;
+import org.lossmeter.common.Numbers;
+import org.lossmeter.recording.LossBounds;
+import org.lossmeter.recording.RoundFindings;
+import org.lossmeter.recording.observation.RestoreObservation;
+import org.lossmeter.recording.observation.RoundObservation;
+import org.lossmeter.result.Deficiency;
+import org.lossmeter.result.Reasons;
+
+/** Decides whether the damage that a restore found is the database's own. */
+public final class RestoreRules {
+  private RestoreRules() {}
+
+  /** Returns what the restore after round {@code number} adds to the findings of its reads. */
+  public static RoundFindings assessRestore(int number, RoundObservation round) {
+    Reasons reasons = new Reasons();
+    checkRestore(round, reasons);
+    return new RoundFindings(
+        number,
+        true,
+        0,
+        0,
+        0,
+        0,
+        LossBounds.ZERO,
+        reasons.listReasons(),
+        reasons.listDetails(),
+        List.of());
+  }
+
+  static void checkRestore(RoundObservation round, Reasons reasons) {
+    for (RestoreObservation damage : listUnexplainedDamage(round)) {
+      if (damage.kind() == RestoreObservation.Kind.UNREADABLE) {
+        reasons.add(Deficiency.NODE_UNREADABLE, damage.node(), damage.detail());
+      } else {
+        String rows =
+            damage.rowCount() == 0 ? "rows" : Numbers.formatCount(damage.rowCount(), "row");
+        reasons.add(Deficiency.NODE_LACKS_ROWS, damage.node(), rows);
+      }
+    }
+  }
+
+  /** Returns the damage to nodes whose disk no step of {@code round} changed on purpose. */
+  static List<RestoreObservation> listUnexplainedDamage(RoundObservation round) {
+    return round.restore().stream()
+        .filter(
+            observation -> observation.kind().isDamage() && !wasWiped(round, observation.node()))
+        .toList();
+  }
+
+  private static boolean wasWiped(RoundObservation round, String node) {
+    return round.steps().stream()
+        .anyMatch(
+            step ->
+                step.action().equals("wipe")
+                    && !step.wasSkipped()
+                    && step.targets().contains(node));
+  }
+}

@@ -1,0 +1,82 @@
+package org.lossmeter.controller;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.lossmeter.controller.port.NewRows;
+import org.lossmeter.controller.port.ReadRequest;
+import org.lossmeter.load.CommittedWrites;
+import org.lossmeter.recording.IdentitySet;
+import org.lossmeter.recording.Marker;
+import org.lossmeter.recording.Outcome;
+import org.lossmeter.recording.Outcomes;
+import org.lossmeter.recording.ReadRows;
+import org.lossmeter.recording.RowScan;
+
+/** The writes of client 1, which gets 100 acks before each read, and the primary's rows. */
+final class FakeRows implements CommittedWrites {
+  private static final int WRITES_PER_READ = 100;
+
+  /** The writes that the primary lacks. */
+  IdentitySet absent = new IdentitySet();
+
+  private final int clientCount;
+  private final List<String> readNames = new ArrayList<>();
+
+  FakeRows(int clientCount) {
+    this.clientCount = clientCount;
+  }
+
+  /** A cursor skips the writes before the previous read. */
+  NewRows readRows(ReadRequest request) {
+    if (!readNames.contains(request.name())) {
+      readNames.add(request.name());
+    }
+    long lastSequence = findLastSequence(request.name());
+    IdentitySet stored = createRange(1, lastSequence).subtract(absent);
+    IdentitySet returned =
+        request.cursor().isEmpty()
+            ? stored
+            : stored.intersect(createRange(lastSequence - WRITES_PER_READ + 1, lastSequence));
+    return new NewRows(
+        new ReadRows(RowScan.of(returned), RowScan.empty()),
+        stored.getCardinality() - returned.getCardinality());
+  }
+
+  @Override
+  public List<Marker> listMarkers(String step) {
+    long lastSequence = findLastSequence(step);
+    return IntStream.rangeClosed(1, clientCount)
+        .mapToObj(
+            id ->
+                id == 1
+                    ? new Marker(id, step, lastSequence, lastSequence)
+                    : new Marker(id, step, 0, 0))
+        .toList();
+  }
+
+  /** The nodes take turns, from {@code database-2} on. */
+  @Override
+  public Outcomes selectOutcomes(IdentitySet selection) {
+    Outcomes outcomes = new Outcomes();
+    for (long number = 1; number <= readNames.size(); number++) {
+      outcomes.add(
+          1,
+          (number - 1) * WRITES_PER_READ + 1,
+          number * WRITES_PER_READ,
+          Outcome.ACKNOWLEDGED,
+          "database-" + (number % 3 + 1));
+    }
+    return outcomes.selectWrites(selection);
+  }
+
+  private long findLastSequence(String readName) {
+    return (readNames.indexOf(readName) + 1L) * WRITES_PER_READ;
+  }
+
+  private static IdentitySet createRange(long first, long last) {
+    IdentitySet writes = new IdentitySet();
+    writes.add(1, first, last);
+    return writes;
+  }
+}
