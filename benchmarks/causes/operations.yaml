@@ -54,7 +54,6 @@ profiles:
           - {action: link-limit, target: primary, peers: replicas, bandwidth: 10000}
           - {action: wait, duration: 10s}
           - {name: fault, action: signal, signal: kill, target: primary}
-          - {action: link-reset, target: primary, peers: replicas}
   redis-emptied:
     settings: {database.type: redis, failover.manager: sentinel, replication.mode: async, load.rate: 1000}
     faults:

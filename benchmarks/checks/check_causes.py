@@ -1,24 +1,27 @@
 """Compares the causes in campaigns of benchmarks/causes with its model-labelled expected.csv.
 
-Usage: check_causes.py LOSSMETER CAMPAIGN_DIRECTORY... [--fix PROFILE/FAULT]...
+Usage: check_causes.py LOSSMETER CAMPAIGN_DIRECTORY... [--jobs N]
 
 The first matching line of expected.csv names the mechanism that a loss must get, and the others
-that it may get. For each --fix, the suggested command runs and must end as zero_loss.
+that it may get. Every suggested fix then runs in a shell, exactly as printed, and must end as
+zero_loss. Run the campaigns from the root of the checkout, user-files.yaml with
+--local-config benchmarks/causes/files/local.yaml.
 """
 
 import argparse
 import collections
+import concurrent.futures
 import csv
 import fnmatch
 import json
 import pathlib
 import re
-import shlex
 import subprocess
 import sys
 import tempfile
 
-EXPECTED_FILE = pathlib.Path(__file__).parent.parent / "causes" / "expected.csv"
+BENCHMARKS_DIRECTORY = pathlib.Path(__file__).resolve().parent.parent
+EXPECTED_FILE = BENCHMARKS_DIRECTORY / "causes" / "expected.csv"
 
 
 def analyze_trial(launcher, directory, output_format):
@@ -36,24 +39,28 @@ def grade_mechanisms(trial, mechanisms):
     return "wrong"
 
 
-def run_fix(launcher, directory):
-    text = analyze_trial(launcher, directory, "text")
-    arguments = shlex.split(re.search(r"Test the fix: \S+ (.*)", text).group(1))
+def run_fix(launcher, name, command):
     with tempfile.TemporaryDirectory() as working_directory:
+        pathlib.Path(working_directory, "lossmeter").symlink_to(launcher)
+        pathlib.Path(working_directory, "benchmarks").symlink_to(BENCHMARKS_DIRECTORY)
         process = subprocess.run(
-            [launcher, *arguments], cwd=working_directory, capture_output=True, text=True, check=False
+            command, shell=True, cwd=working_directory, capture_output=True, text=True, check=False
         )
-    print("  with the fix:", " ".join(process.stdout.splitlines()[:6]) or process.stderr, flush=True)
-    return "fixed" if process.returncode == 0 else "not fixed"
+    if process.returncode == 0:
+        print(name, "with the fix:", *process.stdout.splitlines()[:2], flush=True)
+        return "fixed"
+    print(name, "is not fixed by", command, process.stdout or process.stderr, sep="\n", flush=True)
+    return "not fixed"
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("launcher", type=lambda path: pathlib.Path(path).resolve())
     parser.add_argument("campaigns", nargs="+", type=pathlib.Path)
-    parser.add_argument("--fix", action="append", default=[])
+    parser.add_argument("--jobs", type=int, default=1)
     options = parser.parse_args()
     counts = collections.Counter()
+    fixes = []
     for campaign in options.campaigns:
         for trial in json.loads((campaign / "campaign.json").read_text())["trials"]:
             name = trial["profile"] + "/" + trial["fault"]
@@ -68,11 +75,13 @@ def main():
                     grade = grade_mechanisms(trial, set(mechanisms))
                     counts[grade] += 1
                     print(name, explanation["missing_acks"], grade, *mechanisms, flush=True)
-                if name in options.fix:
-                    counts[run_fix(options.launcher, directory)] += 1
+                text = analyze_trial(options.launcher, directory, "text")
+                fixes += {(name, command) for command in re.findall(r"Test the fix: (.*)", text)}
+    with concurrent.futures.ThreadPoolExecutor(options.jobs) as executor:
+        counts.update(executor.map(lambda fix: run_fix(options.launcher, *fix), fixes))
     print(dict(counts))
     named = counts["right"] >= 0.9 * max(1, counts["right"] + counts["unknown"])
-    return 0 if named and not counts["wrong"] and counts["fixed"] >= len(options.fix) else 1
+    return 0 if named and not counts["wrong"] and not counts["not fixed"] else 1
 
 
 if __name__ == "__main__":

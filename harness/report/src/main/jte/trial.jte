@@ -25,9 +25,7 @@
   <b>Did ${view.hasRounds() ? "any round" : view.isRecovery() ? "the recovery" : "the failover"} lose acknowledged writes?</b>
   <h1>${detail.formatAnswer()}</h1>
   <p>${view.describeLoss()}</p>
-  @for(String finding : view.listFindings())
-    <p class="finding">${finding}</p>
-  @endfor
+  @template.block(block = view.summarizeSetup())
   <p>${view.describeRounds()} ${view.describeTimings()}</p>
 </section>
 <section id="causes">

@@ -21,6 +21,8 @@ import org.lossmeter.recording.cause.LossCause;
  * @param commitsPerSecond of all workers in that window; empty without transactions
  * @param explanations the largest loss first
  * @param localPrograms whether a rerun needs the programs or adapter jars of a local configuration
+ * @param localConfigurationFile the argument of {@code --local-config}, as the user gave it
+ * @param observedSetup null if the replication was not observed
  */
 public record Diagnosis(
     List<@Nullable Long> writeDowntimeMillis,
@@ -32,10 +34,16 @@ public record Diagnosis(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<@Nullable Long> commitsPerSecond,
     List<Explanation> explanations,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean localPrograms) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean localPrograms,
+    @Nullable String localConfigurationFile,
+    @Nullable ObservedSetup observedSetup) {
+  /** The label of an attempt that holds {@code localConfigurationFile}. */
+  public static final String LOCAL_CONFIGURATION_LABEL = "local_config";
+
   public static final Diagnosis NONE =
       new Diagnosis(
-          List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), false);
+          List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), false, null,
+          null);
 
   /**
    * The rounds that lost writes by the same mechanisms.

@@ -5,14 +5,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.coordinator.CampaignRun;
 import org.lossmeter.coordinator.attempt.Cancellation;
 import org.lossmeter.coordinator.campaign.CampaignLimits;
 import org.lossmeter.report.CampaignResult;
 import org.lossmeter.report.CampaignText;
-import org.lossmeter.report.view.Phrases;
 import org.lossmeter.settings.CampaignLoader;
 import org.lossmeter.settings.CampaignSettings;
 import picocli.CommandLine.Command;
@@ -94,13 +92,7 @@ final class CampaignCommand implements Callable<Integer> {
   }
 
   private int printResult(CampaignResult result, Path directory) {
-    // The summary is longer than a terminal, so its end repeats the answers.
-    String answers =
-        result.describeProfiles().stream()
-            .filter(view -> view.getProfile().isUnderTest())
-            .map(view -> Phrases.replaceUnprintable(view.describeAnswer()))
-            .collect(Collectors.joining("\n"));
-    ResultPrinter.printSummary(spec, CampaignText.format(result) + "\n" + answers, directory);
+    ResultPrinter.printSummary(spec, CampaignText.format(result), directory);
     return VerdictExitCode.of(result.verdict());
   }
 }

@@ -68,6 +68,6 @@ final class TrialCommand implements Callable<Integer> {
   }
 
   private void printResult(TrialResult result) {
-    ResultPrinter.printSummary(spec, TrialText.format(result), outputDirectory);
+    ResultPrinter.printSummary(spec, TrialText.formatSummary(result), outputDirectory);
   }
 }

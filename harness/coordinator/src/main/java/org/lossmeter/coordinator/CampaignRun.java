@@ -125,6 +125,7 @@ public final class CampaignRun {
         new CampaignContext(
             directory,
             identity,
+            options.fleet().createAttemptLabels(),
             new AttemptContext(
                 fleet,
                 LocalConfiguration.load(options.fleet().localConfigurationFile()),

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Numbers;
@@ -69,7 +68,8 @@ public final class TrialRun {
       StoredAttempt.requireInactive(StoredAttempt.listAttempts(fleet).values().stream());
       Placement placement =
           Placer.requirePlacement(ResourceModel.estimateDemand(settings), machines);
-      AttemptInfo info = AttemptPlans.createInfo(settings, Map.of(), placement);
+      AttemptInfo info =
+          AttemptPlans.createInfo(settings, options.fleet().createAttemptLabels(), placement);
       fleet.claimAgents();
       logStart(info, placement);
 

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.lossmeter.report.view.ProfileView;
 import org.lossmeter.report.view.Timings;
 import org.lossmeter.result.Answer;
+import org.lossmeter.result.ObservedSetup;
 import org.lossmeter.result.ProfileSummary;
 
 /**
@@ -29,7 +30,8 @@ public record ProfileAnswer(
     Map<String, List<String>> serverSettings,
     String buildVersion,
     boolean legacyFormat,
-    Timings timings) {
+    Timings timings,
+    @Nullable ObservedSetup observedSetup) {
 
   static ProfileAnswer of(ProfileView view) {
     ProfileSummary profile = view.getProfile();
@@ -44,6 +46,7 @@ public record ProfileAnswer(
         view.getServers().settings(),
         profile.buildVersion(),
         profile.hasLegacyFormat(),
-        view.computeTimings());
+        view.computeTimings(),
+        view.findObservedSetup());
   }
 }

@@ -271,17 +271,7 @@ class DiagnosisTest {
   @Test
   void doesNotBlameAsyncForEmptyRestartedPrimary() {
     addAcks(OLD, 0, 10_000);
-    steps.add(
-        new StepObservation(
-            "wipe",
-            "wipe",
-            List.of(OLD),
-            List.of(),
-            10_100,
-            10_200L,
-            StepObservation.Status.APPLIED,
-            "",
-            List.of()));
+    addStep("wipe", OLD);
     addRole(12_000, OLD, NodeRole.PRIMARY, 1, "second");
 
     assertThat(findMechanisms("replication.mode=async")).isEqualTo("replaced_disk");
@@ -310,6 +300,96 @@ class DiagnosisTest {
     addRole(21_000, OLD, NodeRole.REPLICA, 0, "second");
 
     assertThat(findMechanisms()).isEqualTo("returned_primary");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"14000,changed_setting", "10000,''"})
+  void requiresAcksAfterSettingChange(long lastAckMillis, String expected) {
+    failOver(lastAckMillis, "first");
+    addStep("change-setting", OLD);
+
+    assertThat(findMechanisms()).isEqualTo(expected);
+    assertThat(findMechanisms("replication.mode=async")).isEqualTo("async_replication");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"database-2,stale_candidate", "database-3,''"})
+  void blamesOperatorOnlyForPromotingImpairedReplica(String impairedReplica, String expected) {
+    failOver(14_000, "first");
+    addStep("link-stall", OLD, impairedReplica);
+    addStep("promote", NEW);
+
+    assertThat(findMechanisms()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"database-2,12000,emptied_replica", "database-3,12000,''", "database-2,20000,''"})
+  void requiresAbortedCopyOnSuccessorBeforeItsPromotion(String node, long millis, String expected) {
+    failOver(11_000, "first");
+    addPossibleCause(LossMechanism.EMPTIED_REPLICA);
+    events.add(
+        createEvent(
+            EventKinds.SERVER_LOG,
+            node,
+            millis,
+            "mechanism",
+            "emptied_replica",
+            "text",
+            "aborted"));
+
+    assertThat(findMechanisms()).isEqualTo(expected);
+  }
+
+  @Test
+  void findsPromotionOfWipedReplica() {
+    failOver(14_000, "first");
+    addStep("wipe", NEW);
+
+    assertThat(findMechanisms()).isEqualTo("emptied_replica");
+  }
+
+  @Test
+  void givesEveryServerSettingOfFixAndNoReplicationValueThatMayContradictThem() {
+    failOver(10_000, "first");
+    events.add(LossCause.ofUnsafeSettings(Map.of("source_flag", "ON")).toEvent(OLD));
+    events.add(LossCause.ofUnsafeSettings(Map.of("standbys", "ANY 1 (*)")).toEvent(OTHER));
+
+    String text =
+        TrialText.format(analyzeTrial("replication.mode=async", "replication.ack_point=receive"));
+
+    assertThat(text).contains("On every server, set source_flag=ON, standbys=ANY 1 (*).");
+    assertThat(text.lines().filter(line -> line.contains("Test the fix")))
+        .singleElement()
+        .asString()
+        .contains(
+            "--set database.settings.source_flag=ON --set 'database.settings.standbys=ANY 1 (*)'")
+        .doesNotContain("replication.");
+  }
+
+  @Test
+  void statesThatLossDependsOnDefaultTimeoutAction() {
+    failOver(10_000, "first");
+    addPossibleCause(LossMechanism.CANCELLED_COMMIT);
+    addAcks(OLD, 12_000, 12_010, "after_cancel", "5");
+
+    assertThat(TrialText.format(analyzeTrial()))
+        .contains("The loss of 5 writes depends on lossmeter's default load.on_timeout");
+    assertThat(TrialText.format(analyzeTrial("load.on_timeout=cancel")))
+        .doesNotContain("lossmeter's default");
+  }
+
+  private void addStep(String action, String target, String... peers) {
+    steps.add(
+        new StepObservation(
+            action,
+            action,
+            List.of(target),
+            List.of(peers),
+            10_100,
+            null,
+            StepObservation.Status.APPLIED,
+            "",
+            List.of()));
   }
 
   private void failOver(long lastAckMillis, String newProcess) {

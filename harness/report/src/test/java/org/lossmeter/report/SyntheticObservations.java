@@ -33,7 +33,14 @@ final class SyntheticObservations {
             new ReadObservation(newPrimary, 60_000, 61_000));
     List<ServerObservation> servers =
         Stream.of("database-1", "database-3")
-            .map(node -> new ServerObservation(node, server.version(), server.settings()))
+            .map(
+                node ->
+                    new ServerObservation(
+                        node,
+                        server.version(),
+                        server.settings(),
+                        server.replication(),
+                        server.configuration()))
             .toList();
     long sentCount = kind == SyntheticAttempt.SHORTFALL ? 55_000 : 60_000;
     return new Observations(

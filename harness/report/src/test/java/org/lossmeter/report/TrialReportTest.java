@@ -13,10 +13,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.controller.EvidenceSummaries;
 import org.lossmeter.recording.Recording;
+import org.lossmeter.recording.observation.ConfigurationObservation;
 import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.Observations;
+import org.lossmeter.recording.observation.ReplicationObservation;
 import org.lossmeter.recording.observation.ServerObservation;
+import org.lossmeter.recording.observation.SettingChange;
 import org.lossmeter.report.html.HtmlRenderer;
+import org.lossmeter.result.Diagnosis;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.settings.SettingsLoader;
 
@@ -87,6 +91,48 @@ class TrialReportTest {
               "300 dropped",
               "700 skipped",
               "20 stalled");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "async|0|never|Your configuration runs async replication (my.cnf, line 9: flag is OFF).",
+        "semi-sync|1|10s|Your configuration falls back to async replication after 10s (my.cnf, line 9",
+        "semi-sync|2|never|semi-sync, wait_count=2, fallback_timeout=never, ack_point=receive."
+      })
+  void statesObservedReplicationAndChangedSettings(
+      String mode, int waitCount, String fallbackTimeout, String expected) throws IOException {
+    ServerObservation server =
+        new ServerObservation(
+            "database-1",
+            "9.6.0",
+            new TreeMap<>(),
+            new ReplicationObservation(
+                mode, waitCount, fallbackTimeout, "receive", "my.cnf, line 9: flag is OFF"),
+            new ConfigurationObservation(
+                List.of(),
+                List.of(
+                    SettingChange.createRequired("binlog_format", "MIXED", "ROW"),
+                    SettingChange.createIsolation("datadir"))));
+    Recording recording =
+        SyntheticAttempt.CLEAN.createRecording(
+            "00000000000000a1",
+            "test",
+            SettingsLoader.load(null, List.of("load.clients=4"), 8),
+            Map.of(Diagnosis.LOCAL_CONFIGURATION_LABEL, "our files/local.yaml"),
+            server);
+
+    for (String report : renderReports(recording)) {
+      assertThat(report)
+          .containsSubsequence(
+              expected,
+              "binlog_format from MIXED to ROW.",
+              "datadir.",
+              "--local-config 'our files/local.yaml'");
+      assertThat(report.contains("Your configuration"))
+          .isEqualTo(expected.startsWith("Your configuration"));
     }
   }
 

@@ -3,6 +3,7 @@ package org.lossmeter.adapters.mysql;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.lossmeter.adapters.sql.SqlLossCauses;
@@ -17,6 +18,19 @@ final class MysqlLossCauses {
           "Forced shutdown. Some updates might not be replicated", LossMechanism.FORCED_SHUTDOWN,
           "Timeout waiting for reply of binlog", LossMechanism.FALLBACK,
           "Recovery from source pos", LossMechanism.BACKLOG_LOST_AT_RESTART);
+
+  private static final Map<String, String> SAFE_VALUES =
+      Map.of(
+          ServerVariables.SOURCE_ENABLED,
+          "ON",
+          ServerVariables.REPLICA_ENABLED,
+          "ON",
+          "rpl_semi_sync_source_timeout",
+          Long.toString(ServerOptions.MAX_FALLBACK_MILLIS),
+          "rpl_semi_sync_source_wait_point",
+          "AFTER_SYNC",
+          "sync_relay_log",
+          "1");
 
   private MysqlLossCauses() {}
 
@@ -69,6 +83,25 @@ final class MysqlLossCauses {
               "Set " + String.join(" and ", unsynced) + " to 1.",
               unsynced.stream().map(name -> "database.settings." + name + "=1").toList()));
     }
+    causes.add(LossCause.ofUnsafeSettings(listSafeValues(flavor, variables)));
     return causes;
+  }
+
+  /**
+   * Returns the values of lossless semi-sync that differ from {@code reported}, in the server's
+   * spelling.
+   */
+  private static Map<String, String> listSafeValues(Flavor flavor, Map<String, String> reported) {
+    Map<String, String> safeValues = new TreeMap<>();
+    SAFE_VALUES.forEach(
+        (name, value) -> {
+          String legacyName = name.replace("source", "master").replace("replica", "slave");
+          String serverName =
+              reported.containsKey(legacyName) ? legacyName : flavor.translateName(name);
+          if (!value.equals(reported.get(serverName))) {
+            safeValues.put(serverName, value);
+          }
+        });
+    return safeValues;
   }
 }

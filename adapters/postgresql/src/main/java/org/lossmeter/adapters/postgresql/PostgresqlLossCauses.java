@@ -3,6 +3,7 @@ package org.lossmeter.adapters.postgresql;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.lossmeter.adapters.sql.SqlLossCauses;
 import org.lossmeter.recording.cause.LossCause;
 import org.lossmeter.recording.cause.LossMechanism;
@@ -41,14 +42,12 @@ final class PostgresqlLossCauses {
     String observed = "The servers reported synchronous_commit=" + level + ".";
     if (level.equals("local") || level.equals("off")) {
       causes.add(
-          new LossCause(
+          LossCause.of(
               LossMechanism.ASYNC_REPLICATION,
               observed,
               "Commits did not wait for a standby, and a stale standby was promoted.",
               "Set synchronous_commit=on, and name the standbys in synchronous_standby_names.",
-              settings.replication().mode() == ReplicationMode.ASYNC
-                  ? List.of(COMMIT_OVERRIDE, "replication.mode=semi-sync")
-                  : List.of(COMMIT_OVERRIDE)));
+              COMMIT_OVERRIDE));
     }
     if (level.equals("off")) {
       causes.add(
@@ -59,6 +58,32 @@ final class PostgresqlLossCauses {
               "Set synchronous_commit=on.",
               COMMIT_OVERRIDE));
     }
+    causes.add(LossCause.ofUnsafeSettings(listSafeValues(settings, server.settings())));
     return causes;
+  }
+
+  /** Returns the values of strict synchronous replication that differ from {@code reported}. */
+  private static Map<String, String> listSafeValues(
+      TrialSettings settings, Map<String, String> reported) {
+    Map<String, String> safeValues = new TreeMap<>();
+    if (!reported
+        .getOrDefault(ServerParameters.SYNCHRONOUS_COMMIT, "")
+        .matches("on|remote_apply")) {
+      safeValues.put(ServerParameters.SYNCHRONOUS_COMMIT, "on");
+    }
+    if ("off".equals(reported.get("fsync"))) {
+      safeValues.put("fsync", "on");
+    }
+    boolean async = settings.replication().mode() == ReplicationMode.ASYNC;
+    String patroniMode = reported.get("patroni.synchronous_mode");
+    if (patroniMode == null) {
+      if ("".equals(reported.get(ServerParameters.STANDBY_NAMES))) {
+        safeValues.put(ServerParameters.STANDBY_NAMES, "ANY 1 (*)");
+      }
+    } else if (async || settings.replication().fallbackTimeout() != null) {
+      safeValues.put("synchronous_mode", patroniMode.equals("quorum") ? patroniMode : "true");
+      safeValues.put("synchronous_mode_strict", "true");
+    }
+    return safeValues;
   }
 }

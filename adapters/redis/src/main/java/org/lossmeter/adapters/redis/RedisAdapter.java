@@ -3,6 +3,7 @@ package org.lossmeter.adapters.redis;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.lossmeter.adapter.AdapterContext;
@@ -22,6 +23,7 @@ import org.lossmeter.adapters.server.ServerPrograms;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.recording.ProbeCodec;
 import org.lossmeter.recording.cause.LossCause;
+import org.lossmeter.recording.cause.LossMechanism;
 import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.settings.AckPoint;
 import org.lossmeter.settings.Action;
@@ -156,6 +158,11 @@ public class RedisAdapter implements DatabaseAdapter {
   @Override
   public List<LossCause> listPossibleCauses(TrialSettings settings, ServerObservation server) {
     return RedisLossCauses.listCauses(settings, server);
+  }
+
+  @Override
+  public Map<String, LossMechanism> getLossLogTexts() {
+    return RedisLossCauses.LOG_TEXTS;
   }
 
   static int computeMaxValueBytes(LoadSettings load) {

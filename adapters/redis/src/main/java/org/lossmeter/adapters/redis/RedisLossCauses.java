@@ -2,6 +2,8 @@ package org.lossmeter.adapters.redis;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.lossmeter.recording.cause.LossCause;
 import org.lossmeter.recording.cause.LossMechanism;
 import org.lossmeter.recording.observation.ServerObservation;
@@ -10,6 +12,18 @@ import org.lossmeter.settings.TrialSettings;
 
 /** How Redis and Valkey lose writes, beyond what all replicated databases share. */
 final class RedisLossCauses {
+  static final Map<String, LossMechanism> LOG_TEXTS =
+      Map.of("Discarding the half-loaded data", LossMechanism.EMPTIED_REPLICA);
+
+  private static final Map<String, String> FSYNC_VALUES =
+      Map.of(
+          RedisConfiguration.APPEND_ONLY,
+          "yes",
+          RedisConfiguration.APPEND_FSYNC,
+          "always",
+          "no-appendfsync-on-rewrite",
+          "no");
+
   private RedisLossCauses() {}
 
   static List<LossCause> listCauses(TrialSettings settings, ServerObservation server) {
@@ -35,6 +49,21 @@ final class RedisLossCauses {
                 "database.settings.appendonly=yes",
                 "replication.ack_point=fsync"));
       }
+    }
+    if (!settings.load().waitForFsync()) {
+      Map<String, String> safeValues = new TreeMap<>(FSYNC_VALUES);
+      safeValues.entrySet().removeAll(server.settings().entrySet());
+      causes.add(LossCause.ofUnsafeSettings(safeValues));
+    }
+    String disklessLoad = server.settings().getOrDefault("repl-diskless-load", "");
+    if (disklessLoad.startsWith("flush")) {
+      causes.add(
+          LossCause.of(
+              LossMechanism.EMPTIED_REPLICA,
+              "The servers reported repl-diskless-load " + disklessLoad + ".",
+              "The replica deleted its data before a full copy, and was promoted after that copy broke off.",
+              "Set repl-diskless-load swapdb, which keeps the old data until the copy is complete.",
+              "database.settings.repl-diskless-load=swapdb"));
     }
     return causes;
   }

@@ -2,6 +2,7 @@ package org.lossmeter.recording.cause;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.EventKinds;
 
@@ -19,6 +20,9 @@ public record LossCause(
     String inferred,
     String remedy,
     List<String> overrides) {
+  /** Starts an override of a server setting, which takes precedence over the user's files. */
+  public static final String SERVER_SETTING_PREFIX = "database.settings.";
+
   public static LossCause of(
       LossMechanism mechanism,
       String observed,
@@ -26,6 +30,21 @@ public record LossCause(
       String remedy,
       String... overrides) {
     return new LossCause(mechanism, observed, inferred, remedy, List.of(overrides));
+  }
+
+  /**
+   * {@code safeValues} holds the server settings that must change for no ack to precede a replica's
+   * fsync.
+   */
+  public static LossCause ofUnsafeSettings(Map<String, String> safeValues) {
+    return new LossCause(
+        LossMechanism.UNSAFE_SETTINGS,
+        "",
+        "",
+        "",
+        safeValues.entrySet().stream()
+            .map(entry -> SERVER_SETTING_PREFIX + entry.getKey() + "=" + entry.getValue())
+            .toList());
   }
 
   /** The inverse of {@link #toEvent}. */
@@ -51,6 +70,16 @@ public record LossCause(
             "inferred", inferred,
             "remedy", remedy,
             "overrides", String.join("\n", overrides)));
+  }
+
+  /** Appends the remedy and the overrides of {@code other}. */
+  public LossCause addFix(LossCause other) {
+    return new LossCause(
+        mechanism,
+        observed,
+        inferred,
+        remedy.contains(other.remedy) ? remedy : remedy + " " + other.remedy,
+        Stream.concat(overrides.stream(), other.overrides.stream()).distinct().toList());
   }
 
   public LossCause addObservation(String sentence) {

@@ -18,10 +18,14 @@ public enum LossMechanism {
   RETURNED_PRIMARY("deposed primary took over again"),
   BACKLOG_DISCARDED("backlog discarded at promotion"),
   STALE_CANDIDATE("stale replica chosen over a newer one"),
+  EMPTIED_REPLICA("replica promoted during a full copy"),
   NO_QUORUM("promotion without a quorum"),
   BACKLOG_LOST_AT_RESTART("backlog dropped at a replica's restart"),
   UNSYNCED_REPLICA("replica confirmed before fsync"),
-  UNSYNCED_COMMIT("unsynced commits lost in a crash");
+  UNSYNCED_COMMIT("unsynced commits lost in a crash"),
+  CHANGED_SETTING("setting changed at run time"),
+  /** Never a cause by itself: its overrides complete the fix of any other. */
+  UNSAFE_SETTINGS("settings that permit loss");
 
   private final String title;
 

@@ -1,6 +1,7 @@
 package org.lossmeter.coordinator.campaign;
 
 import java.nio.file.Path;
+import java.util.Map;
 import org.lossmeter.coordinator.attempt.AttemptContext;
 import org.lossmeter.coordinator.attempt.Cancellation;
 import org.lossmeter.coordinator.attempt.DataRetention;
@@ -8,7 +9,11 @@ import org.lossmeter.coordinator.fleet.Fleet;
 
 /** What the parts of a running campaign share. */
 public record CampaignContext(
-    Path directory, CampaignIdentity identity, AttemptContext attempts, DataRetention retention) {
+    Path directory,
+    CampaignIdentity identity,
+    Map<String, String> attemptLabels,
+    AttemptContext attempts,
+    DataRetention retention) {
   Fleet getFleet() {
     return attempts.fleet();
   }

@@ -57,6 +57,7 @@ final class RunningAttempts implements AutoCloseable {
   void startAttempt(CampaignTrial trial, Placement placement) {
     int number = queue.getNextAttemptNumber(trial.id());
     Map<String, String> labels = AttemptKey.createLabels(context.identity(), trial, number);
+    labels.putAll(context.attemptLabels());
     submitAttempt(
         AttemptPlans.createInfo(trial.createAttemptSettings(number), labels, placement),
         placement,

@@ -2,8 +2,10 @@ package org.lossmeter.coordinator.fleet;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Endpoint;
+import org.lossmeter.result.Diagnosis;
 import org.lossmeter.settings.NetworkCapacity;
 
 /**
@@ -24,6 +26,13 @@ public record FleetOptions(
       @Nullable Path credentialsDirectory,
       @Nullable Path localConfigurationFile) {
     this(agents, NetworkCapacity.DEFAULT, credentialsDirectory, localConfigurationFile);
+  }
+
+  /** Returns the labels with which an attempt's report can print a complete rerun command. */
+  public Map<String, String> createAttemptLabels() {
+    return localConfigurationFile == null
+        ? Map.of()
+        : Map.of(Diagnosis.LOCAL_CONFIGURATION_LABEL, localConfigurationFile.toString());
   }
 
   public boolean isLocal() {

@@ -102,7 +102,10 @@ public record EvidenceForecast(AnswerRules rules, ProfileSummary profile) {
   }
 
   private long countSamplesNeeded(CampaignRow row, int cleanCount) {
-    return countFailoversNeeded(0, profile.hasLegacyFormat() ? 0 : cleanCount, rules.targetBound());
+    long lossCount = row.totals().countAssumedLosses();
+    return profile.hasLegacyFormat()
+        ? countFailoversNeeded(0, 0, rules.targetBound())
+        : countFailoversNeeded(lossCount, lossCount + cleanCount, rules.targetBound());
   }
 
   private long countNights(CampaignRow row, long roundCount) {

@@ -72,12 +72,17 @@ public final class RecordedSettings {
    * that bears on durability.
    */
   public static String describeDatabase(JsonNode settings) {
+    return describeDatabase(settings, /* withReplication= */ true);
+  }
+
+  public static String describeDatabase(JsonNode settings, boolean withReplication) {
     String mode = settings.at("/replication/mode").asText("unknown mode");
     StringJoiner description =
-        new StringJoiner(", ")
-            .add(settings.at("/database/type").asText("unknown") + " database")
-            .add(mode);
-    if (!mode.equals("async")) {
+        new StringJoiner(", ").add(settings.at("/database/type").asText("unknown") + " database");
+    if (withReplication) {
+      description.add(mode);
+    }
+    if (withReplication && !mode.equals("async")) {
       description
           .add("fallback_timeout=" + settings.at("/replication/fallback_timeout").asText("never"))
           .add("ack_point=" + settings.at("/replication/ack_point").asText("unknown"));

@@ -7,6 +7,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.lossmeter.recording.cause.LossCause;
 import org.lossmeter.recording.cause.LossMechanism;
 import org.lossmeter.recording.observation.RoleObservation;
@@ -31,7 +33,7 @@ final class CauseFinder {
     CauseFinder finder = new CauseFinder(round);
     Optional<LossCause> replacedDisk = finder.restarts.findReplacedDisk();
     if (replacedDisk.isPresent()) {
-      return List.of(replacedDisk.get());
+      return finder.completeFix(List.of(replacedDisk.get()));
     }
     new TreeMap<>(result.lostByNode())
         .forEach(
@@ -40,7 +42,81 @@ final class CauseFinder {
         && Objects.requireNonNull(result.counts()).acknowledgedLogOnly() > 0) {
       finder.restarts.findUnsyncedCommit(result.newPrimary()).ifPresent(finder::addCause);
     }
-    return List.copyOf(finder.causes.values());
+    return finder.completeFix(List.copyOf(finder.causes.values()));
+  }
+
+  /**
+   * Extends the first cause that has overrides with every other setting that permits a loss,
+   * because removing one mechanism exposes the next. For example, commits that wait can be
+   * cancelled.
+   */
+  private List<LossCause> completeFix(List<LossCause> found) {
+    LossCause first =
+        found.stream().filter(cause -> !cause.overrides().isEmpty()).findFirst().orElse(null);
+    return found.stream()
+        .map(
+            cause ->
+                cause.equals(first)
+                    ? streamOtherFixes()
+                        .reduce(cause.addFix(createReplicationFix()), LossCause::addFix)
+                    : cause)
+        .toList();
+  }
+
+  private Stream<LossCause> streamOtherFixes() {
+    boolean cancels = !round.readSetting("load.on_timeout").equals("close");
+    return Stream.of(LossMechanism.values())
+        .filter(mechanism -> cancels || mechanism != LossMechanism.CANCELLED_COMMIT)
+        .flatMap(
+            mechanism ->
+                round.history().listNodes().stream()
+                    .flatMap(node -> round.findAdapterCause(mechanism, node).stream()))
+        .filter(cause -> !cause.overrides().isEmpty());
+  }
+
+  private LossCause createReplicationFix() {
+    boolean async = round.readSetting("replication.mode").equals("async");
+    return new LossCause(
+        LossMechanism.UNSAFE_SETTINGS,
+        "",
+        "",
+        "",
+        UnreplicatedAcks.ASYNC.overrides().stream()
+            .filter(override -> async || !override.startsWith("replication.mode="))
+            .toList());
+  }
+
+  /** Finds the settings that steps changed before an ack of {@code node}. */
+  private Optional<LossCause> findChangedSetting(String node) {
+    String changes =
+        round
+            .streamSteps()
+            .filter(step -> step.action().equals("change-setting"))
+            .filter(
+                step ->
+                    round
+                        .acks()
+                        .findLastAck(node, step.startMillis(), round.endMillis())
+                        .isPresent())
+            .map(
+                step ->
+                    "A step set %s=%s on %s."
+                        .formatted(
+                            round.readStepField(step, "setting"),
+                            round.readStepField(step, "value"),
+                            String.join(", ", step.targets())))
+            .collect(Collectors.joining(" "));
+    return changes.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            LossCause.of(
+                LossMechanism.CHANGED_SETTING,
+                changes
+                    + " "
+                    + node
+                    + " then acknowledged writes, and no other mechanism was observed.",
+                "While the change was in force, acks were weaker than the configuration promises. Reverting it does not protect those writes.",
+                "Do not weaken durability or replication settings at run time, and alert on changes to them."));
   }
 
   private void addCause(LossCause cause) {
@@ -65,7 +141,7 @@ final class CauseFinder {
       restarts.findUnsyncedCommit(node).ifPresent(found::add);
       restarts.findResumedRole(node, round.faultMillis()).ifPresent(found::add);
     }
-    return found;
+    return found.isEmpty() ? findChangedSetting(node).stream().toList() : found;
   }
 
   /** Finds a first primary that outlasted its successor {@code node} without a new promotion. */
@@ -90,7 +166,12 @@ final class CauseFinder {
   private List<LossCause> explainFailover(String node, RoleObservation successor, long lostCount) {
     UnreplicatedAcks acks = new UnreplicatedAcks(round, node, successor);
     DiscardedCopies copies = new DiscardedCopies(round, node, successor);
+    StalePromotion promotion = new StalePromotion(round, node, successor);
     List<LossCause> found = new ArrayList<>(copies.listElectionCauses());
+    promotion.findEmptiedReplica().ifPresent(cause -> found.add(0, cause));
+    if (found.isEmpty()) {
+      promotion.findLaggingReplica().ifPresent(found::add);
+    }
     // An ack after a cancel does not show that the node had stopped waiting for replicas.
     Optional<LossCause> unreplicated =
         acks.findCause()
@@ -98,11 +179,16 @@ final class CauseFinder {
                 cause ->
                     cause.mechanism() != LossMechanism.NO_REPLICA_WAIT
                         || acks.listClientCauses(lostCount).isEmpty());
-    // A deposed primary accepts no new write if it waits for a replica or is shutting down.
+    // A deposed primary accepts no new write if it waits for a replica or is shutting down,
+    // unless an operator's promotion left it a replica.
     Optional<LossCause> twoPrimaries =
-        unreplicated
-            .filter(cause -> cause.mechanism() != LossMechanism.FORCED_SHUTDOWN)
-            .flatMap(cause -> acks.findTwoPrimaries());
+        acks.findTwoPrimaries()
+            .filter(
+                cause ->
+                    promotion.isPromotedByOperator()
+                        || unreplicated
+                            .filter(reason -> reason.mechanism() != LossMechanism.FORCED_SHUTDOWN)
+                            .isPresent());
     twoPrimaries
         .flatMap(cause -> restarts.findResumedRole(node, successor.millis()))
         .ifPresent(found::add);

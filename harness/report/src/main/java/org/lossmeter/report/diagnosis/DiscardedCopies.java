@@ -13,8 +13,6 @@ import org.lossmeter.recording.observation.RoleObservation;
 
 /** Finds why {@code successor} lacks writes of {@code node} that had reached a replica. */
 record DiscardedCopies(RoundFacts round, String node, RoleObservation successor) {
-  /** A node that was reachable this long before the last ack may hold the lost writes. */
-  private static final long RECENT_MILLIS = 300;
 
   /** Returns the causes that the election shows. */
   List<LossCause> listElectionCauses() {
@@ -107,8 +105,7 @@ record DiscardedCopies(RoundFacts round, String node, RoleObservation successor)
     if (round.hasBuiltinManager() && round.readSetting("failover.require_quorum").equals("true")) {
       return Optional.empty();
     }
-    long lastAckMillis =
-        round.acks().findLastAck(node, 0, successor.millis()).orElse(successor.millis());
+
     return round
         .streamPeers(node)
         .filter(
@@ -118,7 +115,9 @@ record DiscardedCopies(RoundFacts round, String node, RoleObservation successor)
                         .findAny()
                         .isPresent())
         .filter(
-            peer -> !wasBehind(peer, lastAckMillis) && wasBehind(successor.node(), lastAckMillis))
+            peer ->
+                !round.wasBehind(node, peer, successor.millis())
+                    && round.wasBehind(node, successor.node(), successor.millis()))
         .findFirst()
         .map(
             peer ->
@@ -129,15 +128,6 @@ record DiscardedCopies(RoundFacts round, String node, RoleObservation successor)
                     "The failover tool promoted a stale replica without asking the one that had the writes.",
                     "Promote only after every node that may hold an acknowledged write has reported its position. Writes stay down until then.",
                     listQuorumOverrides(round)));
-  }
-
-  private boolean wasBehind(String replica, long lastAckMillis) {
-    return round.isUnreachable(replica, lastAckMillis - RECENT_MILLIS)
-        || round
-            .streamLinkSteps(node, replica, lastAckMillis)
-            .anyMatch(
-                step ->
-                    step.endMillis() == null || step.endMillis() >= lastAckMillis - RECENT_MILLIS);
   }
 
   private Optional<LossCause> findUnsyncedReplica(String replica) {

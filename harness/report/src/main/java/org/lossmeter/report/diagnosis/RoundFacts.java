@@ -44,6 +44,9 @@ public record RoundFacts(
     List<Event> events,
     RoleHistory history,
     AckHistory acks) {
+  /** A node that was reachable this long before the last ack may hold the lost writes. */
+  private static final long RECENT_MILLIS = 300;
+
   /** Returns the rounds that injected a fault, by number. */
   public static Map<Integer, RoundFacts> indexRounds(TrialRecord trial, List<Event> events) {
     Observations observed = Objects.requireNonNullElse(trial.observations(), Observations.NONE);
@@ -124,6 +127,16 @@ public record RoundFacts(
         .filter(step -> step.status() != StepObservation.Status.SKIPPED);
   }
 
+  /** Returns the steps with {@code action} on {@code target} that began by {@code untilMillis}. */
+  Stream<StepObservation> streamSteps(String action, String target, long untilMillis) {
+    return streamSteps()
+        .filter(
+            step ->
+                step.action().equals(action)
+                    && step.targets().contains(target)
+                    && step.startMillis() <= untilMillis);
+  }
+
   /** Returns the timed events of {@code kind} up to the end of the read. */
   public Stream<Event> streamEvents(String kind) {
     return events.stream()
@@ -178,11 +191,18 @@ public record RoundFacts(
   /** Returns the steps on the link between two nodes that began by {@code untilMillis}. */
   Stream<StepObservation> streamLinkSteps(String node, String peer, long untilMillis) {
     return streamSteps()
-        .filter(step -> step.action().startsWith("link-") && step.startMillis() <= untilMillis)
-        .filter(
-            step ->
-                (step.targets().contains(node) && step.peers().contains(peer))
-                    || (step.targets().contains(peer) && step.peers().contains(node)));
+        .filter(step -> step.affectsLink(node, peer) && step.startMillis() <= untilMillis);
+  }
+
+  /**
+   * Returns whether {@code replica} was down or impaired at the last ack of {@code primary} by
+   * {@code untilMillis}.
+   */
+  boolean wasBehind(String primary, String replica, long untilMillis) {
+    long lastAckMillis = acks.findLastAck(primary, 0, untilMillis).orElse(untilMillis);
+    return isUnreachable(replica, lastAckMillis - RECENT_MILLIS)
+        || streamLinkSteps(primary, replica, lastAckMillis)
+            .anyMatch(step -> step.lastsBeyond(lastAckMillis - RECENT_MILLIS));
   }
 
   boolean hasBuiltinManager() {

@@ -23,6 +23,7 @@ import org.lossmeter.report.campaign.RecordedSettings;
 import org.lossmeter.result.Anomaly;
 import org.lossmeter.result.Counts;
 import org.lossmeter.result.Diagnosis;
+import org.lossmeter.result.ObservedSetup;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.rules.trial.Rounds;
 
@@ -74,7 +75,9 @@ public final class TrialDiagnosis {
         commitRates,
         explainLosses(recording, result, rounds),
         recording.events().stream()
-            .anyMatch(event -> event.kind().equals(EventKinds.LOCAL_PROGRAMS)));
+            .anyMatch(event -> event.kind().equals(EventKinds.LOCAL_PROGRAMS)),
+        trial.labels().get(Diagnosis.LOCAL_CONFIGURATION_LABEL),
+        trial.observations() == null ? null : ObservedSetup.of(trial.observations().servers()));
   }
 
   /** A percentile of all clients lies between the lowest and the highest of the workers' values. */

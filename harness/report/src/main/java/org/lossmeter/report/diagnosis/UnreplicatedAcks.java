@@ -32,7 +32,7 @@ record UnreplicatedAcks(RoundFacts round, String node, RoleObservation successor
   private static final long IN_FLIGHT_MILLIS = 300;
 
   /** Covers the intervals at which a server's status and log are polled. */
-  private static final long POLL_DELAY_MILLIS = 700;
+  static final long POLL_DELAY_MILLIS = 700;
 
   /** Returns the reason that the node waited for no replica. */
   Optional<LossCause> findCause() {
@@ -40,7 +40,6 @@ record UnreplicatedAcks(RoundFacts round, String node, RoleObservation successor
         .or(this::findForcedShutdown)
         .or(this::findNoReplicaWait)
         .or(this::findFallback)
-        .map(this::addCancelRemedy)
         .map(cause -> cause.addObservation(describeIsolation()));
   }
 
@@ -187,28 +186,6 @@ record UnreplicatedAcks(RoundFacts round, String node, RoleObservation successor
                         "Never let the wait for a replica time out. Writes then stop while no replica is reachable.",
                         "replication.fallback_timeout=never")
                     .addObservation(round.quoteLog(LossMechanism.FALLBACK, node)));
-  }
-
-  /**
-   * Once commits wait for a replica, clients time out and cancel them, which can lose writes too.
-   */
-  private LossCause addCancelRemedy(LossCause cause) {
-    return round
-        .findAdapterCause(LossMechanism.CANCELLED_COMMIT, node)
-        .filter(
-            cancel ->
-                !cause.overrides().isEmpty()
-                    && !round.readSetting("load.on_timeout").equals("close"))
-        .map(
-            cancel ->
-                new LossCause(
-                    cause.mechanism(),
-                    cause.observed(),
-                    cause.inferred(),
-                    cause.remedy() + " " + cancel.remedy(),
-                    Stream.concat(cause.overrides().stream(), cancel.overrides().stream())
-                        .toList()))
-        .orElse(cause);
   }
 
   private boolean isFollowedByAck(Event event) {

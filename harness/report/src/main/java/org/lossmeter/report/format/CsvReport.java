@@ -18,7 +18,6 @@ import org.lossmeter.report.view.Timings;
 import org.lossmeter.result.Answer;
 import org.lossmeter.result.CampaignRow;
 import org.lossmeter.result.Counts;
-import org.lossmeter.rules.trial.VerdictRules;
 
 /** A campaign's rows as CSV. A row without evidence has empty cells, not zeros. */
 public final class CsvReport {
@@ -60,8 +59,8 @@ public final class CsvReport {
         createCountColumn("issued", Counts::issued),
         createCountColumn("acknowledged", Counts::countAcknowledged),
         createCountColumn("lost", Counts::lost),
-        createCountColumn(
-            "loss_upper_bound", counts -> VerdictRules.computeLossBounds(counts).upper()),
+        new Column(
+            "loss_upper_bound", row -> row.lossBounds() == null ? null : row.lossBounds().upper()),
         createCountColumn("unanswered_absent", Counts::unansweredAbsent),
         createCountColumn("rejected_absent", Counts::rejectedAbsent),
         createCountColumn("uncovered_absent", Counts::uncoveredAbsent),
@@ -120,7 +119,9 @@ public final class CsvReport {
         createTimingColumn(
             "total_downtime_p99_millis", Timings::totalDowntimeMillis, Timings.Distribution::p99),
         createTimingColumn(
-            "total_downtime_max_millis", Timings::totalDowntimeMillis, Timings.Distribution::max));
+            "total_downtime_max_millis", Timings::totalDowntimeMillis, Timings.Distribution::max),
+        new Column("unresolved_rounds", row -> row.totals().unresolvedRounds()),
+        new Column("uncovered_rounds", row -> row.totals().uncoveredRounds()));
   }
 
   private static Column createTextColumn(String title, Function<CampaignRow, String> accessor) {

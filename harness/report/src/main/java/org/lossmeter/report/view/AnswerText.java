@@ -42,7 +42,9 @@ record AnswerText(ProfileView view) {
     if (view.findAnswer().filter(answer -> answer != Answer.NO).isPresent()) {
       remarks.add(
           formatHighestBound(CampaignRow::lossProbabilityBound)
-              .map(bound -> "chance of a loss so far bounded at " + bound + " per round")
+              .map(
+                  bound ->
+                      "its risk of loss may still be up to " + bound + " per " + getSampleUnit())
               .orElse("no bound yet"));
     }
     Phrases.describeUnresolved(totals).ifPresent(remarks::add);
@@ -58,9 +60,10 @@ record AnswerText(ProfileView view) {
 
   Block createBlock(List<Paragraph> causes, Map<String, ControlProof> controlProofs) {
     List<Paragraph> paragraphs = new ArrayList<>(List.of(Paragraph.of("", explainAnswer())));
+    paragraphs.add(view.createSetupView().describeUnsafeReplication());
     paragraphs.addAll(causes);
     paragraphs.add(Paragraph.of("Caveat", describeCaveats(controlProofs)));
-    paragraphs.add(new Paragraph(Paragraph.Kind.NOTE, "Tested", view.describeTested() + "."));
+    paragraphs.addAll(view.listSetupNotes());
     paragraphs.add(new Paragraph(Paragraph.Kind.NOTE, "", view.computeTimings().describeTimings()));
     return new Block(
         "Profile " + view.getName() + ": " + view.formatAnswer(),
@@ -94,6 +97,10 @@ record AnswerText(ProfileView view) {
             : "No profile has shown that " + String.join(", ", unproven) + " can lose writes.");
   }
 
+  private String getSampleUnit() {
+    return view.getProfile().totals().recoveries() == 0 ? "failover" : "round";
+  }
+
   private String describeSample() {
     CampaignTotals totals = view.getProfile().totals();
     long upperBound = view.sumLossBounds().upper();
@@ -103,20 +110,22 @@ record AnswerText(ProfileView view) {
             : "It lost nothing in "
                 + Phrases.describeSamples(totals.failovers(), totals.recoveries())
                 + ".",
-        upperBound == 0
+        totals.countAssumedLosses() == 0
             ? ""
-            : "Other rounds may have lost up to "
-                + formatCount(upperBound, "write")
-                + ", and count as losses.");
+            : "A loss%s cannot be ruled out in %s, which the risk counts as lost."
+                .formatted(
+                    upperBound == 0 ? "" : " of up to " + formatCount(upperBound, "write"),
+                    formatCount(totals.countAssumedLosses(), "other round")));
   }
 
   private String describeBound() {
     return formatHighestBound(CampaignRow::lossProbabilityBound)
         .map(
             bound ->
-                "With 95%% confidence, each fault's chance of losing any write is at most %s per round%s."
+                "Each fault's risk of losing any write is at most %s per %s%s, with 95%% confidence."
                     .formatted(
                         bound,
+                        getSampleUnit(),
                         formatHighestBound(CampaignRow::trialLossProbabilityBound)
                             .filter(trialBound -> !trialBound.equals(bound))
                             .map(trialBound -> ", and " + trialBound + " per trial")

@@ -92,18 +92,15 @@ public record CampaignView(CampaignReport report, List<ProfileView> profiles) {
             tabulateProfiles(ProfileTables::tabulateEvidence),
             ProfileTables.EVIDENCE_NOTES));
     sections.add(
-        new Section(
+        Section.of(
             UNUSABLE_ATTEMPTS,
             "Invalid and inconclusive attempts",
-            List.of(Block.ofTable("", tabulateUnusableAttempts())),
-            List.of()));
+            Block.ofTable("", tabulateUnusableAttempts())));
     sections.add(
         new Section(
             "settings",
             "Settings that ran",
-            profiles.stream()
-                .map(view -> Block.ofLines(view.formatLabel(), view.listSettings()))
-                .toList(),
+            profiles.stream().map(ProfileView::createSettingsBlock).toList(),
             List.of()));
     sections.removeIf(section -> section.blocks().isEmpty());
     return sections;

@@ -2,6 +2,7 @@ package org.lossmeter.report.view;
 
 import static org.lossmeter.common.Numbers.formatCount;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -9,6 +10,7 @@ import java.util.stream.Collectors;
 import org.lossmeter.recording.cause.LossCause;
 import org.lossmeter.recording.cause.LossMechanism;
 import org.lossmeter.result.Diagnosis;
+import org.lossmeter.settings.TimeoutAction;
 
 /** The wording of one explanation of loss, which all formats share. */
 public record CauseView(Diagnosis.Explanation explanation) {
@@ -16,7 +18,7 @@ public record CauseView(Diagnosis.Explanation explanation) {
       "The recorded settings, roles, events and logs show no known mechanism.";
 
   private static final String CANCEL_DEPENDENCY =
-      "lossmeter's clients cancel a commit that times out, which is the default of load.on_timeout. That contributed to the loss of %s. If your applications only close the connection, test with load.on_timeout=close.";
+      "The loss of %s depends on lossmeter's default load.on_timeout=both, under which half of the clients cancel a commit that times out. If your applications never cancel, test with load.on_timeout=close.";
 
   /** Returns the element of {@code causes} in {@code result.json}. */
   public static String summarizeExplanation(Diagnosis.Explanation explanation) {
@@ -27,7 +29,8 @@ public record CauseView(Diagnosis.Explanation explanation) {
   }
 
   /** Says how much of the loss depends on a default of lossmeter's; empty if none does. */
-  static String describeDefaultDependency(List<Diagnosis.Explanation> explanations) {
+  static Paragraph describeDefaultDependency(
+      List<Diagnosis.Explanation> explanations, JsonNode settings) {
     long count =
         explanations.stream()
             .filter(
@@ -36,7 +39,12 @@ public record CauseView(Diagnosis.Explanation explanation) {
                         .anyMatch(cause -> cause.mechanism() == LossMechanism.CANCELLED_COMMIT))
             .mapToLong(Diagnosis.Explanation::missingAcks)
             .sum();
-    return count == 0 ? "" : CANCEL_DEPENDENCY.formatted(formatCount(count, "write"));
+    boolean hasDefault =
+        settings.at("/load/on_timeout").asText().equals(TimeoutAction.BOTH.getLabel());
+    return new Paragraph(
+        Paragraph.Kind.FINDING,
+        "",
+        count > 0 && hasDefault ? CANCEL_DEPENDENCY.formatted(formatCount(count, "write")) : "");
   }
 
   /**

@@ -15,6 +15,7 @@ import org.lossmeter.recording.SealEvidence;
 import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.Observations;
+import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.report.campaign.RecordedSettings;
@@ -35,6 +36,7 @@ record EvidenceView(TrialResult result, TrialRecord trial) {
     Observations observations = trial.observations();
     if (observations != null) {
       describeShortfall(observations).ifPresent(lines::add);
+      lines.addAll(describeRestores(observations, /* damage= */ true));
     }
     return lines;
   }
@@ -56,6 +58,9 @@ record EvidenceView(TrialResult result, TrialRecord trial) {
     }
     lines.add("Fault: " + trial.fault() + describePrimaries());
     lines.add("Load: " + RecordedSettings.describeLoad(trial.settings()) + describeDelivery());
+    if (observations != null) {
+      lines.addAll(describeRestores(observations, /* damage= */ false));
+    }
     SealEvidence seal = trial.seal();
     LoadEvidence load = trial.load();
     if (seal != null && load != null) {
@@ -74,6 +79,39 @@ record EvidenceView(TrialResult result, TrialRecord trial) {
               : "Final read: the log is not readable, so presence rests on the state");
     }
     return lines;
+  }
+
+  /** Returns a line for each kind of damage that the restores found, or else of repair. */
+  private static List<String> describeRestores(Observations observations, boolean damage) {
+    return observations.rounds().stream()
+        .flatMap(round -> round.restore().stream())
+        .filter(restore -> restore.kind().isDamage() == damage)
+        .collect(Collectors.groupingBy(RestoreObservation::kind, TreeMap::new, Collectors.toList()))
+        .values()
+        .stream()
+        .map(EvidenceView::describeRestoreKind)
+        .toList();
+  }
+
+  private static String describeRestoreKind(List<RestoreObservation> restores) {
+    RestoreObservation first = restores.get(0);
+    long rowCount = restores.stream().mapToLong(RestoreObservation::rowCount).sum();
+    String action =
+        switch (first.kind()) {
+          case MISSING_ROWS -> "a node lacked rows that its position includes";
+          case UNREADABLE -> "a node did not start on its own files";
+          case REWOUND -> "lossmeter rewound a node";
+          case ROWS_CORRECTED -> "lossmeter corrected a node's rows";
+          case REBUILT -> "lossmeter replaced a node's data with a full copy";
+        };
+    return "Restore: %s %s%s, first %s after round %s%s"
+        .formatted(
+            action,
+            formatCount(restores.size(), "time"),
+            rowCount == 0 ? "" : " (" + formatCount(rowCount, "row") + ")",
+            first.node(),
+            first.round(),
+            first.detail().isEmpty() ? "" : ": " + first.detail());
   }
 
   private String describePrimaries() {

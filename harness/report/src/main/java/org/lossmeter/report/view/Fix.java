@@ -1,8 +1,11 @@
 package org.lossmeter.report.view;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
+import org.lossmeter.recording.cause.LossCause;
 import org.lossmeter.report.campaign.RecordedSettings;
 import org.lossmeter.result.Diagnosis;
 
@@ -12,10 +15,18 @@ import org.lossmeter.result.Diagnosis;
  * @param overrides {@code KEY=VALUE} trial settings; none if the remedies are only practices
  */
 record Fix(List<String> overrides) {
-  static final String SERVER_PREFIX = "database.settings.";
+  static boolean isServerSetting(String override) {
+    return override.startsWith(LossCause.SERVER_SETTING_PREFIX);
+  }
 
-  /** Omits the overrides that already hold in {@code settings}. */
-  static Fix of(List<Diagnosis.Explanation> explanations, Map<String, String> settings) {
+  /** Omits the overrides that the user already requested in the recorded {@code trialSettings}. */
+  static Fix of(List<Diagnosis.Explanation> explanations, JsonNode trialSettings) {
+    JsonNode requested = trialSettings.at("/replication/requested");
+    Map<String, String> settings =
+        RecordedSettings.flattenSettings(
+            requested.isObject()
+                ? trialSettings.<ObjectNode>deepCopy().set("replication", requested)
+                : trialSettings);
     return new Fix(
         explanations.stream()
             .flatMap(explanation -> explanation.causes().stream())
@@ -30,8 +41,8 @@ record Fix(List<String> overrides) {
     StringJoiner servers = new StringJoiner(", ", "On every server, set ", ".").setEmptyValue("");
     StringJoiner others = new StringJoiner(", ", "In lossmeter, set ", ".").setEmptyValue("");
     for (String override : overrides) {
-      if (override.startsWith(SERVER_PREFIX)) {
-        servers.add(override.substring(SERVER_PREFIX.length()));
+      if (isServerSetting(override)) {
+        servers.add(override.substring(LossCause.SERVER_SETTING_PREFIX.length()));
       } else {
         others.add(override);
       }

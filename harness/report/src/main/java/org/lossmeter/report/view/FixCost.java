@@ -37,7 +37,12 @@ record FixCost(ProfileView losing, List<String> overrides, List<String> faults) 
     return view.getProfile().expectation() != Expectation.CALIBRATION
         && !listSharedFaults(view).isEmpty()
         && !listOtherDifferences(view).contains("database.type")
-        && overrides.stream().allMatch(override -> RecordedSettings.isInForce(override, values));
+        &&
+        // Servers report a quorum without its parenthesized list of nodes.
+        overrides.stream()
+            .allMatch(
+                override ->
+                    RecordedSettings.isInForce(override.replaceFirst(" \\(.*", ""), values));
   }
 
   private List<String> listSharedFaults(ProfileView view) {

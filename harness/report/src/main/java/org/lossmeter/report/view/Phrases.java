@@ -17,7 +17,6 @@ import org.lossmeter.result.CalibrationOutcome;
 import org.lossmeter.result.CampaignRow;
 import org.lossmeter.result.CampaignTotals;
 import org.lossmeter.result.Expectation;
-import org.lossmeter.rules.trial.VerdictRules;
 
 /** Wording and number formats shared by all report formats. */
 public final class Phrases {
@@ -53,12 +52,14 @@ public final class Phrases {
     String unresolved = describeUnresolved(totals).map(text -> ", " + text).orElse("");
     if (totals.roundLoss() != null) {
       unresolved +=
-          "; finished rounds of invalid attempts lost " + formatBounds(totals.roundLoss());
+          "; "
+              + formatBounds(totals.roundLoss())
+              + " of them in finished rounds of invalid attempts";
     }
-    if (totals.counts() == null) {
+    if (totals.lossBounds() == null) {
       return NO_EVIDENCE + unresolved;
     }
-    return formatBounds(VerdictRules.computeLossBounds(totals.counts()))
+    return formatBounds(totals.lossBounds())
         + " lost in "
         + (totals.countWithLoss() > 0 ? Numbers.formatCount(totals.countWithLoss()) + " of " : "")
         + describeSamples(totals.failovers(), totals.recoveries())

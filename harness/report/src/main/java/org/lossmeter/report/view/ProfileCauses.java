@@ -25,10 +25,7 @@ record ProfileCauses(ProfileView view, Map<String, JsonNode> settingsByDigest) {
     return groups.isEmpty()
         ? List.of()
         : List.of(
-            new Paragraph(
-                Paragraph.Kind.FINDING,
-                "",
-                CauseView.describeDefaultDependency(listExplanations())),
+            CauseView.describeDefaultDependency(listExplanations(), view.getSettings()),
             Paragraph.of(
                 "Cause",
                 groups.stream()
@@ -70,7 +67,7 @@ record ProfileCauses(ProfileView view, Map<String, JsonNode> settingsByDigest) {
   }
 
   private Fix createFix() {
-    return Fix.of(listExplanations(), view.flattenSettings());
+    return Fix.of(listExplanations(), view.getSettings());
   }
 
   private Block createBlock(List<Loss> losses, List<ProfileView> views) {
@@ -93,11 +90,7 @@ record ProfileCauses(ProfileView view, Map<String, JsonNode> settingsByDigest) {
                 Objects.requireNonNull(settingsByDigest.get(worst.trial().settingsDigest())),
                 worst.attempt().evidence().seed(),
                 worst.attempt().diagnosis())
-            .map(
-                rerun ->
-                    rerun
-                        .addOverrides(fix.overrides())
-                        .formatCommand("test-" + worst.attempt().attemptId()))
+            .map(rerun -> rerun.addFix(fix).formatCommand("test-" + worst.attempt().attemptId()))
             .orElse("");
     List<Paragraph> paragraphs =
         new CauseView(worst.explanation()).listParagraphs(extent, fix, command);

@@ -30,7 +30,7 @@ final class ProfileTables {
 
   static final List<String> EVIDENCE_NOTES =
       List.of(
-          "Unresolved: may hide a loss, so that no rerun replaces it and the risk counts it as a loss.",
+          "Unresolved rounds: the database may have hidden a loss, which rules out a yes. Uncovered rounds: a harness failure left writes unverified. The risk counts both as losses; other inconclusive rounds cannot hide one, and leave the sample.",
           "The risk per failover leaves out recoveries. The rounds of a trial share its processes, so the risk per trial is given too.",
           "Needed: further rounds without loss that bring the risk per round to the target.");
 
@@ -65,8 +65,9 @@ final class ProfileTables {
         .addNumbers("Invalid attempts", row -> formatCount(row.totals().invalidAttempts()))
         .addNumbers(
             "Inconclusive attempts", row -> formatCount(row.totals().inconclusiveAttempts()))
-        .addNumbers("Unresolved", row -> formatCount(row.totals().unresolvedAttempts()))
         .addNumbers("Inconclusive rounds", row -> formatCount(row.totals().inconclusiveRounds()))
+        .addNumbers("Unresolved rounds", row -> formatCount(row.totals().unresolvedRounds()))
+        .addNumbers("Uncovered rounds", row -> formatCount(row.totals().uncoveredRounds()))
         .addNumbers("Risk per round", row -> formatBound(row.lossProbabilityBound()))
         .addNumbers("Risk per failover", row -> formatBound(row.failoverLossProbabilityBound()))
         .addNumbers("Risk per trial", row -> formatBound(row.trialLossProbabilityBound()))

@@ -1,12 +1,14 @@
 package org.lossmeter.report.view;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.StringJoiner;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.report.campaign.EvidenceForecast;
@@ -14,6 +16,7 @@ import org.lossmeter.report.campaign.RecordedSettings;
 import org.lossmeter.result.Answer;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.CampaignRow;
+import org.lossmeter.result.ObservedSetup;
 import org.lossmeter.result.ProfileSummary;
 import org.lossmeter.result.ServerSummary;
 import org.lossmeter.result.TrialSummary;
@@ -139,9 +142,19 @@ public final class ProfileView {
   }
 
   LossBounds sumLossBounds() {
-    return FaultResult.listResults(List.of(this)).stream()
-        .map(FaultResult::getBounds)
-        .reduce(LossBounds.ZERO, LossBounds::add);
+    return Objects.requireNonNullElse(profile.totals().lossBounds(), LossBounds.ZERO);
+  }
+
+  /** Returns null if no attempt observed the replication. */
+  public @Nullable ObservedSetup findObservedSetup() {
+    return profile.listAttempts().stream()
+        .flatMap(attempt -> Stream.ofNullable(attempt.diagnosis().observedSetup()))
+        .findFirst()
+        .orElse(null);
+  }
+
+  JsonNode getSettings() {
+    return settings;
   }
 
   Map<String, String> flattenSettings() {
@@ -154,6 +167,10 @@ public final class ProfileView {
 
   /** Returns the configured settings, the servers' reported versions and the load. */
   public String describeTested() {
+    return describeTested(describeDatabase());
+  }
+
+  private String describeTested(String database) {
     List<String> versions = getServers().versions();
     List<Long> measuredRates =
         profile.listAttempts().stream()
@@ -161,21 +178,37 @@ public final class ProfileView {
             .map(attempt -> attempt.evidence().measuredRate())
             .filter(Objects::nonNull)
             .toList();
-    return describeDatabase()
+    return database
         + "; server version "
         + (versions.isEmpty() ? "not observed" : String.join(" and ", versions))
         + "; "
         + RecordedSettings.describeLoad(settings, measuredRates);
   }
 
-  /** Returns what was tested, and each setting that the servers reported. */
-  List<String> listSettings() {
-    StringJoiner reported = new StringJoiner(", ", "The servers reported: ", "").setEmptyValue("");
+  SetupView createSetupView() {
+    return new SetupView(settings, findObservedSetup());
+  }
+
+  /** Returns what was tested, its observed replication and the settings that lossmeter changed. */
+  List<Paragraph> listSetupNotes() {
+    SetupView setup = createSetupView();
+    List<Paragraph> notes = new ArrayList<>(setup.listNotes());
+    notes.add(
+        0,
+        new Paragraph(
+            Paragraph.Kind.NOTE, "Tested", describeTested(setup.describeDatabase()) + "."));
+    return notes;
+  }
+
+  /** Returns the set-up notes, each setting that the servers reported, and the build. */
+  Block createSettingsBlock() {
+    StringJoiner reported = new StringJoiner(", ");
     getServers()
         .settings()
         .forEach((name, values) -> reported.add(name + "=" + String.join(" or ", values)));
-    return List.of(
-        "Tested: " + describeTested() + "; build " + profile.buildVersion() + ".",
-        reported.toString());
+    List<Paragraph> notes = listSetupNotes();
+    notes.add(new Paragraph(Paragraph.Kind.NOTE, "The servers reported", reported.toString()));
+    notes.add(new Paragraph(Paragraph.Kind.NOTE, "Build", profile.buildVersion()));
+    return new Block(formatLabel(), "", notes, Table.EMPTY, null);
   }
 }

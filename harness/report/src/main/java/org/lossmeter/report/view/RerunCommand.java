@@ -19,12 +19,12 @@ final class RerunCommand {
   private static final Pattern SHELL_SAFE = Pattern.compile("[A-Za-z0-9_.,:=/@%+-]+");
 
   private final TrialSettings settings;
-  private final boolean localPrograms;
+  private final Diagnosis diagnosis;
   private final Map<String, String> valuesByKey = new LinkedHashMap<>();
 
-  private RerunCommand(TrialSettings settings, boolean localPrograms, Map<String, String> values) {
+  private RerunCommand(TrialSettings settings, Diagnosis diagnosis, Map<String, String> values) {
     this.settings = settings;
-    this.localPrograms = localPrograms;
+    this.diagnosis = diagnosis;
     valuesByKey.putAll(values);
   }
 
@@ -34,28 +34,40 @@ final class RerunCommand {
       TrialSettings settings =
           Json.fromBytes(Json.toBytes(recordedSettings), TrialSettings.class).withSeed(seed);
       return Optional.of(
-          new RerunCommand(settings, diagnosis.localPrograms(), Map.of())
+          new RerunCommand(settings, diagnosis, Map.of())
               .addOverrides(SettingsLoader.formatOverrides(settings)));
     } catch (UncheckedIOException e) {
       return Optional.empty();
     }
   }
 
-  RerunCommand addOverrides(List<String> overrides) {
-    RerunCommand copy = new RerunCommand(settings, localPrograms, valuesByKey);
-    for (String override : overrides) {
+  RerunCommand addFix(Fix fix) {
+    RerunCommand copy = addOverrides(fix.overrides());
+    if (fix.overrides().stream().anyMatch(Fix::isServerSetting)) {
+      // The servers' settings decide these, and a stated value that disagrees is refused.
+      fix.overrides().stream()
+          .filter(override -> override.startsWith("replication."))
+          .forEach(override -> copy.valuesByKey.remove(override.split("=", 2)[0]));
+    }
+    if (settings.database().cluster() != null) {
       // The user changes an attached cluster's settings on its servers.
-      if (settings.database().cluster() == null || !override.startsWith("database.settings.")) {
-        String[] parts = override.split("=", 2);
-        copy.valuesByKey.put(parts[0], parts[parts.length - 1]);
-      }
+      copy.valuesByKey.keySet().removeIf(Fix::isServerSetting);
+    }
+    return copy;
+  }
+
+  private RerunCommand addOverrides(List<String> overrides) {
+    RerunCommand copy = new RerunCommand(settings, diagnosis, valuesByKey);
+    for (String override : overrides) {
+      String[] parts = override.split("=", 2);
+      copy.valuesByKey.put(parts[0], parts[parts.length - 1]);
     }
     return copy;
   }
 
   /** Limits a trial of several rounds to one, under the default length of the load. */
   RerunCommand selectRound(int number) {
-    RerunCommand copy = new RerunCommand(settings, localPrograms, valuesByKey);
+    RerunCommand copy = new RerunCommand(settings, diagnosis, valuesByKey);
     if (settings.fault().count() > 1) {
       copy.valuesByKey.put("fault.replay_round", Integer.toString(number));
       if (settings.harnessFaults().isEmpty()) {
@@ -68,11 +80,14 @@ final class RerunCommand {
   String formatCommand(String outputName) {
     StringJoiner command = new StringJoiner(" ").add("./lossmeter trial");
     valuesByKey.forEach((key, value) -> command.add("--set").add(quoteArgument(key + "=" + value)));
-    if (localPrograms
+    if (diagnosis.localConfigurationFile() != null) {
+      command.add("--local-config").add(quoteArgument(diagnosis.localConfigurationFile()));
+    } else if (diagnosis.localPrograms()
+        || settings.database().configuration() != null
         || settings.database().cluster() != null
         || settings.load().sql() != null
         || settings.fault().steps().stream().anyMatch(step -> step.hook() != null)) {
-      // A recording holds no local path, so the user substitutes the file's name.
+      // The file was an agent's or is not recorded, so the user substitutes its name.
       command.add("--local-config FILE");
     }
     return command.add("--output").add(quoteArgument("out/" + outputName)).toString();

@@ -3,7 +3,7 @@ package org.lossmeter.report.view;
 import java.util.List;
 
 /**
- * One part of a campaign's report, which the text, Markdown and HTML formats lay out.
+ * One part of a report, which the text, Markdown and HTML formats lay out.
  *
  * @param id the section's HTML anchor
  * @param blocks empty ones are dropped
@@ -12,5 +12,9 @@ import java.util.List;
 public record Section(String id, String heading, List<Block> blocks, List<String> notes) {
   public Section {
     blocks = blocks.stream().filter(block -> !block.isEmpty()).toList();
+  }
+
+  static Section of(String id, String heading, Block... blocks) {
+    return new Section(id, heading, List.of(blocks), List.of());
   }
 }

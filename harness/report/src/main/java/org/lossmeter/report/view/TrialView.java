@@ -2,6 +2,7 @@ package org.lossmeter.report.view;
 
 import static org.lossmeter.common.Numbers.formatCount;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -10,12 +11,10 @@ import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.TrialRecord;
-import org.lossmeter.report.campaign.RecordedSettings;
 import org.lossmeter.result.Anomaly;
 import org.lossmeter.result.Counts;
 import org.lossmeter.result.Diagnosis;
@@ -84,12 +83,10 @@ public record TrialView(TrialResult result) {
       return List.of();
     }
     List<Diagnosis.Explanation> explanations = result.diagnosis().explanations();
-    Fix fix = Fix.of(explanations, RecordedSettings.flattenSettings(trial.settings()));
+    Fix fix = Fix.of(explanations, trial.settings());
     String command =
         createRerunCommand()
-            .map(
-                rerun ->
-                    rerun.addOverrides(fix.overrides()).formatCommand("test-" + trial.attemptId()))
+            .map(rerun -> rerun.addFix(fix).formatCommand("test-" + trial.attemptId()))
             .orElse("");
     return explanations.stream()
         .map(
@@ -104,11 +101,18 @@ public record TrialView(TrialResult result) {
         .toList();
   }
 
-  /** Returns the sentences that stand beside the verdict. */
-  public List<String> listFindings() {
-    return Stream.of(CauseView.describeDefaultDependency(result.diagnosis().explanations()))
-        .filter(text -> !text.isEmpty())
-        .toList();
+  /** Returns the findings and the servers' observed settings, which stand beside the verdict. */
+  public Block summarizeSetup() {
+    TrialRecord trial = result.trial();
+    List<Paragraph> paragraphs = new ArrayList<>();
+    if (trial != null) {
+      SetupView setup = new SetupView(trial.settings(), result.diagnosis().observedSetup());
+      paragraphs.add(setup.describeUnsafeReplication());
+      paragraphs.add(
+          CauseView.describeDefaultDependency(result.diagnosis().explanations(), trial.settings()));
+      paragraphs.addAll(setup.listNotes());
+    }
+    return new Block("", "", paragraphs, Table.EMPTY, null);
   }
 
   /** Returns the rounds by loss bounds, then verdict, then downtime: the worst first. */
@@ -213,6 +217,32 @@ public record TrialView(TrialResult result) {
 
   private String formatOutputName() {
     return "rerun-" + Objects.requireNonNull(result.trial()).attemptId();
+  }
+
+  /** Returns each table that has content, the most informative first. */
+  public List<Section> listTables(int rowLimit) {
+    List<Section> sections = new ArrayList<>();
+    if (hasRounds()) {
+      sections.add(
+          Section.of(
+              "rounds",
+              "Worst rounds",
+              Block.ofTable(
+                  "", RoundView.tabulateRounds(listRounds().stream().limit(rowLimit).toList()))));
+    }
+    if (!result.lossWindows().isEmpty()) {
+      sections.add(
+          Section.of(
+              "windows",
+              "Loss windows (offset 0 is the client's last write before the fault)",
+              Block.ofTable("", tabulateWindows(rowLimit)),
+              Block.ofLines("", List.of(describeOmittedWindows(rowLimit)))));
+    }
+    if (result.counts() != null) {
+      sections.add(
+          Section.of("writes", "Writes", Block.ofTable("", tabulateCounts(result.counts()))));
+    }
+    return sections;
   }
 
   /** Returns the windows of the {@code limit} clients that lost the most writes. */
