@@ -41,7 +41,7 @@ record RedisLine(String text, String location) {
   static List<RedisLine> readFiles(List<String> files) throws IOException {
     List<RedisLine> lines = new ArrayList<>();
     for (String file : files) {
-      appendFile(Path.of(file), Path.of(file).resolveSibling(""), 0, lines);
+      appendFiles(List.of(Path.of(file)), Path.of(file).resolveSibling(""), 0, lines);
     }
     return lines;
   }
@@ -65,23 +65,35 @@ record RedisLine(String text, String location) {
     return new UsageException(location + ": " + problem);
   }
 
-  /** Returns the server's working directory after {@code file}, from which includes start. */
-  private static Path appendFile(Path file, Path initialDirectory, int depth, List<RedisLine> lines)
+  /**
+   * Appends the files of one include, which the server reads as one text. Returns the server's
+   * working directory afterwards, from which includes start.
+   */
+  private static Path appendFiles(
+      List<Path> files, Path initialDirectory, int depth, List<RedisLine> lines)
       throws IOException {
     Path directory = initialDirectory;
-    for (SourceLine source : SourceLine.readLines(file, depth)) {
+    boolean afterInclude = false;
+    for (SourceLine source :
+        files.stream().flatMap(file -> SourceLine.readLines(file, depth).stream()).toList()) {
       RedisLine line =
-          new RedisLine(source.text(), file.getFileName() + ", line " + source.number());
-      if (!line.getName().equals("include")) {
-        lines.add(line);
-        directory = line.getName().equals("dir") ? directory.resolve(line.getValue()) : directory;
-      } else if (depth == MAX_INCLUDE_DEPTH) {
-        throw line.createError("includes are nested more than " + MAX_INCLUDE_DEPTH + " deep");
-      } else {
-        for (Path included : expandPattern(directory, line.getValue())) {
-          directory = appendFile(included, directory, depth + 1, lines);
+          new RedisLine(source.text(), source.file().getFileName() + ", line " + source.number());
+      if (line.getName().equals("include")) {
+        if (depth == MAX_INCLUDE_DEPTH) {
+          throw line.createError("includes are nested more than " + MAX_INCLUDE_DEPTH + " deep");
         }
+        directory =
+            appendFiles(expandPattern(directory, line.getValue()), directory, depth + 1, lines);
+        afterInclude = true;
+        continue;
       }
+      if (line.getName().equals("dir")) {
+        directory = directory.resolve(line.getValue());
+      } else if (line.getName().equals("save") && afterInclude) {
+        // The server accumulates save points only until an include ends.
+        lines.removeIf(earlier -> earlier.getName().equals("save"));
+      }
+      lines.add(line);
     }
     return directory;
   }

@@ -47,7 +47,7 @@ class RedisFilesTest {
   @ValueSource(strings = {"redis", "valkey"})
   void shouldRunTheSameParametersAsADirectlyStartedServer(String type) throws Exception {
     writeFile("conf.d/site/10-fast.conf", "appendonly no\ninclude nested.conf\nsave 60 5");
-    writeFile("conf.d/site/20-later.conf", "HZ '25'");
+    writeFile("conf.d/site/20-later.conf", "HZ '25'\nsave 70 6");
     writeFile("conf.d/site/nested.conf.unused", "hz 1");
     writeFile("nested.conf", "slave-priority 7");
     LocalConfiguration machine =

@@ -38,6 +38,9 @@ public final class TrialReader {
   private static final int MAX_RATE = 10_000_000;
   private static final int MAX_PAYLOAD_BYTES = 16_384;
 
+  /** About the number of statements with which a failover of SQL servers waits for the link. */
+  private static final int FAILOVER_ROUND_TRIPS = 150;
+
   private TrialReader() {}
 
   /** The default load is sized for {@code cores}. */
@@ -241,7 +244,13 @@ public final class TrialReader {
     Duration detection =
         section.findDuration("failover.detection_timeout", "200ms", "10m").orElse(defaultDetection);
     Duration deadline =
-        givenDeadline.orElse(ObjectUtils.max(Duration.ofSeconds(30), detection.multipliedBy(3)));
+        givenDeadline.orElse(
+            ObjectUtils.max(Duration.ofSeconds(30), detection.multipliedBy(3))
+                .plusSeconds(
+                    readConditions(section, NetworkMode.PROXY)
+                        .linkLatency()
+                        .multipliedBy(2 * FAILOVER_ROUND_TRIPS)
+                        .toSeconds()));
     if (deadline.compareTo(detection) <= 0) {
       throw section
           .findValue("failover.deadline")
