@@ -1,4 +1,4 @@
-# A full night: 12 faults x 25 repeats of 200 million writes and 120 rounds each, plus a control and a calibration.
+# A full night: 12 faults x 25 repeats of 200 million writes and 120 rounds each, plus controls and a calibration.
 # A trial takes 56 minutes, or up to about 75 if its fault kills the primary, because it makes up for the writes that each
 # outage skips. To see the machines and the hours that this needs:
 #   lossmeter campaign examples/night.yaml --dry-run
@@ -14,13 +14,13 @@ profiles:
       fault.count: 120
       replication.mode: semi-sync
 
-  # Shows that the fault can lose writes and that the harness sees it.
+  # Shows that each fault can lose writes and that the harness sees it.
   async-control:
     expect: loss
-    faults: [replica-lag]
     repeats: 1
     settings:
       load.duration: 60s
+      fault.count: 12
       replication.mode: async
 
   # The database drops 0.01% of the writes that it acknowledges. The trial must find exactly those.

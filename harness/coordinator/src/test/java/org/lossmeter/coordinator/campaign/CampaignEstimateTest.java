@@ -21,9 +21,9 @@ class CampaignEstimateTest {
   void needs41FullTrialsAtOnceForEightHours() {
     assertThat(formatEstimate(10_000 * GIGABYTE, new CampaignLimits(38, null)))
         .contains(
-            "302 trials with 36,002 rounds",
+            "313 trials with 36,145 rounds",
             "finish in 8.00 hours: 41 trials at once",
-            "(7:59:23)");
+            "(8:00:28)");
   }
 
   @Test
