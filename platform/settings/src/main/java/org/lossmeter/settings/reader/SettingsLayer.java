@@ -30,6 +30,7 @@ public final class SettingsLayer {
           "database",
           "database.settings",
           "replication",
+          "replication.requested",
           "failover",
           "ledger",
           "load",
