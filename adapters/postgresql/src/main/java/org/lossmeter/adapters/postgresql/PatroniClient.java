@@ -2,6 +2,7 @@ package org.lossmeter.adapters.postgresql;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.URI;
@@ -9,6 +10,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -45,12 +47,15 @@ final class PatroniClient implements ManagerClient {
   /** In synchronous mode, Patroni promotes only a standby that etcd lists as synchronous. */
   @Override
   public void confirmMonitoring() throws IOException {
-    List<String> roles =
-        Json.getMapper()
-            .readTree(sendRequest(createRequest(requireLeader(), "cluster")))
-            .path("members")
-            .findValuesAsText("role");
-    int expectedCount = ServerParameters.countAwaitedStandbys(plan.settings());
+    ProcessPlan leader = requireLeader();
+    List<String> roles = new ArrayList<>();
+    queryJson(leader, "cluster")
+        .path("members")
+        .forEach(member -> roles.add(member.path("role").asText()));
+    int expectedCount =
+        new PatroniSettings(queryJson(leader, "config")).isSynchronous()
+            ? plan.settings().replication().countAwaitedReplicas(nodes.size())
+            : 0;
     if (roles.size() != nodes.size()
         || roles.stream().filter(role -> role.endsWith("_standby")).count() < expectedCount) {
       throw new IOException(
@@ -79,6 +84,10 @@ final class PatroniClient implements ManagerClient {
                       HttpRequest.BodyPublishers.ofByteArray(
                           Json.toBytes(Map.of("leader", leader.name())))));
         });
+  }
+
+  private JsonNode queryJson(ProcessPlan node, String path) throws IOException {
+    return Json.getMapper().readTree(sendRequest(createRequest(node, path)));
   }
 
   private ProcessPlan requireLeader() throws IOException {

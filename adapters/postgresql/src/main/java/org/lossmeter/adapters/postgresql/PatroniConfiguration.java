@@ -1,34 +1,23 @@
 package org.lossmeter.adapters.postgresql;
 
 import com.fasterxml.jackson.core.JsonPointer;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.regex.Pattern;
 import org.lossmeter.adapters.server.ServerDirectory;
 import org.lossmeter.common.Json;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessConfiguration;
 import org.lossmeter.settings.ProcessPlan;
+import org.lossmeter.settings.ReplicationSettings;
 import org.lossmeter.settings.TrialSettings;
 
 /** Creates the content of a node's patroni.yml. */
 final class PatroniConfiguration {
-  static final String SENDER_TIMEOUT = "wal_sender_timeout";
-
-  /** Patroni sets these parameters itself, or only the built-in failover manager needs them. */
-  private static final Set<String> EXCLUDED_PARAMETERS =
-      Set.of(
-          "listen_addresses",
-          "port",
-          "wal_log_hints",
-          ServerParameters.STANDBY_NAMES,
-          ServerParameters.READ_ONLY,
-          ServerParameters.TERM_RECORD);
-
   /** Patroni takes these parameters only from etcd. */
   private static final Pattern CLUSTER_PARAMETER =
       Pattern.compile(
@@ -41,17 +30,30 @@ final class PatroniConfiguration {
   private PatroniConfiguration() {}
 
   static ObjectNode createConfiguration(
-      ProcessConfiguration node, ServerDirectory directory, Path serverProgram) {
+      ProcessConfiguration node,
+      NodeConfiguration configuration,
+      ServerDirectory directory,
+      Path serverProgram) {
     ObjectNode root = Json.getMapper().createObjectNode();
-    Map<String, Object> values = ServerParameters.deriveParameters(node);
-    values.keySet().removeAll(EXCLUDED_PARAMETERS);
-    if (!PatroniFiles.hasDynamicSection(values)) {
-      addFailoverSettings(root.withObject("/bootstrap/dcs"), node.plan().settings());
+    ObjectNode dynamic = root.withObject(PatroniFile.DYNAMIC_SECTION);
+    PatroniFile file = configuration.user.patroni();
+    if (file == null) {
+      dynamic.setAll(createDynamicSection(node.plan().settings(), configuration.user));
+    } else {
+      file.flattenContent().forEach((pointer, value) -> copyIfApplied(root, pointer, value));
+      file.listReplacedTimeouts(node.plan().settings()).forEach(dynamic::put);
     }
-    values.forEach((name, value) -> addValue(root, name, value));
+    configuration
+        .listOverridingValues()
+        .forEach(
+            (name, value) ->
+                (CLUSTER_PARAMETER.matcher(name).matches() ? dynamic : root)
+                    .withObject(PatroniFile.PARAMETER_SECTION)
+                    .put(name, value));
     root.withObject("/postgresql")
         .put("bin_dir", serverProgram.resolveSibling("").toString())
         .put("data_dir", directory.resolveServerPath(PostgresqlSetup.DATA_DIRECTORY))
+        .put("custom_conf", "../" + PostgresqlSetup.CONFIGURATION_FILE)
         .put("pgpass", directory.resolveServerPath("pgpass"));
     addIdentity(root, node.plan(), node.plan().getProcess(node.name()));
     // A watchdog would reset the whole machine.
@@ -59,30 +61,27 @@ final class PatroniConfiguration {
     return root;
   }
 
-  /** Adds a server parameter, or another key of {@link PatroniFiles}. */
-  private static void addValue(ObjectNode root, String name, Object value) {
-    if (name.startsWith(PatroniFiles.ROOT)) {
-      JsonPointer path = JsonPointer.compile("/" + name.substring(PatroniFiles.ROOT.length()));
-      root.withObject(path.head())
-          .putPOJO(path.last().getMatchingProperty(), PatroniFiles.parseScalar(value.toString()));
-    } else {
-      root.withObject(
-              (CLUSTER_PARAMETER.matcher(name).matches() ? "/bootstrap/dcs" : "")
-                  + "/postgresql/parameters")
-          .putPOJO(name, value);
+  private static void copyIfApplied(ObjectNode root, String pointer, JsonNode value) {
+    if (PatroniFile.isApplied(pointer, value)) {
+      JsonPointer path = JsonPointer.compile(pointer);
+      root.withObject(path.head()).set(path.last().getMatchingProperty(), value);
     }
   }
 
-  /** The timeouts keep the proportions of Patroni's defaults. */
-  private static void addFailoverSettings(ObjectNode dynamic, TrialSettings settings) {
-    long ttlSeconds = settings.failover().detectionTimeout().toSeconds();
-    long loopSeconds = ttlSeconds / 3;
-    int awaitedCount = ServerParameters.countAwaitedStandbys(settings);
-    Duration fallback = settings.replication().fallbackTimeout();
+  /**
+   * Returns {@code bootstrap.dcs} for a user without a patroni.yml. Synchronous mode would replace
+   * the user's standby names.
+   */
+  static ObjectNode createDynamicSection(TrialSettings settings, UserConfiguration user) {
+    ObjectNode dynamic = Json.getMapper().createObjectNode();
+    ReplicationSettings requested = settings.replication().resolveRequested();
+    deriveTimeouts(settings).forEach(dynamic::put);
+    int awaitedCount =
+        user.getValue(ServerParameters.STANDBY_NAMES).isEmpty()
+            ? requested.countAwaitedReplicas(settings.database().nodes())
+            : 0;
+    Duration fallback = requested.fallbackTimeout();
     dynamic
-        .put("ttl", ttlSeconds)
-        .put("loop_wait", loopSeconds)
-        .put("retry_timeout", loopSeconds)
         .put("synchronous_mode", awaitedCount > 0)
         .put("synchronous_mode_strict", awaitedCount > 0 && fallback == null)
         .put("synchronous_node_count", Math.max(1, awaitedCount));
@@ -90,11 +89,20 @@ final class PatroniConfiguration {
     if (fallback != null) {
       // Patroni stops waiting for a standby in its first loop after the WAL sender has ended.
       dynamic
-          .withObject("/postgresql/parameters")
+          .withObject(PatroniFile.PARAMETER_SECTION)
           .put(
-              SENDER_TIMEOUT,
-              Math.min(Integer.MAX_VALUE, fallback.minusSeconds(loopSeconds).toMillis()));
+              ServerParameters.SENDER_TIMEOUT,
+              Math.min(
+                  Integer.MAX_VALUE,
+                  fallback.minusSeconds(dynamic.path("loop_wait").asLong()).toMillis()));
     }
+    return dynamic.setAll(PatroniSettings.selectOverrides(settings));
+  }
+
+  /** The timeouts keep the proportions of Patroni's defaults. */
+  static Map<String, Long> deriveTimeouts(TrialSettings settings) {
+    long ttlSeconds = settings.failover().detectionTimeout().toSeconds();
+    return Map.of("ttl", ttlSeconds, "loop_wait", ttlSeconds / 3, "retry_timeout", ttlSeconds / 3);
   }
 
   private static void addIdentity(ObjectNode root, AttemptPlan plan, ProcessPlan node) {

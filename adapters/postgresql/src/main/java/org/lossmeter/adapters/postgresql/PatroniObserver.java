@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.StringJoiner;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.NodeStatus;
-import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapters.ReplicaCatchUp;
 import org.lossmeter.common.Polling;
 
@@ -19,23 +18,9 @@ final class PatroniObserver extends PostgresqlClusterAdmin {
     super(context);
   }
 
-  /** Patroni assigns the roles. It drops a parameter that it does not know, with only a warning. */
+  /** Patroni assigns the roles. */
   @Override
   public void initializeCluster() throws IOException {
-    String droppedNames =
-        pool.runQuery(
-            nodes.get(0),
-            STATUS_TIMEOUT,
-            session ->
-                session.queryText(
-                    "SELECT string_agg(name, ', ') FROM pg_settings WHERE source = 'default' AND lower(name) = ANY (string_to_array(?, ','))",
-                    String.join(
-                        ",",
-                        PostgresqlFormat.INSTANCE.normalizeSettings(plan.settings()).keySet())));
-    if (!droppedNames.isEmpty()) {
-      throw new PermanentSetupException(
-          "this version of Patroni ignores database.settings " + droppedNames);
-    }
     workload.prepareDatabase(connector, nodes.get(0));
   }
 

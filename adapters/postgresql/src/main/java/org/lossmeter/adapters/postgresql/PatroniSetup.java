@@ -42,8 +42,12 @@ final class PatroniSetup {
 
   private PatroniSetup() {}
 
-  static List<String> preparePatroni(
-      ProcessConfiguration node, ServerDirectory directory, Path serverProgram) throws IOException {
+  static void writeConfiguration(
+      ProcessConfiguration node,
+      NodeConfiguration configuration,
+      ServerDirectory directory,
+      Path serverProgram)
+      throws IOException {
     // Outside a network namespace, every local user could connect as the superuser.
     ServerFaults.requireNamespaces(node.plan().settings());
     directory.writeFile(
@@ -51,8 +55,8 @@ final class PatroniSetup {
         Json.getMapper()
             .writerWithDefaultPrettyPrinter()
             .writeValueAsString(
-                PatroniConfiguration.createConfiguration(node, directory, serverProgram)));
-    return createPatroniCommand(ServerPrograms.loadConfiguration(node), CONFIGURATION_FILE);
+                PatroniConfiguration.createConfiguration(
+                    node, configuration, directory, serverProgram)));
   }
 
   static List<String> createPatroniCommand(LocalConfiguration machine, String argument) {
@@ -114,14 +118,33 @@ final class PatroniSetup {
         .writable()) {
       throw new IOException(request.primary() + " is no longer the primary");
     }
-    request.stopForRebuild(new IOException("Patroni did not make it a standby"));
+    boolean readable = isAnswering(pool, request.node().name());
+    if (readable) {
+      RestoreCheck.reportDamage(request);
+    }
+    request.stopForRebuild(
+        new IOException(
+            readable ? "Patroni did not make it a standby" : "Patroni did not start its server"));
     directory.deleteRecursively(PostgresqlSetup.DATA_DIRECTORY);
     request.process().startOrThrow();
   }
 
-  /** The tools get an empty environment, because variables would override their configuration. */
+  private static boolean isAnswering(SqlSessionPool pool, String node) {
+    try {
+      pool.runQuery(node, PostgresqlObserver.STATUS_TIMEOUT, WalState::queryState);
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
   private static List<String> createCommand(
       LocalConfiguration machine, String tool, String... arguments) {
+    return createCommand(ServerPrograms.findTool(tool, machine).toString(), arguments);
+  }
+
+  /** The tools get an empty environment, because variables would override their configuration. */
+  static List<String> createCommand(String program, String... arguments) {
     List<String> command =
         new ArrayList<>(
             List.of(
@@ -129,7 +152,7 @@ final class PatroniSetup {
                 "-i",
                 "LANG=C.UTF-8",
                 "PATH=" + System.getenv().getOrDefault("PATH", "/usr/bin:/bin"),
-                ServerPrograms.findTool(tool, machine).toString()));
+                program));
     command.addAll(List.of(arguments));
     return command;
   }

@@ -4,16 +4,15 @@ import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.FailoverTool;
 import org.lossmeter.adapter.ManagerClient;
-import org.lossmeter.adapters.configuration.ServerFiles;
 import org.lossmeter.adapters.server.ServerFaults;
 import org.lossmeter.adapters.server.ServerPrograms;
 import org.lossmeter.common.Durations;
 import org.lossmeter.common.UsageException;
+import org.lossmeter.recording.observation.ProcessKind;
 import org.lossmeter.settings.FailoverSettings;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.Role;
@@ -58,13 +57,13 @@ final class PatroniTool implements FailoverTool {
     requireSetting(
         ttl.toNanosPart() == 0 && ttl.toSeconds() >= MIN_TTL_SECONDS,
         "failover.detection_timeout, its ttl, in whole seconds from " + MIN_TTL_SECONDS + "s");
-    Duration fallback = settings.replication().fallbackTimeout();
+    Duration fallback = settings.replication().resolveRequested().fallbackTimeout();
     requireSetting(
         fallback == null || fallback.compareTo(ttl) >= 0,
         "a replication.fallback_timeout of never or at least its ttl, " + Durations.format(ttl));
     requireSetting(
         fallback == null
-            || !settings.database().settings().containsKey(PatroniConfiguration.SENDER_TIMEOUT),
+            || !settings.database().settings().containsKey(ServerParameters.SENDER_TIMEOUT),
         "either replication.fallback_timeout or database.settings.wal_sender_timeout, because the first sets the second");
     requireSetting(
         settings.load().workers() <= MAX_WORKER_COUNT,
@@ -73,10 +72,6 @@ final class PatroniTool implements FailoverTool {
 
   @Override
   public void checkMachine(TrialSettings settings, LocalConfiguration localConfiguration) {
-    PostgresqlFormat.INSTANCE.readAllFiles(settings, localConfiguration).stream()
-        .map(ServerFiles::getAppliedValues)
-        .filter(PatroniFiles::hasDynamicSection)
-        .forEach(values -> checkTimeouts(settings.failover(), values));
     ServerPrograms.findTool(ETCD, localConfiguration);
     ServerPrograms.findTool(HAPROXY, localConfiguration);
     String version;
@@ -112,7 +107,8 @@ final class PatroniTool implements FailoverTool {
         ETCD_MEMBERS.stream()
             .map(
                 name ->
-                    ProcessSpec.of(Role.FAILOVER_MANAGER, ETCD_MEMBERS.indexOf(name) + 1, name));
+                    ProcessSpec.of(Role.FAILOVER_MANAGER, ETCD_MEMBERS.indexOf(name) + 1, name)
+                        .withKind(ProcessKind.STORE_MEMBER));
     return new Topology(Stream.concat(nodes, members).toList(), List.of())
         .addRouters(settings.load().workers())
         .withPeerDiscovery();
@@ -128,19 +124,17 @@ final class PatroniTool implements FailoverTool {
     return true;
   }
 
-  /** The presets and the read derive from the trial's timeouts, so those must be the file's. */
-  private static void checkTimeouts(FailoverSettings failover, Map<String, String> values) {
-    String ttl = values.getOrDefault(PatroniFiles.DYNAMIC_SECTION + "ttl", "30");
-    String loopWait = values.getOrDefault(PatroniFiles.DYNAMIC_SECTION + "loop_wait", "10");
+  static void checkTimeouts(FailoverSettings failover, PatroniFile file) {
     requireSetting(
-        Stream.of(ttl, loopWait).allMatch(text -> text.matches("\\d{1,6}")),
-        "whole numbers as ttl and loop_wait in patroni.yml");
+        !file.isDynamicSectionDiscarded()
+            || failover.detectionTimeout().toSeconds() == file.ttlSeconds(),
+        "its default ttl as failover.detection_timeout; " + file.formatModeOrigin());
+    // The default derives from failover.detection_timeout, which an inspection may have yet to
+    // resolve.
+    long reactionSeconds = file.ttlSeconds() + file.loopSeconds();
     requireSetting(
-        failover.detectionTimeout().toSeconds() == Long.parseLong(ttl),
-        "failover.detection_timeout: " + ttl + "s, the ttl of patroni.yml");
-    long reactionSeconds = Long.parseLong(ttl) + Long.parseLong(loopWait);
-    requireSetting(
-        failover.settleTime().toSeconds() >= reactionSeconds,
+        failover.detectionTimeout().toSeconds() != file.ttlSeconds()
+            || failover.settleTime().toSeconds() >= reactionSeconds,
         "a failover.settle_time of at least "
             + reactionSeconds
             + "s, the ttl and loop_wait of patroni.yml");

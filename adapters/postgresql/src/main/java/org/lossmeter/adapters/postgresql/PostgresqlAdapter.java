@@ -1,5 +1,6 @@
 package org.lossmeter.adapters.postgresql;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -7,6 +8,7 @@ import java.util.Set;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.Capability;
 import org.lossmeter.adapter.ClusterObserver;
+import org.lossmeter.adapter.ConfigurationInspection;
 import org.lossmeter.adapter.DatabaseAdapter;
 import org.lossmeter.adapter.FailoverTool;
 import org.lossmeter.adapter.NodeLauncher;
@@ -16,7 +18,6 @@ import org.lossmeter.adapter.RowReader;
 import org.lossmeter.adapter.WriteClient;
 import org.lossmeter.adapters.server.ServerFaults;
 import org.lossmeter.adapters.server.ServerLauncher;
-import org.lossmeter.adapters.server.ServerPrograms;
 import org.lossmeter.adapters.sql.SqlWriteClient;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.recording.ProbeCodec;
@@ -38,6 +39,7 @@ import org.lossmeter.settings.topology.Topology;
 public final class PostgresqlAdapter implements DatabaseAdapter {
   static final String SERVER_PROGRAM = "postgres";
 
+  private static final int MIN_VERSION_NUMBER = 150_000;
   private static final double IDLE_CORES = 0.1;
   private static final double CORE_SECONDS_PER_WRITE = 60e-6;
   private static final long BASE_MEMORY_BYTES = 256L << 20;
@@ -96,7 +98,7 @@ public final class PostgresqlAdapter implements DatabaseAdapter {
   @Override
   public void validate(TrialSettings settings) {
     ServerFaults.validateFaults(settings);
-    ServerParameters.validateParameters(settings);
+    PostgresqlFormat.INSTANCE.normalizeSettings(settings);
     // The failover tool of an attached cluster may fall back, which set-up checks.
     if (settings.replication().fallbackTimeout() != null
         && settings.database().cluster() == null
@@ -124,10 +126,29 @@ public final class PostgresqlAdapter implements DatabaseAdapter {
 
   @Override
   public void checkMachine(TrialSettings settings, LocalConfiguration localConfiguration) {
-    PostgresqlFormat.INSTANCE.checkFiles(settings, localConfiguration);
-    ServerParameters.checkWithServer(
-        settings, ServerPrograms.findProgram(getType(), localConfiguration, SERVER_PROGRAM));
+    ServerProgram server = ServerProgram.findProgram(localConfiguration);
+    int versionNumber = server.queryVersionNumber();
+    if (versionNumber < MIN_VERSION_NUMBER) {
+      throw new UsageException(
+          "%s has server_version_num %d; expected at least %d"
+              .formatted(server.path(), versionNumber, MIN_VERSION_NUMBER));
+    }
+    server.checkParameters(UserConfiguration.listOverrides(settings));
     ServerFaults.checkMachine(settings);
+  }
+
+  @Override
+  public ConfigurationInspection inspectConfiguration(
+      TrialSettings settings, LocalConfiguration localConfiguration) throws IOException {
+    if (settings.database().cluster() == null) {
+      return ConfigurationInspector.inspectFiles(settings, localConfiguration);
+    }
+    AdapterContext context = AdapterContext.ofAttachedCluster(settings, localConfiguration);
+    try (PostgresqlObserver observer = new PostgresqlObserver(context)) {
+      return observer.inspectReplication();
+    } finally {
+      context.dialer().close();
+    }
   }
 
   @Override

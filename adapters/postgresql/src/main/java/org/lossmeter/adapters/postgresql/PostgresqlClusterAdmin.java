@@ -37,6 +37,18 @@ class PostgresqlClusterAdmin extends PostgresqlObserver implements ClusterAdmin 
   }
 
   @Override
+  public void confirmReplication(String primary) throws IOException {
+    super.confirmReplication(primary);
+    pool.runUpdate(
+        primary,
+        COMMAND_TIMEOUT,
+        session ->
+            session.executeStatement(
+                "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE NOT active AND starts_with(slot_name, ?)",
+                PostgresqlSetup.COPY_SLOT_PREFIX));
+  }
+
+  @Override
   public NodeStatus getStatus(String node) throws IOException {
     WalState state = pool.runQuery(node, STATUS_TIMEOUT, WalState::queryState);
     TermRecord role = TermRecord.parseJson(state.termRecord());
@@ -146,12 +158,11 @@ class PostgresqlClusterAdmin extends PostgresqlObserver implements ClusterAdmin 
   private void storeReplicaSet(ServerSession server, String node, long term, List<String> replicas)
       throws SQLException, IOException {
     server.storeRole(server.queryRole().adoptPrimary(term, node, replicas));
-    server.storeParameter(
-        ServerParameters.STANDBY_NAMES,
-        ServerParameters.formatStandbyNames(
-            plan.settings().replication().mode(),
-            replicas,
-            server.queryParameter(ServerParameters.STANDBY_NAMES)));
+    if (!ServerParameters.hasUserStandbyNames(plan.settings())) {
+      server.storeParameter(
+          ServerParameters.STANDBY_NAMES,
+          ServerParameters.formatStandbyNames(plan.settings(), replicas));
+    }
   }
 
   /** Uses a session of its own, whose end releases the lock. */

@@ -41,7 +41,7 @@ record PostgresqlConnector(
   private static final String ADMINISTRATION_OPTIONS =
       """
       SET statement_timeout = 0; SET lock_timeout = 0; SET idle_session_timeout = 0;
-      SET idle_in_transaction_session_timeout = 0; SET row_security = off;
+      SET idle_in_transaction_session_timeout = 0; SET row_security = off; SET jit = off;
       SET default_transaction_isolation = 'read committed'
       """;
 

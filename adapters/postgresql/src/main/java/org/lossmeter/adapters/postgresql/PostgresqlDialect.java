@@ -2,11 +2,9 @@ package org.lossmeter.adapters.postgresql;
 
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.Set;
 import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.sql.SqlDialect;
-import org.lossmeter.adapters.sql.SqlRow;
 import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.settings.AttemptPlan;
@@ -24,9 +22,6 @@ import org.postgresql.util.PSQLException;
 final class PostgresqlDialect implements SqlDialect {
   private static final String READ_ONLY_SQL_STATE = "25006";
   private static final String UNIQUE_VIOLATION_SQL_STATE = "23505";
-
-  /** The values of {@code pg_settings.source} for a default that only the load's role has. */
-  private static final Set<String> ROLE_SOURCES = Set.of("user", "database user");
 
   /** With {@code load.retries}, a write's identity is its idempotency key. */
   static String formatCreateTable(AttemptPlan plan) {
@@ -58,35 +53,22 @@ final class PostgresqlDialect implements SqlDialect {
   }
 
   /**
-   * Overrides a default of the load's own role. A level that the server or the database sets
-   * applies to the applications too, so overriding it would test a safer deployment than theirs. A
-   * pooler at {@code database.endpoint} might not keep an override.
+   * The load keeps the server's {@code synchronous_commit}, which a pooler must not turn into a
+   * local commit.
    */
   @Override
   public void prepareLoadSession(SqlSession session, TrialSettings settings)
       throws SQLException, PermanentSetupException {
-    String expectedLevel = ServerParameters.getCommitLevel(settings);
-    SqlRow row =
-        session.queryRow(
-            "SELECT setting, source FROM pg_settings WHERE name = 'synchronous_commit'");
-    String level = row.getText("setting");
-    if (!isEquivalent(level, expectedLevel, settings)
-        && settings.database().endpoint() == null
-        && ROLE_SOURCES.contains(row.getText("source"))) {
-      level = session.queryText("SELECT set_config('synchronous_commit', ?, false)", expectedLevel);
+    if (settings.database().endpoint() == null
+        || settings.replication().mode() == ReplicationMode.ASYNC) {
+      return;
     }
-    if (!isEquivalent(level, expectedLevel, settings)) {
+    String level = session.queryText("SHOW synchronous_commit");
+    if (ServerParameters.LOCAL_COMMIT_LEVELS.contains(level)) {
       throw new PermanentSetupException(
-          "synchronous_commit is %s (source: %s); expected %s"
-              .formatted(level, row.getText("source"), expectedLevel));
+          "synchronous_commit is %s behind database.endpoint, but the nodes' own sessions wait for a standby"
+              .formatted(level));
     }
-  }
-
-  /** Without an awaited standby, every level except off waits for the local flush alone. */
-  private static boolean isEquivalent(String level, String expectedLevel, TrialSettings settings) {
-    return settings.replication().mode() == ReplicationMode.ASYNC
-        ? level.equals("off") == expectedLevel.equals("off")
-        : level.equals(expectedLevel);
   }
 
   /** A cancel request carries the session's secret key. */

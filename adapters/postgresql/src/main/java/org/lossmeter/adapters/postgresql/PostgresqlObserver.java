@@ -5,10 +5,9 @@ import java.time.Duration;
 import java.util.List;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.ClusterObserver;
+import org.lossmeter.adapter.ConfigurationInspection;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapter.PermanentSetupException;
-import org.lossmeter.adapters.SettingConflict;
-import org.lossmeter.adapters.configuration.ServerDescription;
 import org.lossmeter.adapters.sql.SqlConnector;
 import org.lossmeter.adapters.sql.SqlRow;
 import org.lossmeter.adapters.sql.SqlSessionPool;
@@ -16,6 +15,7 @@ import org.lossmeter.adapters.sql.SqlWorkload;
 import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessPlan;
+import org.lossmeter.settings.ReplicationSettings;
 import org.lossmeter.settings.Role;
 import org.postgresql.util.PSQLState;
 
@@ -55,12 +55,21 @@ class PostgresqlObserver implements ClusterObserver {
 
   @Override
   public void initializeCluster() throws IOException {
+    String primary = findPrimary();
+    String sql = PostgresqlDialect.formatCreateTable(plan);
+    pool.runUpdate(primary, STATUS_TIMEOUT, session -> session.executeStatement(sql));
+    workload.prepareDatabase(connector, primary);
+  }
+
+  ConfigurationInspection inspectReplication() throws IOException {
+    return RunningCluster.queryCluster(pool, nodes, findPrimary())
+        .inspectReplication(plan.settings());
+  }
+
+  private String findPrimary() throws IOException {
     for (String node : nodes) {
       if (getStatus(node).primary()) {
-        String sql = PostgresqlDialect.formatCreateTable(plan);
-        pool.runUpdate(node, STATUS_TIMEOUT, session -> session.executeStatement(sql));
-        workload.prepareDatabase(connector, node);
-        return;
+        return node;
       }
     }
     throw new IOException(
@@ -90,15 +99,23 @@ class PostgresqlObserver implements ClusterObserver {
           "%s has %s streaming standbys; expected %s"
               .formatted(primary, counts.streaming(), nodes.size() - 1));
     }
-    for (String node : nodes) {
-      SettingConflict conflict =
-          pool.runQuery(node, STATUS_TIMEOUT, ServerConfiguration::queryConfiguration)
-              .findConflict(plan.settings(), node.equals(primary));
-      if (conflict != null) {
-        throw conflict.toSetupException(node);
-      }
+    RunningCluster cluster = RunningCluster.queryCluster(pool, nodes, primary);
+    ReplicationSettings expected = plan.settings().replication();
+    ConfigurationInspection observed = cluster.inspectReplication(plan.settings());
+    if (!observed.replication().equals(expected)) {
+      String message =
+          "%s, so it runs %s; expected %s"
+              .formatted(
+                  observed.origin(),
+                  formatReplication(observed.replication()),
+                  formatReplication(expected));
+      // Patroni names a synchronous standby a loop after it has joined.
+      boolean pending =
+          cluster.primary().hasManagedNames()
+              && cluster.primary().namedCount() < expected.countAwaitedReplicas(nodes.size());
+      throw pending ? new IOException(message) : new PermanentSetupException(message);
     }
-    int awaitedCount = ServerParameters.countAwaitedStandbys(plan.settings());
+    int awaitedCount = cluster.primary().countAwaitedStandbys();
     if (counts.synchronous() < awaitedCount) {
       throw new IOException(
           "%s has %s standbys that match synchronous_standby_names; expected %s"
@@ -108,24 +125,15 @@ class PostgresqlObserver implements ClusterObserver {
 
   @Override
   public ServerObservation describeServer(String node) throws IOException {
-    ServerObservation server =
-        pool.runQuery(
-            node,
-            STATUS_TIMEOUT,
-            session ->
-                new ServerObservation(
-                    node,
-                    session.queryText("SHOW server_version"),
-                    ServerConfiguration.queryConfiguration(session)
-                        .listSettings(plan.settings().replication().mode())));
-    return ServerDescription.extendObservation(
-        server,
-        plan.settings(),
-        () ->
-            pool.runQuery(
+    return pool.runQuery(
+        node,
+        STATUS_TIMEOUT,
+        session ->
+            new ServerObservation(
                 node,
-                STATUS_TIMEOUT,
-                session -> session.queryText("SHOW " + PostgresqlFormat.SUMMARY_PARAMETER)));
+                session.queryText("SHOW server_version"),
+                ServerConfiguration.queryConfiguration(session)
+                    .listSettings(plan.settings().replication().mode())));
   }
 
   /** A commit that waits for a standby is invisible until its session ends. */
@@ -138,6 +146,14 @@ class PostgresqlObserver implements ClusterObserver {
   @Override
   public void close() {
     pool.close();
+  }
+
+  private String formatReplication(ReplicationSettings replication) {
+    return "wait_count %d, ack_point %s and fallback_timeout %s"
+        .formatted(
+            replication.countAwaitedReplicas(nodes.size()),
+            replication.ackPoint().getLabel(),
+            replication.formatFallbackTimeout());
   }
 
   private StandbyCounts countStandbys(String primary) throws IOException {

@@ -91,7 +91,7 @@ record PostgresqlRowReader(SqlConnector connector, String attemptId) implements 
     // Each read closes its own connections.
   }
 
-  private IdentityIndex createIndex() {
+  IdentityIndex createIndex() {
     return new IdentityIndex(
         connector,
         attemptId,

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import org.lossmeter.adapter.RestoreRequest;
 import org.lossmeter.adapters.server.ServerDirectory;
@@ -18,6 +19,7 @@ import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.FailoverSettings;
 import org.lossmeter.settings.ProcessConfiguration;
 import org.lossmeter.settings.Role;
+import org.lossmeter.settings.TrialSettings;
 
 /**
  * Creates a node's data directory. The nodes must share a system identifier, so the first node runs
@@ -27,6 +29,10 @@ final class PostgresqlSetup implements ServerSetup {
   /** Relative to the data directory, which is the server's working directory. */
   static final String PASSWORD_FILE_PATH = "../passwords";
 
+  /** A slot with this prefix retains the WAL that a new copy needs until it streams. */
+  static final String COPY_SLOT_PREFIX = "lossmeter_copy_";
+
+  static final String CONFIGURATION_FILE = "postgresql.conf";
   static final String DATA_DIRECTORY = "data";
   static final String STANDBY_FILE = DATA_DIRECTORY + "/standby.signal";
   static final String PARAMETER_FILE = DATA_DIRECTORY + "/postgresql.auto.conf";
@@ -73,7 +79,10 @@ final class PostgresqlSetup implements ServerSetup {
     }
     Path serverProgram =
         ServerPrograms.findProgram(node, PostgresqlAdapter.SERVER_PROGRAM).toRealPath();
-    directory.writeFile("postgresql.conf", ServerParameters.formatConfiguration(node));
+    // A file that the user edits during the trial must not change a restarted server.
+    if (!Files.exists(directory.resolveLocalPath(CONFIGURATION_FILE))) {
+      writeConfiguration(node, directory, serverProgram);
+    }
     directory.writeFile("pg_hba.conf", formatAccessRule(node.plan()) + "\n");
     directory.writeFile("pg_ident.conf", "");
     directory.writeFile("passwords", "*:*:*:*:" + node.plan().token() + "\n");
@@ -83,7 +92,8 @@ final class PostgresqlSetup implements ServerSetup {
       if (node.incarnation() == 1 && node.name().equals(FIRST_NODE)) {
         initializeData(node.plan(), directory, serverProgram);
       }
-      return PatroniSetup.preparePatroni(node, directory, serverProgram);
+      return PatroniSetup.createPatroniCommand(
+          ServerPrograms.loadConfiguration(node), PatroniSetup.CONFIGURATION_FILE);
     }
     if (restarted) {
       removeLockFile(directory);
@@ -141,6 +151,23 @@ final class PostgresqlSetup implements ServerSetup {
   @Override
   public long findLogEnd(Path segment) throws IOException {
     return WalSegment.findEndOffset(segment);
+  }
+
+  private static void writeConfiguration(
+      ProcessConfiguration node, ServerDirectory directory, Path serverProgram) throws IOException {
+    TrialSettings settings = node.plan().settings();
+    NodeConfiguration configuration =
+        NodeConfiguration.resolveNodes(settings, ServerPrograms.loadConfiguration(node)).stream()
+            .filter(candidate -> candidate.name.equals(node.name()))
+            .findFirst()
+            .orElseThrow();
+    if (PatroniTool.isSelected(settings)) {
+      PatroniSetup.writeConfiguration(node, configuration, directory, serverProgram);
+    }
+    // The directory is the server's HOME.
+    directory.writeFile(".pg_service.conf", configuration.formatServiceFile());
+    directory.writeFile(
+        CONFIGURATION_FILE, ServerParameters.formatConfiguration(node, configuration));
   }
 
   /** ALTER SYSTEM is durable, but a change-setting step ends with the server's process. */
@@ -263,6 +290,8 @@ final class PostgresqlSetup implements ServerSetup {
             "--dbname=" + formatConnection(source),
             "--pgdata=" + DATA_DIRECTORY,
             "--checkpoint=fast",
+            "--create-slot",
+            "--slot=" + COPY_SLOT_PREFIX + UUID.randomUUID().toString().replace('-', '_'),
             "--no-manifest",
             "--no-password"));
   }

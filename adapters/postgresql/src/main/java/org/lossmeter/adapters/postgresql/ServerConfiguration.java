@@ -2,31 +2,35 @@ package org.lossmeter.adapters.postgresql;
 
 import java.io.IOException;
 import java.sql.SQLException;
-import java.util.Locale;
-import java.util.Objects;
+import java.time.Duration;
+import java.util.Comparator;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.lossmeter.adapters.SettingConflict;
 import org.lossmeter.adapters.sql.SqlRow;
 import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.settings.AckPoint;
 import org.lossmeter.settings.ReplicationMode;
+import org.lossmeter.settings.ReplicationSettings;
 import org.lossmeter.settings.TrialSettings;
 
 /**
  * The durability and replication parameters of a running server.
  *
  * @param parameters has {@code synchronous_standby_names} without the names, such as {@code ANY 1}
- * @param awaitedCount the number of standbys that {@code synchronous_standby_names} requires
+ * @param namedCount the number of standbys that {@code synchronous_standby_names} requires
  * @param patroni null unless Patroni started the server
  */
 record ServerConfiguration(
-    SortedMap<String, String> parameters, int awaitedCount, @Nullable PatroniSettings patroni) {
-  private static final Pattern STANDBY_QUORUM =
-      Pattern.compile("(ANY|FIRST)?\\s*(\\d{1,9})\\s*\\(");
+    SortedMap<String, String> parameters, int namedCount, @Nullable PatroniSettings patroni) {
+  /**
+   * A cluster is as durable as its weakest node, because a promoted standby keeps its parameters.
+   */
+  static final Comparator<ServerConfiguration> DURABILITY_ORDER =
+      Comparator.comparingInt(ServerConfiguration::countAwaitedStandbys)
+          .thenComparing(ServerConfiguration::awaitsFsync);
 
   private static final String QUERY =
       """
@@ -42,92 +46,97 @@ record ServerConfiguration(
     for (SqlRow row : session.queryRows(QUERY)) {
       parameters.put(row.getText("name"), row.getText("setting"));
     }
-    return parseParameters(parameters, PatroniSettings.querySettings(session));
-  }
-
-  static ServerConfiguration parseParameters(
-      SortedMap<String, String> parameters, @Nullable PatroniSettings patroni) {
-    String names = parameters.getOrDefault(ServerParameters.STANDBY_NAMES, "").strip();
-    Matcher quorum = STANDBY_QUORUM.matcher(names.toUpperCase(Locale.ROOT));
-    int awaitedCount = 0;
-    if (quorum.lookingAt()) {
-      awaitedCount = Integer.parseInt(quorum.group(2));
-      parameters.put(
-          ServerParameters.STANDBY_NAMES,
-          Objects.requireNonNullElse(quorum.group(1), "FIRST") + " " + awaitedCount);
-    } else if (!names.isEmpty()) {
-      awaitedCount = 1;
-      parameters.put(ServerParameters.STANDBY_NAMES, "FIRST 1");
+    StandbyNames names =
+        StandbyNames.parseValue(parameters.getOrDefault(ServerParameters.STANDBY_NAMES, ""));
+    if (names.count() > 0) {
+      parameters.put(ServerParameters.STANDBY_NAMES, names.method() + " " + names.count());
     }
-    return new ServerConfiguration(parameters, awaitedCount, patroni);
+    return new ServerConfiguration(
+        parameters, names.count(), PatroniSettings.querySettings(session));
   }
 
   /** Returns the parameters that a failover does not change, together with Patroni's settings. */
   SortedMap<String, String> listSettings(ReplicationMode mode) {
     SortedMap<String, String> settings = new TreeMap<>(parameters);
     if (patroni != null) {
-      settings.putAll(patroni.values());
+      settings.putAll(patroni.listSettings());
     }
     // Patroni sets it by role, and in sync mode its count follows the surviving standbys.
-    if (patroni != null || mode == ReplicationMode.SYNC) {
+    if (hasManagedNames() || mode == ReplicationMode.SYNC) {
       settings.remove(ServerParameters.STANDBY_NAMES);
     }
     return settings;
   }
 
-  /** Applies to standbys too, because a promoted standby keeps its parameters. */
-  @Nullable SettingConflict findConflict(TrialSettings settings, boolean primary) {
-    int expectedCount = ServerParameters.countAwaitedStandbys(settings);
-    // Patroni sets synchronous_standby_names only on a primary, and a loop after a standby has
-    // joined.
-    boolean pending =
-        patroni != null
-            && (!primary
-                || (awaitedCount < expectedCount && patroni.awaitsStandbys(expectedCount)));
-    if (awaitedCount != expectedCount && !pending) {
-      return createConflict(
-          ServerParameters.STANDBY_NAMES,
-          "replication.mode cannot be %s, which waits for %s of the standbys"
-              .formatted(settings.replication().mode().getLabel(), expectedCount));
+  /**
+   * Returns whether Patroni may set {@code synchronous_standby_names}, which it does on a primary
+   * only.
+   */
+  boolean hasManagedNames() {
+    return patroni != null && (patroni.isSynchronous() || !patroni.isKnown());
+  }
+
+  int countAwaitedStandbys() {
+    return hasLocalCommits() ? 0 : namedCount;
+  }
+
+  /** Returns how this server replicates as a primary. */
+  ReplicationSettings observeReplication(TrialSettings settings) {
+    ReplicationSettings requested = settings.replication().resolveRequested();
+    int awaitedCount = countAwaitedStandbys();
+    Duration fallback = requested.fallbackTimeout();
+    AckPoint ackPoint = requested.ackPoint();
+    if (awaitedCount > 0) {
+      Duration senderTimeout =
+          Duration.ofMillis(Long.parseLong(getParameter(ServerParameters.SENDER_TIMEOUT)));
+      fallback = patroni == null ? null : patroni.resolveFallback(fallback, senderTimeout);
+      ackPoint = AckPoint.FSYNC;
     }
-    String expectedLevel = ServerParameters.getCommitLevel(settings);
-    String level = getParameter(ServerParameters.SYNCHRONOUS_COMMIT);
-    boolean syncs = getParameter(ServerParameters.FSYNC).equals("on");
-    // Without an awaited standby, every level except off waits for the local flush alone. Without
-    // fsync, a standby's flush is only a write.
-    boolean levelMatches =
-        expectedCount == 0
-            ? level.equals("off") == expectedLevel.equals("off")
-            : level.equals(expectedLevel)
-                || (!syncs && level.equals("on") && expectedLevel.equals("remote_write"));
-    if (!levelMatches) {
-      return createConflict(
-          ServerParameters.SYNCHRONOUS_COMMIT,
-          "replication.mode and replication.ack_point, which mean "
-              + expectedLevel
-              + ", do not describe it"
-              + (settings.database().cluster() == null
-                  ? "; name the level in database.settings.synchronous_commit"
-                  : ""));
+    return requested.withObserved(
+        settings.database().nodes(),
+        awaitedCount,
+        fallback,
+        awaitsFsync() ? ackPoint : AckPoint.RECEIVE);
+  }
+
+  /** Returns the name of the parameter that limits this server's durability. */
+  String getDecidingParameter() {
+    if (hasLocalCommits()) {
+      return ServerParameters.SYNCHRONOUS_COMMIT;
     }
-    if (!syncs && expectedCount > 0 && settings.replication().ackPoint() == AckPoint.FSYNC) {
-      return createConflict(ServerParameters.FSYNC, "replication.ack_point must be receive");
+    if (namedCount == 0 || awaitsFsync()) {
+      return ServerParameters.STANDBY_NAMES;
     }
-    if (patroni != null) {
-      return patroni.findConflict(settings.replication());
-    }
-    return settings.replication().fallbackTimeout() == null
-        ? null
-        : createConflict(
+    return getParameter(ServerParameters.FSYNC).equals("on")
+        ? ServerParameters.SYNCHRONOUS_COMMIT
+        : ServerParameters.FSYNC;
+  }
+
+  String formatOrigin(String node) {
+    return Stream.of(
             ServerParameters.STANDBY_NAMES,
-            "replication.fallback_timeout must be never: Patroni does not manage this server");
+            ServerParameters.SYNCHRONOUS_COMMIT,
+            ServerParameters.FSYNC)
+        .map(name -> name + "='" + getParameter(name) + "'")
+        .collect(
+            Collectors.joining(
+                ", ", node + " has ", patroni == null ? "" : " and " + patroni.listSettings()));
+  }
+
+  private boolean hasLocalCommits() {
+    return ServerParameters.LOCAL_COMMIT_LEVELS.contains(
+        getParameter(ServerParameters.SYNCHRONOUS_COMMIT));
+  }
+
+  /** Without an awaited standby, every level except off waits for the local flush. */
+  private boolean awaitsFsync() {
+    String level = getParameter(ServerParameters.SYNCHRONOUS_COMMIT);
+    return getParameter(ServerParameters.FSYNC).equals("on")
+        && !level.equals("off")
+        && !(level.equals("remote_write") && namedCount > 0);
   }
 
   private String getParameter(String name) {
     return parameters.getOrDefault(name, "");
-  }
-
-  private SettingConflict createConflict(String name, String requirement) {
-    return new SettingConflict(name, "'" + getParameter(name) + "'", requirement);
   }
 }

@@ -18,6 +18,7 @@ import org.lossmeter.adapters.sql.SqlSessionPool;
 import org.lossmeter.common.DurableFiles;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Polling;
+import org.lossmeter.recording.observation.RestoreObservation;
 
 /**
  * Makes a node a standby of the primary by the first of these that works: a start, pg_rewind,
@@ -32,46 +33,81 @@ record StandbyRestore(RestoreRequest request, ServerDirectory directory, SqlSess
   /** Exists while the data directory is unusable, and holds the node's term meanwhile. */
   private static final String SAVED_TERM_FILE = "restore.conf";
 
+  private static final String START_FAILURE = "the server does not start on its own files";
+
   void restoreStandby() throws IOException {
     Path serverProgram =
         ServerPrograms.findProgram(request.node(), PostgresqlAdapter.SERVER_PROGRAM).toRealPath();
     Endpoint source = request.node().plan().getProcess(request.primary()).address();
     Position target = queryPrimaryPosition();
+    if (Files.exists(directory.resolveLocalPath(SAVED_TERM_FILE))) {
+      rebuildData(source, serverProgram, new IOException("an earlier restore was interrupted"));
+      return;
+    }
+    if (directory.isDamaged()) {
+      // pg_rewind finds the changed pages in the WAL, which may have lost records.
+      rebuildData(source, serverProgram, new IOException("a wipe step changed its files"));
+      return;
+    }
+    if (Files.exists(directory.resolveLocalPath(STANDBY_FILE)) && startAndFollow(target)) {
+      return;
+    }
+    if (!startOnOwnTimeline()) {
+      request.reportObservation(RestoreObservation.Kind.UNREADABLE, 0, START_FAILURE);
+      rebuildData(source, serverProgram, new IOException(START_FAILURE));
+      return;
+    }
+    RestoreCheck.reportDamage(request);
     try {
-      if (Files.exists(directory.resolveLocalPath(SAVED_TERM_FILE))) {
-        throw new IOException("an earlier restore was interrupted");
-      }
-      if (directory.isDamaged()) {
-        // pg_rewind finds the changed pages in the WAL, which may have lost records.
-        throw new IOException("a wipe step changed its files");
-      }
-      if (Files.exists(directory.resolveLocalPath(STANDBY_FILE))) {
-        if (startAndFollow(target)) {
-          return;
-        }
-        // pg_rewind can run crash recovery only on a former primary.
-        request
-            .process()
-            .stopProcess(
-                () ->
-                    directory.runProgram(
-                        List.of(
-                            serverProgram.resolveSibling("pg_ctl").toString(),
-                            "stop",
-                            "--pgdata=" + DATA_DIRECTORY)));
-      }
-      request.process().killProcess();
       rewindData(source, serverProgram, target.term());
       startCopy(target);
     } catch (IOException failure) {
-      // The data is deleted only while there is a primary to copy.
-      Position laterTarget = queryPrimaryPosition();
-      request.stopForRebuild(failure);
-      prepareOverwrite();
-      directory.deleteRecursively(DATA_DIRECTORY);
-      PostgresqlSetup.copyData(source, directory, serverProgram);
-      startCopy(laterTarget);
+      rebuildData(source, serverProgram, failure);
     }
+  }
+
+  /**
+   * Returns whether the node runs as a standby. One that has diverged refuses to start on a later
+   * timeline.
+   */
+  private boolean startOnOwnTimeline() throws IOException {
+    if (!request.process().isRunning() || !Files.exists(directory.resolveLocalPath(STANDBY_FILE))) {
+      request.process().killProcess();
+      directory.writeFile(
+          PostgresqlSetup.PARAMETER_FILE,
+          readTermLine()
+              + "\n"
+              + ServerParameters.formatLine("recovery_target_timeline", "current"));
+      directory.writeFile(STANDBY_FILE, "");
+    }
+    return startStandby();
+  }
+
+  /** Returns false if the server exits instead of accepting queries. */
+  private boolean startStandby() throws IOException {
+    if (!request.process().startProcess()) {
+      return false;
+    }
+    try {
+      ServerRecovery.startServer(request.process(), () -> queryState().inRecovery());
+      return true;
+    } catch (IOException e) {
+      if (request.process().isRunning()) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  private void rebuildData(Endpoint source, Path serverProgram, IOException cause)
+      throws IOException {
+    // The data is deleted only while there is a primary to copy.
+    Position target = queryPrimaryPosition();
+    request.stopForRebuild(cause);
+    prepareOverwrite();
+    directory.deleteRecursively(DATA_DIRECTORY);
+    PostgresqlSetup.copyData(source, directory, serverProgram);
+    startCopy(target);
   }
 
   private Position queryPrimaryPosition() throws IOException {
@@ -83,6 +119,18 @@ record StandbyRestore(RestoreRequest request, ServerDirectory directory, SqlSess
   }
 
   private void rewindData(Endpoint source, Path serverProgram, long timeline) throws IOException {
+    // pg_rewind cannot run crash recovery on a standby.
+    request
+        .process()
+        .stopProcess(
+            () ->
+                directory.runProgram(
+                    List.of(
+                        serverProgram.resolveSibling("pg_ctl").toString(),
+                        "stop",
+                        "--pgdata=" + DATA_DIRECTORY)));
+    request.reportObservation(
+        RestoreObservation.Kind.REWOUND, 0, "pg_rewind from " + request.primary());
     // Before version 16, pg_rewind takes the source's timeline from its last checkpoint.
     pool.runUpdate(
         request.primary(),
@@ -101,18 +149,20 @@ record StandbyRestore(RestoreRequest request, ServerDirectory directory, SqlSess
             serverProgram.resolveSibling("pg_rewind").toString(),
             "--target-pgdata=" + DATA_DIRECTORY,
             "--source-server=" + PostgresqlSetup.formatConnection(source),
-            "--config-file=" + directory.resolveServerPath("postgresql.conf")));
+            "--config-file=" + directory.resolveServerPath(PostgresqlSetup.CONFIGURATION_FILE)));
   }
 
   private void prepareOverwrite() throws IOException {
     PostgresqlSetup.removeLockFile(directory);
     if (!Files.exists(directory.resolveLocalPath(SAVED_TERM_FILE))) {
-      directory.writeFile(
-          SAVED_TERM_FILE,
-          Files.readAllLines(directory.resolveLocalPath(PostgresqlSetup.PARAMETER_FILE)).stream()
-              .filter(line -> line.startsWith(ServerParameters.TERM_RECORD))
-              .collect(Collectors.joining("\n")));
+      directory.writeFile(SAVED_TERM_FILE, readTermLine());
     }
+  }
+
+  private String readTermLine() throws IOException {
+    return Files.readAllLines(directory.resolveLocalPath(PostgresqlSetup.PARAMETER_FILE)).stream()
+        .filter(line -> line.startsWith(ServerParameters.TERM_RECORD))
+        .collect(Collectors.joining("\n"));
   }
 
   /** Replaces the copied parameters, which hold the primary's role, and starts the node. */
@@ -124,9 +174,8 @@ record StandbyRestore(RestoreRequest request, ServerDirectory directory, SqlSess
     directory.writeFile(
         PostgresqlSetup.PARAMETER_FILE,
         Files.readString(savedTerm)
-            + "\nprimary_conninfo = '"
-            + connection.replaceAll("['\\\\]", "$0$0")
-            + "'\n");
+            + "\n"
+            + ServerParameters.formatLine("primary_conninfo", connection));
     directory.writeFile(STANDBY_FILE, "");
     Files.delete(savedTerm);
     DurableFiles.syncParent(savedTerm);
@@ -142,15 +191,15 @@ record StandbyRestore(RestoreRequest request, ServerDirectory directory, SqlSess
 
   /** Returns whether the node streams the timeline of {@code target} and has replayed up to it. */
   private boolean startAndFollow(Position target) throws IOException {
-    ServerRecovery.startServer(request.process(), () -> queryState().inRecovery());
-    return pool.runQuery(
-        request.node().name(),
-        QUERY_TIMEOUT,
-        session -> {
-          ServerSession server = new ServerSession(session, QUERY_TIMEOUT);
-          server.reloadConfiguration();
-          return server.runWithoutApplyDelay(unused -> awaitReplay(target));
-        });
+    return startStandby()
+        && pool.runQuery(
+            request.node().name(),
+            QUERY_TIMEOUT,
+            session -> {
+              ServerSession server = new ServerSession(session, QUERY_TIMEOUT);
+              server.reloadConfiguration();
+              return server.runWithoutApplyDelay(unused -> awaitReplay(target));
+            });
   }
 
   private boolean awaitReplay(Position target) throws IOException {

@@ -1,7 +1,6 @@
 package org.lossmeter.adapters.postgresql;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static org.lossmeter.adapters.testkit.ServerCluster.NODE_1;
 import static org.lossmeter.adapters.testkit.ServerCluster.NODE_2;
@@ -17,11 +16,15 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
-import org.lossmeter.adapter.PermanentSetupException;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.adapter.AdapterContext;
+import org.lossmeter.adapter.DatabaseLogin;
 import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.adapters.testkit.LoadSession;
 import org.lossmeter.adapters.testkit.RecordingListener;
 import org.lossmeter.adapters.testkit.ServerCluster;
+import org.lossmeter.settings.ReplicationMode;
 
 class PostgresqlDialectTest {
   @RegisterExtension final ServerCluster cluster = new ServerCluster();
@@ -44,8 +47,7 @@ class PostgresqlDialectTest {
   }
 
   @Test
-  void commitWaitsForAStandbyDespiteARoleDefaultAndACancelAcknowledgesIt() throws Exception {
-    primary.executeStatement("ALTER ROLE CURRENT_USER SET synchronous_commit = off");
+  void commitWaitsForAStandbyAndACancelAcknowledgesIt() throws Exception {
     cluster.getAdmin().fence(NODE_2, 2);
     cluster.getAdmin().fence(NODE_3, 2);
 
@@ -63,13 +65,21 @@ class PostgresqlDialectTest {
     assertThat(awaitReply(listener)).isEqualTo("ACKNOWLEDGED");
   }
 
-  @Test
-  void refusesADatabaseDefaultThatContradictsTheSettings() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"DATABASE", "ROLE"})
+  void sessionDefaultIsObservedAndContradictsAStatedMode(String owner) throws Exception {
     primary.executeStatement(
-        "ALTER DATABASE " + PostgresqlConnector.USER + " SET synchronous_commit = local");
+        "ALTER %s %s SET synchronous_commit = local".formatted(owner, PostgresqlConnector.USER));
+    DatabaseLogin login =
+        new DatabaseLogin(PostgresqlConnector.USER, cluster.getContext().plan().token());
+    AdapterContext attached = cluster.createAttachedContext(login);
 
-    assertThatThrownBy(() -> load.sendWrite(NODE_1, "row"))
-        .hasCauseInstanceOf(PermanentSetupException.class)
-        .hasMessageContaining("synchronous_commit is local (source: database)");
+    assertThat(
+            new PostgresqlAdapter()
+                .inspectConfiguration(attached.plan().settings(), attached.localConfiguration())
+                .replication()
+                .mode())
+        .isEqualTo(ReplicationMode.ASYNC);
+    cluster.assertAttachRefused("synchronous_commit='local'", login, "replication.mode=semi-sync");
   }
 }

@@ -234,7 +234,8 @@ class PostgresqlReplicationTest {
     cluster.assertAttachRefused("no pg_hba.conf entry", new DatabaseLogin("other", "wrong"));
     cluster.assertAttachRefused(
         "synchronous_commit='on'", getLogin(), "replication.ack_point=receive");
-    cluster.assertAttachRefused("must be never", getLogin(), "replication.fallback_timeout=30s");
+    cluster.assertAttachRefused(
+        "fallback_timeout never; expected", getLogin(), "replication.fallback_timeout=30s");
     restartWithoutStandbyNames();
     cluster.assertAttachRefused("database-3 has synchronous_standby_names=''", getLogin());
 

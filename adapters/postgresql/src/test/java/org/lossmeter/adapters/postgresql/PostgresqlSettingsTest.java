@@ -30,13 +30,11 @@ class PostgresqlSettingsTest {
           """
       replication.fallback_timeout=10s                   | fallback_timeout
       failover.apply_backlog=false                       | apply_backlog
-      database.settings.fsync=off                        | ack_point must be receive
       database.calibration_loss=0.01                     | calibration_loss
       database.settings.archive_command=true             | archive_command
       database.settings.shared_preload_libraries=library | shared_preload_libraries
       database.settings.data_directory=other             | data_directory
       database.settings.work_mem=4MB'                    | work_mem
-      database.settings.synchronous_commit=remote        | remote_apply
       fault.steps=[{name: fault, action: disk-full, target: primary}] | disk-full
       """)
   void refusesUnsupportedSettingByName(String override, String expectedName) {
@@ -49,9 +47,7 @@ class PostgresqlSettingsTest {
   @CsvSource({
     "replication.mode=async, local",
     "replication.mode=semi-sync, on",
-    "replication.ack_point=receive, remote_write",
-    "database.settings.synchronous_commit=off, off",
-    "database.settings.synchronous_commit=REMOTE_APPLY, remote_apply"
+    "replication.ack_point=receive, remote_write"
   })
   void derivesCommitLevel(String override, String expectedLevel) {
     assertThat(ServerParameters.getCommitLevel(loadSettings(override))).isEqualTo(expectedLevel);
@@ -70,23 +66,6 @@ class PostgresqlSettingsTest {
                     loadSettings("database.settings.wal_bufers=1MB"), configuration))
         .isInstanceOf(UsageException.class)
         .hasMessageContaining("\"wal_bufers\"");
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "true, never, false",
-    "true, 30s, true",
-    "false, never, true",
-    "false, 30s, false",
-    "unknown, never, false"
-  })
-  void patroniStrictModeMustMatchTheFallbackTimeout(
-      String strictMode, String fallbackTimeout, boolean expectedConflict) {
-    PatroniSettings patroni =
-        new PatroniSettings(Map.of("patroni.synchronous_mode_strict", strictMode));
-    TrialSettings settings = loadSettings("replication.fallback_timeout=" + fallbackTimeout);
-
-    assertThat(patroni.findConflict(settings.replication()) != null).isEqualTo(expectedConflict);
   }
 
   @Test

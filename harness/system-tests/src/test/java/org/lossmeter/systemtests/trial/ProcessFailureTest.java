@@ -27,11 +27,13 @@ class ProcessFailureTest {
     AdapterContractTest.assumeInstalled("postgresql");
     try (RunningTrial trial =
         new RunningTrial(
-            directory, "database.type=postgresql", "database.settings.wal_level=minimal")) {
+            directory,
+            "database.type=postgresql",
+            "database.settings.superuser_reserved_connections=1000")) {
       trial.awaitResult(4);
 
       assertThat(trial.process.readStdout())
-          .contains("exited with code 1", "WAL streaming", "wal_level");
+          .contains("exited with code 1", "superuser_reserved_connections", "must be less than");
       assertThat(trial.process.readStderr()).doesNotContain("timed out");
       assertThat(readInvalidity(trial).beforeFault()).isTrue();
     }

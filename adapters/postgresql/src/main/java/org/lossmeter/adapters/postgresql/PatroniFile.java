@@ -1,0 +1,200 @@
+package org.lossmeter.adapters.postgresql;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.adapters.server.ServerPrograms;
+import org.lossmeter.common.Json;
+import org.lossmeter.common.UsageException;
+import org.lossmeter.recording.observation.ConfigurationObservation;
+import org.lossmeter.recording.observation.SettingChange;
+import org.lossmeter.settings.LocalConfiguration;
+import org.lossmeter.settings.TrialSettings;
+
+/**
+ * A node's patroni.yml, as the installed Patroni loads it. It may hold secrets.
+ *
+ * @param content the merged files, with their own spelling and types
+ * @param locations by the JSON pointer of a key, its file and line
+ * @param dynamic {@code bootstrap.dcs}, or nothing if Patroni discards that section as invalid
+ * @param parameters what Patroni passes to the server, with its own defaults
+ * @param baseFile {@code postgresql.custom_conf}
+ */
+record PatroniFile(
+    ObjectNode content,
+    Map<String, String> locations,
+    JsonNode dynamic,
+    Map<String, String> parameters,
+    Set<String> enabledTags,
+    @Nullable String baseFile,
+    long ttlSeconds,
+    long loopSeconds) {
+  static final String DYNAMIC_SECTION = "/bootstrap/dcs";
+  static final String PARAMETER_SECTION = "/postgresql/parameters";
+
+  private static final String SERVER_SECTION = "(/bootstrap/dcs)?/postgresql";
+  private static final Pattern PARAMETER_KEY =
+      Pattern.compile(SERVER_SECTION + "/parameters/([\\w-]+)");
+  private static final Pattern OPEN_SECTION =
+      Pattern.compile(
+          "|/tags|/bootstrap(/dcs)?|" + SERVER_SECTION + "(/parameters|/recovery_conf)?");
+
+  /** Patroni ignores the other keys, or they set an address, a path, an account or a command. */
+  private static final Pattern APPLIED_KEY =
+      Pattern.compile(
+          "/(tags|bootstrap/dcs)/(?!replicatefrom)[\\w-]+|"
+              + SERVER_SECTION
+              + "/(use_pg_rewind|use_slots|remove_data_directory_on_\\w+|pg_ctl_timeout|recovery_conf/recovery_min_apply_delay)");
+
+  /** Matches the first line of a script, and the shell wrapper that pip writes for a long path. */
+  private static final Pattern INTERPRETER =
+      Pattern.compile("(?s)#!.*?([^\\s\"']*python[\\d.]*)[\\s\"']");
+
+  private static final int SCRIPT_HEADER_BYTES = 1024;
+
+  static PatroniFile loadFiles(
+      List<String> files, JsonNode dynamicOverrides, int serverVersion, LocalConfiguration machine)
+      throws IOException {
+    List<String> command =
+        PatroniSetup.createCommand(findInterpreter(machine), "-I", "-W", "ignore", "-c");
+    try (InputStream script =
+        Objects.requireNonNull(PatroniFile.class.getResourceAsStream("load_patroni_files.py"))) {
+      command.add(new String(script.readAllBytes(), UTF_8));
+    }
+    command.add(Integer.toString(serverVersion));
+    command.add(dynamicOverrides.toString());
+    command.addAll(files);
+    try {
+      return Json.fromBytes(ServerPrograms.runProgram(command).getBytes(UTF_8), PatroniFile.class);
+    } catch (IOException e) {
+      throw new UsageException(
+          String.valueOf(e.getMessage()).replaceFirst("(?s).* exited with code \\d+: ", ""), e);
+    }
+  }
+
+  /** Returns whether the key at {@code pointer} stays inside the trial. */
+  static boolean isApplied(String pointer, JsonNode value) {
+    Matcher parameter = PARAMETER_KEY.matcher(pointer);
+    boolean isParameter = parameter.matches();
+    return value.isValueNode()
+        && (isParameter || APPLIED_KEY.matcher(pointer).matches())
+        && !PostgresqlFormat.INSTANCE.isOverridden(
+            (isParameter ? parameter.group(2) : pointer).toLowerCase(Locale.ROOT), value.asText());
+  }
+
+  /** Returns the values by JSON pointer. A section of which no key is applied is one value. */
+  Map<String, JsonNode> flattenContent() {
+    Map<String, JsonNode> values = new LinkedHashMap<>();
+    addValues(values, "", content);
+    return values;
+  }
+
+  ConfigurationObservation describeConfiguration(TrialSettings settings) {
+    List<String> lines = new ArrayList<>();
+    List<SettingChange> changes = new ArrayList<>();
+    flattenContent()
+        .forEach(
+            (pointer, value) -> {
+              if (isApplied(pointer, value)) {
+                lines.add(pointer.substring(1).replace('/', '.') + ": " + value);
+              } else {
+                changes.add(SettingChange.createIsolation(PatroniTool.PATRONI + pointer));
+              }
+            });
+    listReplacedTimeouts(settings)
+        .forEach(
+            (name, seconds) ->
+                changes.add(
+                    SettingChange.createRequired(
+                        PatroniTool.PATRONI + DYNAMIC_SECTION + "/" + name,
+                        Long.toString(new PatroniSettings(dynamic).getSeconds(name)),
+                        seconds.toString())));
+    return new ConfigurationObservation(lines, changes);
+  }
+
+  List<Parameter> listParameters() {
+    List<Parameter> result = new ArrayList<>();
+    parameters.forEach(
+        (name, value) -> {
+          String pointer = PARAMETER_SECTION + "/" + name;
+          String location = locations.getOrDefault(pointer, getLocation(DYNAMIC_SECTION + pointer));
+          result.add(new Parameter(name.toLowerCase(Locale.ROOT), value, location));
+        });
+    return result;
+  }
+
+  /**
+   * Returns the values of {@code bootstrap.dcs} that a stated {@code failover.detection_timeout}
+   * replaces.
+   */
+  Map<String, Long> listReplacedTimeouts(TrialSettings settings) {
+    return settings.failover().detectionTimeout().toSeconds() == ttlSeconds
+        ? Map.of()
+        : PatroniConfiguration.deriveTimeouts(settings);
+  }
+
+  boolean isDynamicSectionDiscarded() {
+    return dynamic.isEmpty() && !content.at(DYNAMIC_SECTION).isEmpty();
+  }
+
+  String getLocation(String pointer) {
+    return locations.getOrDefault(pointer, "Patroni's configuration");
+  }
+
+  /** Returns the line that decides Patroni's synchronous mode. */
+  String formatModeOrigin() {
+    String pointer = DYNAMIC_SECTION + "/" + PatroniSettings.SYNCHRONOUS_MODE;
+    if (isDynamicSectionDiscarded()) {
+      return getLocation(DYNAMIC_SECTION)
+          + ": Patroni discards bootstrap.dcs, because a value in it has the wrong type";
+    }
+    return content.at(pointer).isMissingNode()
+        ? "Patroni's files do not set bootstrap.dcs." + PatroniSettings.SYNCHRONOUS_MODE
+        : "%s: %s is %s"
+            .formatted(getLocation(pointer), PatroniSettings.SYNCHRONOUS_MODE, content.at(pointer));
+  }
+
+  private static void addValues(Map<String, JsonNode> values, String pointer, JsonNode value) {
+    if (OPEN_SECTION.matcher(pointer).matches()) {
+      value
+          .properties()
+          .forEach(
+              entry ->
+                  addValues(
+                      values, pointer + "/" + entry.getKey().replace("/", "~1"), entry.getValue()));
+    } else {
+      values.put(pointer, value);
+    }
+  }
+
+  private static String findInterpreter(LocalConfiguration machine) throws IOException {
+    Path program = ServerPrograms.findTool(PatroniTool.PATRONI, machine);
+    try (InputStream input = Files.newInputStream(program)) {
+      Matcher interpreter =
+          INTERPRETER.matcher(new String(input.readNBytes(SCRIPT_HEADER_BYTES), ISO_8859_1));
+      if (!interpreter.lookingAt()) {
+        throw new UsageException(
+            "a failover_tool file needs Patroni's Python modules, but "
+                + program
+                + " is not a Python script");
+      }
+      return interpreter.group(1);
+    }
+  }
+}

@@ -1,0 +1,84 @@
+"""Prints, as JSON, what the installed Patroni makes of the files in the arguments.
+
+Arguments: the server's server_version_num, a JSON object that overrides keys of bootstrap.dcs,
+and the files, of which a later one overrides an earlier one.
+No error message quotes a file, because it may hold secrets.
+"""
+import copy
+import inspect
+import json
+import logging
+import os
+import sys
+
+import yaml
+from patroni.config import Config
+from patroni.postgresql.validator import transform_postgresql_parameter_value
+from patroni.utils import patch_config
+
+
+def add_locations(locations, file, prefix, node):
+    if isinstance(node, yaml.MappingNode):
+        for key, value in node.value:
+            pointer = f"{prefix}/{key.value}"
+            locations[pointer] = f"{os.path.basename(file)}, line {key.start_mark.line + 1}"
+            add_locations(locations, file, pointer, value)
+
+
+def load_files(files):
+    content, locations = {}, {}
+    for file in files:
+        try:
+            with open(file, encoding="utf-8") as stream:
+                text = stream.read()
+            patch_config(content, yaml.safe_load(text))
+            add_locations(locations, file, "", yaml.compose(text, yaml.SafeLoader))
+        except yaml.MarkedYAMLError as error:
+            sys.exit(f"{file}, line {error.problem_mark.line + 1}: expected YAML")
+        except OSError as error:
+            sys.exit(f"cannot read the configuration file {file}: {error.strerror}")
+        except (AttributeError, ValueError, yaml.YAMLError):
+            sys.exit(f"{file}: expected a YAML mapping in UTF-8")
+    return content, locations
+
+
+def transform_parameters(version, parameters):
+    """Returns the parameters that Patroni passes to the server, which omit the invalid ones."""
+    # Patroni 3.0.3 added a fourth argument: the names that the server knows.
+    argument_count = len(inspect.signature(transform_postgresql_parameter_value).parameters)
+    transformed = {
+        name: transform_postgresql_parameter_value(*(version, name, value, [name])[:argument_count])
+        for name, value in parameters.items() if value is not None
+    }
+    return {name: str(value) for name, value in transformed.items() if value is not None}
+
+
+def resolve_files(version, overrides, files):
+    content, locations = load_files(files)
+    if overrides:
+        patch_config(content, {"bootstrap": {"dcs": overrides}})
+        locations.update({f"/bootstrap/dcs/{name}": "database.settings" for name in overrides})
+    local = copy.deepcopy(content)
+    # Patroni would read its cache in the user's data directory.
+    local["postgresql"] = dict(local.get("postgresql") or {}, data_dir="/nonexistent")
+    os.environ[Config.PATRONI_CONFIG_VARIABLE] = yaml.safe_dump(local)
+    configuration = Config(None)
+    configuration.set_dynamic_configuration(configuration.get("bootstrap", {}).get("dcs") or {})
+    return {
+        "content": content,
+        "locations": locations,
+        "dynamic": configuration.dynamic_configuration,
+        "parameters": transform_parameters(version, configuration["postgresql"]["parameters"]),
+        "enabled_tags": [name for name, value in configuration.get("tags", {}).items() if value],
+        "base_file": configuration["postgresql"].get("custom_conf"),
+        "ttl_seconds": configuration["ttl"],
+        "loop_seconds": configuration["loop_wait"],
+    }
+
+
+logging.disable(logging.CRITICAL)
+try:
+    result = resolve_files(int(sys.argv[1]), json.loads(sys.argv[2]), sys.argv[3:])
+    print(json.dumps(result, default=str))
+except Exception as failure:
+    sys.exit(f"Patroni cannot load {', '.join(sys.argv[3:])}: {type(failure).__name__}")

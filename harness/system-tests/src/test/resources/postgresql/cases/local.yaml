@@ -1,0 +1,5 @@
+configurations:
+  patroni-parameters-only: {failover_tool: patroni-parameters-only.yml}
+  patroni-own-standby-names: {failover_tool: patroni-own-standby-names.yml}
+  one-named-standby: {server: one-named-standby.conf}
+  local-commit: {server: local-commit.conf}

@@ -1,0 +1,3 @@
+configurations:
+  builtin: {server: postgresql.conf}
+  patroni: {failover_tool: patroni.yml}
