@@ -39,8 +39,9 @@ public record CauseView(Diagnosis.Explanation explanation) {
                         .anyMatch(cause -> cause.mechanism() == LossMechanism.CANCELLED_COMMIT))
             .mapToLong(Diagnosis.Explanation::missingAcks)
             .sum();
+    String defaultAction = TimeoutAction.BOTH.getLabel();
     boolean hasDefault =
-        settings.at("/load/on_timeout").asText().equals(TimeoutAction.BOTH.getLabel());
+        settings.at("/load/on_timeout").asText(defaultAction).equals(defaultAction);
     return new Paragraph(
         Paragraph.Kind.FINDING,
         "",

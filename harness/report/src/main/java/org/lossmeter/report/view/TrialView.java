@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Outcome;
+import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.result.Anomaly;
 import org.lossmeter.result.Counts;
@@ -26,6 +27,7 @@ import org.lossmeter.result.WindowSummary;
 /** The sentences and tables that the text and HTML reports of a trial share. */
 public record TrialView(TrialResult result) {
   private static final int MAX_ANOMALY_EXAMPLES = 3;
+  private static final int MAX_LISTED_ROUNDS = 8;
 
   /** States the loss and its bounds, or that an invalid trial has none. */
   public String describeLoss() {
@@ -53,8 +55,25 @@ public record TrialView(TrialResult result) {
                 + " only in its log, which no query returns.");
   }
 
+  /** Returns the reasons and, for an invalid trial, what its finished rounds had found. */
   public List<String> listReasons() {
-    return Phrases.describeReasons(result.reasons(), result.reasonDetails());
+    List<String> lines =
+        new ArrayList<>(Phrases.describeReasons(result.reasons(), result.reasonDetails()));
+    List<RoundFindings> rounds =
+        result.roundFindings().stream().filter(RoundFindings::hasFinding).toList();
+    for (RoundFindings round : rounds.subList(0, Math.min(MAX_LISTED_ROUNDS, rounds.size()))) {
+      StringJoiner line =
+          new StringJoiner("; ")
+              .add(
+                  "Round %s lost %s"
+                      .formatted(round.number(), Phrases.formatBounds(round.lossBounds())));
+      Phrases.describeReasons(round.reasons(), round.reasonDetails()).forEach(line::add);
+      lines.add(line.toString());
+    }
+    if (rounds.size() > MAX_LISTED_ROUNDS) {
+      lines.add(formatCount(rounds.size() - MAX_LISTED_ROUNDS, "more round") + " in result.json");
+    }
+    return lines;
   }
 
   public String describeTimings() {
@@ -149,28 +168,37 @@ public record TrialView(TrialResult result) {
     return result.anomalies().stream()
         .map(
             anomaly ->
-                anomaly.kind() == Anomaly.Kind.TORN_TRANSFER
-                    ? formatCount(anomaly.count())
-                        + " torn_transfer: accounts in balances.csv that differ from the sum of the stored transfers"
-                    : anomaly.identities().stream()
-                        .limit(MAX_ANOMALY_EXAMPLES)
-                        .map(
-                            range ->
-                                "client "
-                                    + range.clientId()
-                                    + " sequence "
-                                    + formatRange(range.firstSequence(), range.lastSequence()))
-                        .collect(
-                            Collectors.joining(
-                                "; ",
-                                formatCount(anomaly.count())
-                                    + " "
-                                    + anomaly.kind().getLabel()
-                                    + ": ",
-                                anomaly.identities().size() > MAX_ANOMALY_EXAMPLES
-                                    ? "; more in result.json"
-                                    : "")))
+                formatCount(anomaly.count())
+                    + " "
+                    + anomaly.kind().getLabel()
+                    + ": "
+                    + describeAnomaly(anomaly))
         .toList();
+  }
+
+  private static String describeAnomaly(Anomaly anomaly) {
+    return switch (anomaly.kind()) {
+      case TORN_TRANSFER ->
+          "accounts in balances.csv that differ from the sum of the stored transfers";
+      case DAMAGED_NODE ->
+          "nodes that a restore found without rows of their own position, or unable to start";
+      default ->
+          anomaly.identities().stream()
+              .limit(MAX_ANOMALY_EXAMPLES)
+              .map(
+                  range ->
+                      "client %s sequence %s"
+                          .formatted(
+                              range.clientId(),
+                              formatRange(range.firstSequence(), range.lastSequence())))
+              .collect(
+                  Collectors.joining(
+                      "; ",
+                      "",
+                      anomaly.identities().size() > MAX_ANOMALY_EXAMPLES
+                          ? "; more in result.json"
+                          : ""));
+    };
   }
 
   /** Returns what was tested and the evidence that the trial ran as planned. */
