@@ -3,23 +3,31 @@ package org.lossmeter.cli;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.recording.DamagedRecordingException;
+import org.lossmeter.recording.IdentityRange;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RecordingReader;
+import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.report.TrialFiles;
 import org.lossmeter.report.WriteListing;
 import org.lossmeter.result.Verdict;
+import org.lossmeter.rules.trial.Reconciler;
 import org.lossmeter.rules.trial.VerdictRules;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Lists a trial's writes by identity. An invalid trial has no classes, so it gives no output. */
+/**
+ * Lists a trial's writes by identity. An invalid trial has only the writes that its rounds found
+ * lost.
+ */
 @Command(
     name = "writes",
     description = "Lists a trial's lost, indeterminate or present writes as CSV.")
@@ -51,12 +59,38 @@ final class WritesCommand implements Callable<Integer> {
     }
     Optional<Invalidity> invalidity = VerdictRules.findInvalidity(recording.trial());
     if (invalidity.isPresent()) {
+      if (selection == WriteListing.Selection.LOST) {
+        listRoundLoss(Reconciler.reconcile(recording).roundFindings());
+      }
       return reportInvalidity(invalidity.get());
     }
     try (Writer output = StandardOutput.openWriter()) {
       WriteListing.writeCsv(recording, selection, round, output);
     }
     return ExitCode.OK;
+  }
+
+  private void listRoundLoss(List<RoundFindings> findings) throws IOException {
+    List<RoundFindings> losing =
+        findings.stream()
+            .filter(
+                found ->
+                    found.lossBounds().lower() > 0 && (round == null || round == found.number()))
+            .toList();
+    if (losing.isEmpty()) {
+      return;
+    }
+    try (Writer output = StandardOutput.openWriter()) {
+      WriteListing.writeCsv(losing, output);
+    }
+    System.err.printf(
+        Locale.ROOT,
+        "lossmeter: listed %,d of the %,d writes that the rounds found lost%n",
+        losing.stream()
+            .flatMap(found -> found.lostWrites().stream())
+            .mapToLong(IdentityRange::countWrites)
+            .sum(),
+        RoundFindings.sumLossBounds(losing).lower());
   }
 
   private static int reportInvalidity(Invalidity invalidity) {

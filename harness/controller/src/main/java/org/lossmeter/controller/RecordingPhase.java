@@ -21,6 +21,7 @@ import org.lossmeter.controller.round.RoundReport;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.SealEvidence;
 import org.lossmeter.recording.TrialRecord;
+import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.Observations;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.rules.trial.HarnessFailureRules;
@@ -39,6 +40,7 @@ final class RecordingPhase {
   private final ClusterSetup.Result setup;
   private final LoadPhase.Result load;
   private final List<RoundReport> rounds;
+  private LoadObservation sealedLoad;
 
   RecordingPhase(
       TrialContext context,
@@ -52,6 +54,7 @@ final class RecordingPhase {
     this.setup = setup;
     this.load = load;
     this.rounds = load.rounds();
+    this.sealedLoad = load.totalLoad();
   }
 
   /** Returns the checksums of the staged recording. */
@@ -75,6 +78,8 @@ final class RecordingPhase {
     return ports
         .recording()
         .replayStreams(seal)
+        .thenAccept(
+            outcomes -> sealedLoad = context.workers().addSealedWrites(load.totalLoad(), outcomes))
         .thenCombine(finalRead.readPrimary(), (unused, read) -> read);
   }
 
@@ -121,7 +126,7 @@ final class RecordingPhase {
             setup.servers(),
             finalRead.servers(),
             plan.settings().load().autoRate(),
-            load.totalLoad(),
+            sealedLoad,
             load.report().end().earlyEnd(),
             settings.createProcessGraph(),
             load.report().end().interrupted());

@@ -28,6 +28,7 @@ import org.lossmeter.controller.port.StoredRows;
 import org.lossmeter.load.Checkpoint;
 import org.lossmeter.load.CommittedWrites;
 import org.lossmeter.recording.Invalidity;
+import org.lossmeter.recording.Outcomes;
 import org.lossmeter.recording.ReadRows;
 import org.lossmeter.recording.SealEvidence;
 import org.lossmeter.recording.TrialRecord;
@@ -181,9 +182,9 @@ final class FakeTrial implements LedgerPort, RecordingPort, ProgressPort {
   }
 
   @Override
-  public CompletableFuture<Void> replayStreams(SealEvidence seal) {
+  public CompletableFuture<Outcomes> replayStreams(SealEvidence seal) {
     streamsReplayed = true;
-    return Futures.createCompleted();
+    return CompletableFuture.completedFuture(new Outcomes());
   }
 
   @Override

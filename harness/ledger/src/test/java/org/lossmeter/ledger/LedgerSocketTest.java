@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -86,6 +87,21 @@ class LedgerSocketTest {
 
     assertThat(indexes).containsExactly(4L, 5L, 6L);
     assertThat(sealAndVerify().streams()).extracting(SealedStream::entryCount).containsExactly(15L);
+  }
+
+  @Test
+  void measuresAnEndedStreamOnAnotherMajorityThanItsWriterUsed() throws IOException {
+    startCluster(3, 1, 2, 3);
+    awaitResult(cluster.openWriter("live").appendEntries(3, 8));
+    cluster.awaitInService(3);
+    cluster.stopNodes(3);
+    awaitResult(cluster.openWriter("ended").appendEntries(10, 8));
+    cluster.startNodes(3);
+    cluster.awaitInService(3);
+    cluster.stopNodes(1);
+
+    assertThat(awaitResult(cluster.openSession().measureEndedStreams("ended"::equals)))
+        .isEqualTo(Map.of("ended", 10L));
   }
 
   @Test

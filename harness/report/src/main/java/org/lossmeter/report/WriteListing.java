@@ -8,10 +8,13 @@ import java.util.function.Function;
 import org.apache.commons.csv.CSVFormat;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.UsageException;
+import org.lossmeter.recording.IdentityRange;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Marker;
+import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.OutcomeRange;
 import org.lossmeter.recording.Recording;
+import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.result.WriteClass;
 import org.lossmeter.rules.trial.Classification;
 import org.lossmeter.rules.trial.Rounds;
@@ -72,6 +75,33 @@ public final class WriteListing {
               .streamRanges(parts.get(number - 1))
               .forEachOrdered(
                   range -> listing.appendRange(range, markers.get(range.clientId()), lineEnd));
+        }
+      }
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+    output.append(listing.chunk);
+  }
+
+  /**
+   * Streams the lost writes that the {@code rounds} of an invalid trial list. Their offsets and
+   * nodes are unknown.
+   */
+  public static void writeCsv(List<RoundFindings> rounds, Appendable output) throws IOException {
+    WriteListing listing = new WriteListing(output);
+    listing.chunk.append(",round\n");
+    try {
+      for (RoundFindings round : rounds) {
+        for (IdentityRange lost : round.lostWrites()) {
+          listing.appendRange(
+              new OutcomeRange(
+                  lost.clientId(),
+                  lost.firstSequence(),
+                  lost.lastSequence(),
+                  Outcome.ACKNOWLEDGED,
+                  ""),
+              null,
+              "," + round.number() + "\n");
         }
       }
     } catch (UncheckedIOException e) {

@@ -20,15 +20,20 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.recording.IdentitySet;
+import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Outcomes;
+import org.lossmeter.recording.ReadRows;
 import org.lossmeter.recording.Recording;
+import org.lossmeter.recording.RecordingReader;
 import org.lossmeter.recording.RecordingWriter;
 import org.lossmeter.recording.RowScan;
 import org.lossmeter.recording.SealEvidence;
 import org.lossmeter.recording.TrialRecord;
+import org.lossmeter.recording.file.Manifest;
 import org.lossmeter.report.TrialAnalyzer;
 import org.lossmeter.result.Counts;
+import org.lossmeter.rules.trial.RoundsBuilder;
 import org.lossmeter.rules.trial.RoundsModel;
 import org.lossmeter.rules.trial.VerdictRules;
 
@@ -41,6 +46,7 @@ class RecountQueryTest {
   @Test
   void agreesWithReconcilerOnRealRecording() throws Exception {
     assertQueryAgrees(RecordedTrialTest.FIXTURE.resolve("recording"));
+    assertQueryAgrees(Format2TrialTest.FIXTURES.resolve("unread-primary/recording"));
     assertQueryAgrees(
         RecordedCampaignTest.FIXTURE.resolve(RecordedCampaignTest.LOG_ONLY).resolve("recording"));
   }
@@ -96,6 +102,33 @@ class RecountQueryTest {
           RecordingWriter.writeFiles(new RoundsModel(seed).recording, recordingDirectory));
       assertQueryAgrees(recordingDirectory);
     }
+  }
+
+  @Test
+  void packedRecordingKeepsItsContentAndAgreesWithReconciler() throws Exception {
+    RoundsBuilder builder = new RoundsBuilder(3, 12_000);
+    IdentitySet old = builder.sendWrites(7, 5, Outcome.ACKNOWLEDGED);
+    IdentitySet unanswered = builder.sendWrites(3, Outcome.UNANSWERED);
+    builder.injectFault();
+    builder.finishRound(builder.createRows(unanswered), false);
+    IdentitySet logOnly = builder.sendWrites(11_000, 2, Outcome.ACKNOWLEDGED);
+    builder.replaceClient(11_000);
+    builder.injectFault();
+    builder.finishRound(
+        new ReadRows(
+            builder.createRows(unanswered, old, logOnly).state(),
+            builder.createRows(unanswered, old).log()),
+        true);
+    builder.injectFault();
+    Recording recording = builder.build(builder.createRows(unanswered));
+    RecordingWriter.commit(directory, RecordingWriter.writeFiles(recording, directory));
+
+    Recording read = RecordingReader.read(directory);
+    assertThat(Files.size(directory.resolve(Manifest.PACKED))).isLessThan(10_000);
+    assertThat(read.markers()).isEqualTo(recording.markers());
+    assertThat(read.reads()).isEqualTo(recording.reads());
+    assertThat(TrialAnalyzer.analyze(read).lossBounds()).isEqualTo(new LossBounds(5, 7));
+    assertQueryAgrees(directory);
   }
 
   private static RowScan generateScan(Random random) {

@@ -3,6 +3,7 @@ package org.lossmeter.settings;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.lossmeter.settings.SettingsFixtures.loadOverrides;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -23,5 +24,12 @@ class RoundScheduleTest {
 
     assertThat(schedule.estimateLoadDuration().toMinutes()).isBetween(minMinutes, maxMinutes);
     assertThat(schedule.estimateWriteCount()).isEqualTo(180_000_000);
+  }
+
+  @Test
+  void refusesMoreClientsTimesRoundsThanTheAnalysisHolds() {
+    SettingsFixtures.assertRefused(
+        () -> SettingsFixtures.loadOverrides("fault.count=201", "load.clients=10000"),
+        "at most 200 with load.clients");
   }
 }

@@ -60,6 +60,7 @@ class BuiltinRoundsTest {
 
     assertThat(state).containsAll(newLabels).doesNotContain("old20").doesNotHaveDuplicates();
     assertThat(log).containsExactlyInAnyOrderElementsOf(newLabels);
+    assertThat(reader.countOlderRows(NODE_2, cursor)).hasValue(60 - state.size());
   }
 
   @Test

@@ -121,6 +121,8 @@ public final class RoundsCheck {
         .as("skipped rows")
         .singleElement()
         .isIn(new IdentityRange(2, 1, 2), new IdentityRange(2, 1, 3));
+    assertThat(reader.countOlderRows(node, cursor))
+        .hasValue(expected.subtract(found).getCardinality());
     assertThat(log.finish().valid().contains(2, expected.getRanges(2).getMaximum()))
         .isEqualTo(reader.isLogReadable());
   }

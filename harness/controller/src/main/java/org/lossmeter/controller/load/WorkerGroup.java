@@ -24,6 +24,8 @@ import org.lossmeter.load.RateSchedule;
 import org.lossmeter.load.WorkerApi;
 import org.lossmeter.load.WorkerStatus;
 import org.lossmeter.recording.Marker;
+import org.lossmeter.recording.Outcome;
+import org.lossmeter.recording.Outcomes;
 import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.LoadSettings;
@@ -275,6 +277,28 @@ public final class WorkerGroup {
               history.recordSample(clock.getMillis());
               return createObservation(endMillis, countDueSlots(endMillis), replies);
             });
+  }
+
+  /**
+   * Returns {@code total} with the writes of the {@code sealed} ledger. A worker's counters end
+   * with its process, and a successor controller never saw those of a dead one.
+   */
+  public LoadObservation addSealedWrites(LoadObservation total, Outcomes sealed) {
+    Map<String, Long> acknowledgedByNode = new TreeMap<>(total.acknowledgedByNode());
+    sealed
+        .getIdentitiesByNode(Outcome.ACKNOWLEDGED)
+        .forEach(
+            (node, acks) ->
+                acknowledgedByNode.merge(
+                    node, acks.getCardinality() - baseline.countAcknowledgedBy(node), Math::max));
+    return new LoadObservation(
+        total.millis(),
+        total.scheduled(),
+        Math.max(total.sent(), sealed.getIssued().getCardinality() - baseline.sent()),
+        total.skipped(),
+        total.stalled(),
+        total.ledgerStallMillis(),
+        acknowledgedByNode);
   }
 
   private LoadObservation createObservation(

@@ -7,6 +7,7 @@ import java.util.function.Supplier;
 import org.lossmeter.common.Event;
 import org.lossmeter.load.Checkpoint;
 import org.lossmeter.load.CommittedWrites;
+import org.lossmeter.recording.Outcomes;
 import org.lossmeter.recording.ReadRows;
 import org.lossmeter.recording.SealEvidence;
 import org.lossmeter.recording.TrialRecord;
@@ -16,8 +17,11 @@ import org.lossmeter.recording.TrialRecord;
  * #runComputation}.
  */
 public interface RecordingPort {
-  /** Replays the sealed streams, and keeps their outcomes and markers for the recording. */
-  CompletableFuture<Void> replayStreams(SealEvidence seal);
+  /**
+   * Replays the sealed streams, and keeps their outcomes and markers for the recording. Returns the
+   * outcomes.
+   */
+  CompletableFuture<Outcomes> replayStreams(SealEvidence seal);
 
   /**
    * Reads every row of {@code node}, which replace those of an earlier call. Returns whether the

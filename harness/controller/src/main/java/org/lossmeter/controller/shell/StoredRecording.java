@@ -29,6 +29,7 @@ import org.lossmeter.load.Checkpoint;
 import org.lossmeter.load.CommittedWrites;
 import org.lossmeter.load.StreamReplay;
 import org.lossmeter.process.BlockingTasks;
+import org.lossmeter.recording.Outcomes;
 import org.lossmeter.recording.ReadRows;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RecordingWriter;
@@ -83,7 +84,7 @@ final class StoredRecording implements RecordingPort {
   }
 
   @Override
-  public CompletableFuture<Void> replayStreams(SealEvidence seal) {
+  public CompletableFuture<Outcomes> replayStreams(SealEvidence seal) {
     // Frees the outcomes so far. The recording uses only entries that match the seal's digests.
     streamFollower = new StreamFollower(ledger);
     StreamReplay replay = new StreamReplay();
@@ -97,7 +98,7 @@ final class StoredRecording implements RecordingPort {
                             stream, entry -> replay.acceptEntry(stream.name(), entry)))
                 .toArray(CompletableFuture<?>[]::new));
     latestReplay = reads.thenApply(unused -> replay);
-    return reads;
+    return reads.thenCompose(unused -> runComputation(replay::buildOutcomes));
   }
 
   @Override

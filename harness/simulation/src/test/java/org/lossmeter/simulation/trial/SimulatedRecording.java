@@ -60,10 +60,10 @@ final class SimulatedRecording implements RecordingPort, CommittedWrites {
   }
 
   @Override
-  public CompletableFuture<Void> replayStreams(SealEvidence seal) {
+  public CompletableFuture<Outcomes> replayStreams(SealEvidence seal) {
     outcomes = environment.ledger().replayOutcomes();
     markers = environment.ledger().listMarkers();
-    return CompletableFuture.completedFuture(null);
+    return CompletableFuture.completedFuture(outcomes);
   }
 
   @Override

@@ -33,6 +33,8 @@ import org.lossmeter.settings.yaml.Value;
 
 /** Reads {@code fault.*} and {@code harness_faults}. */
 public final class FaultReader {
+  private static final int MAX_CLIENT_ROUNDS = 2_000_000;
+
   public static final List<String> PRESETS =
       List.of(
           "kill-9",
@@ -221,6 +223,15 @@ public final class FaultReader {
           "at most "
               + maxCount
               + ", because the ledger holds no more rounds of this fault; split them over several trials");
+    }
+    int clientCount = settings.load().clients();
+    if (settings.fault().count() > MAX_CLIENT_ROUNDS / clientCount) {
+      throw count.createMismatch(
+          "at most "
+              + MAX_CLIENT_ROUNDS / clientCount
+              + " with load.clients: "
+              + clientCount
+              + ", because the analysis needs memory for each client in each round; split them over several trials");
     }
   }
 
