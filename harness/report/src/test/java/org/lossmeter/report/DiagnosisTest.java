@@ -345,7 +345,7 @@ class DiagnosisTest {
     failOver(14_000, "first");
     addStep("wipe", NEW);
 
-    assertThat(findMechanisms()).isEqualTo("emptied_replica");
+    assertThat(findMechanisms("replication.mode=async")).isEqualTo("emptied_replica");
   }
 
   @Test

@@ -167,8 +167,12 @@ final class CauseFinder {
     UnreplicatedAcks acks = new UnreplicatedAcks(round, node, successor);
     DiscardedCopies copies = new DiscardedCopies(round, node, successor);
     StalePromotion promotion = new StalePromotion(round, node, successor);
+    Optional<LossCause> emptied = promotion.findEmptiedReplica();
+    if (emptied.isPresent()) {
+      // An empty successor lacks the writes under any replication mode.
+      return List.of(emptied.get());
+    }
     List<LossCause> found = new ArrayList<>(copies.listElectionCauses());
-    promotion.findEmptiedReplica().ifPresent(cause -> found.add(0, cause));
     if (found.isEmpty()) {
       promotion.findLaggingReplica().ifPresent(found::add);
     }
@@ -185,7 +189,7 @@ final class CauseFinder {
         acks.findTwoPrimaries()
             .filter(
                 cause ->
-                    promotion.isPromotedByOperator()
+                    round.isPromotedByOperator(successor)
                         || unreplicated
                             .filter(reason -> reason.mechanism() != LossMechanism.FORCED_SHUTDOWN)
                             .isPresent());

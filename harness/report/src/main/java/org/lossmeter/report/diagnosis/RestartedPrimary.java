@@ -22,6 +22,7 @@ record RestartedPrimary(RoundFacts round) {
                 .orElse(wipe.startMillis());
         if (wipe.targets().contains(node)
             && promotion.millis() > wipe.startMillis()
+            && !round.isPromotedByOperator(promotion)
             && round
                 .acks()
                 .listIntervals(other -> !other.equals(node), restartMillis, promotion.millis())

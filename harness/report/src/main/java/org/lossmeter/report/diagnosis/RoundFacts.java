@@ -205,6 +205,10 @@ public record RoundFacts(
             .anyMatch(step -> step.lastsBeyond(lastAckMillis - RECENT_MILLIS));
   }
 
+  boolean isPromotedByOperator(RoleObservation promotion) {
+    return streamSteps("promote", promotion.node(), promotion.millis()).findAny().isPresent();
+  }
+
   boolean hasBuiltinManager() {
     return readSetting("failover.manager").equals(ManagerType.BUILTIN.name());
   }

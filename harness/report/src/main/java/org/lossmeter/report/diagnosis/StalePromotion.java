@@ -39,7 +39,7 @@ record StalePromotion(RoundFacts round, String node, RoleObservation successor) 
 
   /** Finds a successor whose replication a step had impaired while another replica kept up. */
   Optional<LossCause> findLaggingReplica() {
-    boolean byOperator = isPromotedByOperator();
+    boolean byOperator = round.isPromotedByOperator(successor);
     if ((round.hasBuiltinManager() && !byOperator) || !wasImpaired(successor.node())) {
       return Optional.empty();
     }
@@ -65,10 +65,6 @@ record StalePromotion(RoundFacts round, String node, RoleObservation successor) 
                     byOperator
                         ? "Compare every replica's position, and promote the one that has received the most."
                         : "Give every replica that can confirm a write the same failover priority, so that the tool chooses by position."));
-  }
-
-  boolean isPromotedByOperator() {
-    return round.streamSteps("promote", successor.node(), successor.millis()).findAny().isPresent();
   }
 
   private boolean wasImpaired(String replica) {
