@@ -4,6 +4,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.LossBounds;
+import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.Observations;
@@ -17,6 +18,8 @@ import org.lossmeter.recording.observation.RoundObservation;
  * @param stoppedByHarness whether there is positive evidence that the harness ended the attempt
  * @param interrupted whether the coordinator's cancellation or exit ended the attempt early
  * @param roundLoss see {@link TrialResult#roundLoss()}
+ * @param roundLogOnlyAcks acknowledged writes that the rounds of an invalid attempt found only in a
+ *     log
  * @param measuredRate the writes per second that {@code load.rate: auto} chose
  * @param unsentWrites scheduled writes that the harness missed at any time, or that the database
  *     did not accept before the fault
@@ -30,13 +33,14 @@ public record AttemptEvidence(
     boolean interrupted,
     RoundTally rounds,
     @Nullable LossBounds roundLoss,
+    long roundLogOnlyAcks,
     @Nullable Long measuredRate,
     long scheduledWrites,
     long unsentWrites,
     @Nullable ServerSummary servers) {
   /** The evidence of a damaged recording, whose fault may have begun. */
   public static final AttemptEvidence NONE =
-      new AttemptEvidence(false, 0, true, false, false, RoundTally.NONE, null, null, 0, 0, null);
+      new AttemptEvidence(false, 0, true, false, false, RoundTally.NONE, null, 0, null, 0, 0, null);
 
   /** Combines the rules' conclusions with the plain facts of {@code result}. */
   public static AttemptEvidence of(
@@ -58,6 +62,7 @@ public record AttemptEvidence(
                 && trial.invalidity().cause() == Invalidity.Cause.INTERRUPTED),
         rounds,
         result.roundLoss(),
+        result.roundFindings().stream().mapToLong(RoundFindings::acknowledgedLogOnly).sum(),
         measuredRate,
         load.scheduled(),
         load.countDropped()

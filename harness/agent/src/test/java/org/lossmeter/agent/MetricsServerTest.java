@@ -5,15 +5,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import org.apache.commons.io.IOUtils;
 import org.junit.jupiter.api.Test;
 import org.lossmeter.common.Endpoint;
+import org.lossmeter.control.AttemptProgress;
+import org.lossmeter.control.Phase;
+import org.lossmeter.recording.LossBounds;
+import org.lossmeter.recording.RoundFindings;
 
 class MetricsServerTest extends AgentFixture {
   @Test
-  void servesProcessMetrics() throws IOException {
+  void servesProcessAndRoundMetrics() throws IOException {
     startAgent();
     startShell();
+    api.publishProgress(
+            ATTEMPT_ID, new AttemptProgress(Phase.LOAD, 0, 0, 0, 0, "", null, null, null, 2))
+        .join();
+    api.recordRoundFindings(
+            ATTEMPT_ID,
+            new RoundFindings(
+                1, true, 20, 20, 0, 2, new LossBounds(7, 9), List.of(), List.of(), List.of()))
+        .join();
 
     try (MetricsServer metrics = new MetricsServer(server, new Endpoint("127.0.0.1", 0))) {
       URI address = URI.create("http://127.0.0.1:" + metrics.getPort() + "/metrics");
@@ -22,6 +35,8 @@ class MetricsServerTest extends AgentFixture {
           .contains(
               "# TYPE lossmeter_process_cpu_seconds_total counter",
               "# TYPE lossmeter_process_running gauge",
+              "lossmeter_writes_lost_total{attempt=\"" + ATTEMPT_ID + "\"} 7.0",
+              "lossmeter_writes_possibly_lost_total{attempt=\"" + ATTEMPT_ID + "\"} 9.0",
               "lossmeter_process_running{attempt=\""
                   + ATTEMPT_ID
                   + "\",process=\"database-2\"} 1.0");

@@ -30,10 +30,20 @@ final class StatusCommand implements Callable<Integer> {
     Optional<CampaignProgress> progress = CampaignProgress.readFrom(directory);
     if (progress.isPresent()) {
       printProgress(progress.get(), stdout);
+      printFindings(progress.get(), stdout);
       stdout.println();
     }
     stdout.println(CampaignText.format(result).stripTrailing());
     return ExitCode.OK;
+  }
+
+  private static void printFindings(CampaignProgress progress, PrintWriter stdout) {
+    if (!progress.findings().isEmpty()) {
+      stdout.println();
+      stdout.println(
+          "Findings of unfinished attempts, which the results below do not include yet:");
+      progress.findings().forEach((name, line) -> stdout.println("  " + name + ": " + line));
+    }
   }
 
   private void printProgress(CampaignProgress progress, PrintWriter stdout) throws IOException {

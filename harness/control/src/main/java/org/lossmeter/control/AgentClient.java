@@ -12,7 +12,9 @@ import java.util.concurrent.TimeUnit;
 import org.apache.commons.io.file.PathUtils;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.process.BlockingTasks;
+import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.RecordingWriter;
+import org.lossmeter.recording.file.PlantedLog;
 import org.lossmeter.rpc.RpcClient;
 
 /** A connection to one agent, with the transfers that take several calls. Thread-safe. */
@@ -113,6 +115,17 @@ public final class AgentClient implements AutoCloseable {
    */
   public CompletableFuture<Void> fetchLogs(String attemptId, Path directory) {
     return BlockingTasks.runAsync(() -> downloadArea(attemptId, FileArea.LOGS, directory));
+  }
+
+  /** Returns the writes that the agent's nodes have dropped on purpose. Blocks. */
+  public IdentitySet readPlantedWrites(String attemptId) throws IOException {
+    Path directory = Files.createTempDirectory("lossmeter");
+    try {
+      downloadArea(attemptId, FileArea.LOGS, directory);
+      return PlantedLog.readPlanted(directory);
+    } finally {
+      PathUtils.deleteDirectory(directory);
+    }
   }
 
   @Override

@@ -42,7 +42,7 @@ class MachineFailureTest {
     "refusal,AGENT_LOST,21000",
     "stop,AGENT_LOST,21000",
     "silence,AGENT_LOST,91000",
-    "disk,AGENT_LOST,21000"
+    "disk,DISK_FULL,21000"
   })
   void failedMachineEndsLoadEarly(
       String failure, Invalidity.Cause expectedCause, long latestEndMillis) {

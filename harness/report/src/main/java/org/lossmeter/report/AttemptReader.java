@@ -2,12 +2,13 @@ package org.lossmeter.report;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RecordingReader;
 import org.lossmeter.recording.RecordingWriter;
 import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.file.Manifest;
+import org.lossmeter.recording.file.PlantedLog;
 import org.lossmeter.report.campaign.AutoRate;
-import org.lossmeter.report.campaign.CalibrationCheck;
 import org.lossmeter.report.campaign.RecordedSettings;
 import org.lossmeter.result.AttemptEvidence;
 import org.lossmeter.result.AttemptSummary;
@@ -16,11 +17,12 @@ import org.lossmeter.result.Diagnosis;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.result.WindowSummary;
 import org.lossmeter.rules.campaign.AttemptRules;
-import org.lossmeter.rules.trial.Classification;
-import org.lossmeter.rules.trial.Rounds;
+import org.lossmeter.rules.campaign.CalibrationRules;
 
 /** Reads what a campaign keeps of an attempt from the attempt's directory. */
 public final class AttemptReader {
+  private static final int FIRST_FORMAT_WITH_PLANTED_WRITES = 3;
+
   private AttemptReader() {}
 
   /** Analyzes the recording in {@code attemptDirectory} and summarizes it. */
@@ -60,10 +62,13 @@ public final class AttemptReader {
     Path recordingDirectory = attemptDirectory.resolve(TrialFiles.RECORDING);
     CalibrationOutcome calibration = null;
     if (result.counts() != null && RecordedSettings.isCalibration(trial.settings())) {
-      calibration =
-          CalibrationCheck.compareIdentities(
-              new Classification(new Rounds(RecordingReader.read(recordingDirectory))),
-              CalibrationCheck.readPlanted(attemptDirectory.resolve(TrialFiles.LOGS)));
+      Recording recording = RecordingReader.read(recordingDirectory);
+      if (trial.formatVersion() < FIRST_FORMAT_WITH_PLANTED_WRITES) {
+        recording =
+            recording.withPlanted(
+                PlantedLog.readPlanted(attemptDirectory.resolve(TrialFiles.LOGS)));
+      }
+      calibration = CalibrationRules.compareIdentities(recording);
     }
     return new AttemptSummary(
         directory,

@@ -5,12 +5,8 @@ import static org.lossmeter.report.SyntheticAttempt.CLEAN;
 import static org.lossmeter.report.SyntheticAttempt.LOSS;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HexFormat;
 import java.util.List;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -187,14 +183,9 @@ class CampaignVerdictTest {
       CalibrationOutcome.Status expectedStatus,
       Verdict expectedVerdict)
       throws IOException {
-    StringBuilder planted = new StringBuilder("key,value_hex\n" + formatPlanted(1, 540_001));
-    LongStream.rangeClosed(firstPlanted, lastPlanted)
-        .forEach(sequence -> planted.append(formatPlanted(1, sequence)));
-    LongStream.rangeClosed(130_502, 135_001)
-        .forEach(sequence -> planted.append(formatPlanted(2, sequence)));
-    Path logDirectory =
-        Files.createDirectories(campaign.getAttemptDirectory(2).resolve("logs/database-1"));
-    Files.writeString(logDirectory.resolve("planted.csv"), planted + "torn,0000");
+    campaign.planted.add(1, firstPlanted, lastPlanted);
+    campaign.planted.add(1, 540_001, 540_001);
+    campaign.planted.add(2, 130_502, 135_001);
 
     CampaignResult result = runCalibration(LOSS);
 
@@ -225,12 +216,5 @@ class CampaignVerdictTest {
         .planTrial("calibration", Expectation.CALIBRATION, "database.calibration_loss=0.0001")
         .addAttempts(kind)
         .build();
-  }
-
-  static String formatPlanted(int clientId, long sequence) {
-    return "account:1,"
-        + HexFormat.of()
-            .formatHex(ByteBuffer.allocate(24).putInt(clientId).putLong(sequence).array())
-        + "\n";
   }
 }

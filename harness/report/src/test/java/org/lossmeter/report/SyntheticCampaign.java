@@ -10,9 +10,9 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.LongStream;
 import org.lossmeter.common.BuildInfo;
 import org.lossmeter.common.Json;
+import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RecordingWriter;
@@ -34,6 +34,9 @@ final class SyntheticCampaign {
 
   /** Whether later attempts list their lost writes as a calibration does. */
   boolean plantLosses;
+
+  /** The planted writes of each attempt, unless {@link #plantLosses} is set. */
+  final IdentitySet planted = new IdentitySet();
 
   private final CampaignBuilder builder;
   private final int day;
@@ -88,37 +91,24 @@ final class SyntheticCampaign {
                   ? Map.of(AutoRate.LIMIT_LABEL, Long.toString(settings.load().rate()))
                   : Map.of(),
               server);
+      recording =
+          recording.withPlanted(
+              plantLosses
+                  ? recording
+                      .outcomes()
+                      .getIdentities(Outcome.ACKNOWLEDGED)
+                      .subtract(recording.state().valid())
+                  : planted);
       RecordingWriter.commit(
           recordingDirectory, RecordingWriter.writeFiles(recording, recordingDirectory));
       Files.write(attemptDirectory.resolve(TrialFiles.METRICS), createMetrics(recording));
       TrialResult result = TrialAnalyzer.analyze(recording);
       TrialReport.write(attemptDirectory, result);
-      if (plantLosses) {
-        writePlanted(attemptDirectory, recording);
-      }
+
       builder.addAttempt(
           "trial-" + trialCount, AttemptReader.readSummary(directory, attemptDirectory, result));
     }
     return this;
-  }
-
-  private static void writePlanted(Path attemptDirectory, Recording recording) throws IOException {
-    StringBuilder planted = new StringBuilder("key,value_hex\n");
-    recording
-        .outcomes()
-        .getIdentities(Outcome.ACKNOWLEDGED)
-        .subtract(recording.state().valid())
-        .streamRanges()
-        .forEach(
-            range ->
-                LongStream.rangeClosed(range.firstSequence(), range.lastSequence())
-                    .forEach(
-                        sequence ->
-                            planted.append(
-                                CampaignVerdictTest.formatPlanted(range.clientId(), sequence))));
-    Files.writeString(
-        Files.createDirectories(attemptDirectory.resolve(TrialFiles.LOGS)).resolve("planted.csv"),
-        planted);
   }
 
   Path getAttemptDirectory(int attemptNumber) {

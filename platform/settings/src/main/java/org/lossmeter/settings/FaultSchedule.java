@@ -13,6 +13,7 @@ import java.util.function.LongBinaryOperator;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Durations;
 import org.lossmeter.common.Json;
 
@@ -32,6 +33,19 @@ public record FaultSchedule(@JsonValue JsonNode entries, List<FaultStep> possibl
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   public static FaultSchedule of(JsonNode entries) {
     return new FaultSchedule(entries, flattenEntries(entries).toList());
+  }
+
+  /** Ignores the steps' content, because a campaign hashes the settings of up to 100,000 trials. */
+  @Override
+  public int hashCode() {
+    return possibleSteps.size();
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof FaultSchedule schedule
+        && entries.equals(schedule.entries)
+        && possibleSteps.equals(schedule.possibleSteps);
   }
 
   /**

@@ -1,6 +1,5 @@
 package org.lossmeter.rules.campaign;
 
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.recording.Invalidity;
@@ -10,8 +9,6 @@ import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.observation.Observations;
 import org.lossmeter.result.AttemptEvidence;
 import org.lossmeter.result.AttemptSummary;
-import org.lossmeter.result.CalibrationOutcome;
-import org.lossmeter.result.CalibrationOutcome.Status;
 import org.lossmeter.result.Counts;
 import org.lossmeter.result.RoundTally;
 import org.lossmeter.result.TrialResult;
@@ -34,7 +31,12 @@ public final class AttemptRules {
     boolean stoppedByHarness =
         (invalidity != null && invalidity.cause() != null)
             || result.reasons().contains(Reason.LEDGER_MAJORITY_LOST);
-    RoundTally rounds = SampleRules.tallyRounds(trial.countPlannedRounds(), result);
+    int plannedCount = trial.countPlannedRounds();
+    RoundTally rounds =
+        result.verdict() == Verdict.INVALID
+            ? SampleRules.tallyFindings(plannedCount, result, stoppedByHarness)
+            : SampleRules.tallyRounds(
+                plannedCount, result.rounds(), round -> SampleRules.classifyRound(result, round));
     return AttemptEvidence.of(result, faultBegan, stoppedByHarness, rounds, measuredRate);
   }
 
@@ -61,10 +63,7 @@ public final class AttemptRules {
   /** Includes the round in which an invalid attempt ended, unless the harness stopped it. */
   static int countUnresolvedRounds(AttemptSummary attempt) {
     AttemptEvidence evidence = attempt.evidence();
-    LossBounds roundLoss = LossBounds.ZERO.add(evidence.roundLoss());
-    boolean unexcused =
-        (isUncountedFault(attempt) && !evidence.stoppedByHarness())
-            || (roundLoss.lower() == 0 && roundLoss.upper() > 0);
+    boolean unexcused = isUncountedFault(attempt) && !evidence.stoppedByHarness();
     return evidence.rounds().unresolved() + (unexcused ? 1 : 0);
   }
 
@@ -78,25 +77,13 @@ public final class AttemptRules {
     Counts counts = attempt.counts();
     LossBounds roundLoss = attempt.evidence().roundLoss();
     return (counts != null && counts.lost() + counts.acknowledgedLogOnly() > 0)
-        || (roundLoss != null && roundLoss.lower() > 0);
+        || (roundLoss != null && roundLoss.lower() > 0)
+        || attempt.evidence().roundLogOnlyAcks() > 0;
   }
 
   /** Returns whether the attempt lost writes, and only in rounds with an unplanned fault. */
   public static boolean hasUnplannedLoss(AttemptSummary attempt) {
     RoundTally rounds = attempt.evidence().rounds();
     return rounds.withLoss() > 0 && rounds.withLoss() == rounds.unplannedLosses();
-  }
-
-  /** Each planted write must be lost or indeterminate, and no other write may be lost. */
-  public static CalibrationOutcome assessCalibration(
-      long planted, long lost, long indeterminate, long unplantedLost) {
-    long wrong = planted - lost - indeterminate;
-    Status passed = lost > 0 ? Status.PASSED : Status.NOTHING_PLANTED;
-    Status status = wrong > 0 || unplantedLost > 0 ? Status.FAILED : passed;
-    return new CalibrationOutcome(status, planted, lost, indeterminate, wrong, unplantedLost);
-  }
-
-  private static boolean mayHideLoss(List<Reason> reasons, @Nullable LossBounds bounds) {
-    return reasons.contains(Reason.ANOMALY) || (bounds != null && bounds.upper() > 0);
   }
 }

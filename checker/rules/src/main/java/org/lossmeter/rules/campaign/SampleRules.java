@@ -9,10 +9,13 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Lists;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Reason;
+import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.TrialRecord;
+import org.lossmeter.result.Counts;
 import org.lossmeter.result.RoundTally;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.result.TrialResult.ClientCounts;
@@ -35,37 +38,97 @@ public final class SampleRules {
 
   private SampleRules() {}
 
+  /** What decides the class of a round that lost nothing and is not clean. */
+  private record Evidence(List<Reason> reasons, @Nullable LossBounds bounds, long uncoveredAbsent) {
+    static Evidence of(Round round) {
+      return new Evidence(
+          round.reasons(),
+          round.lossBounds(),
+          Objects.requireNonNullElse(round.counts(), Counts.ZERO).uncoveredAbsent());
+    }
+
+    /**
+     * A failed worker explains uncovered writes, and a failed machine also unverified primaries.
+     */
+    RoundClass classifyRound(boolean workerFailed, boolean machineFailed) {
+      boolean explained = machineFailed && lacksOnlyVerification();
+      if (LossBounds.ZERO.equals(bounds) && (explained || hasOnlyReasons())) {
+        return RoundClass.EXCLUDED;
+      }
+      return explained || (workerFailed && hasOnlyUncoveredWrites())
+          ? RoundClass.UNCOVERED
+          : RoundClass.UNRESOLVED;
+    }
+
+    private boolean lacksOnlyVerification() {
+      return hasOnlyReasons(Reason.UNCOVERED_ABSENT, Reason.NOT_SETTLED, Reason.UNREAD_PRIMARY);
+    }
+
+    private boolean hasOnlyUncoveredWrites() {
+      return new LossBounds(0, uncoveredAbsent).equals(bounds)
+          && hasOnlyReasons(Reason.UNCOVERED_ABSENT);
+    }
+
+    /** Returns whether each reason cannot hide a loss, or is {@code explained}. */
+    private boolean hasOnlyReasons(Reason... explained) {
+      return reasons.stream()
+          .allMatch(
+              reason -> EXCLUSION_REASONS.contains(reason) || List.of(explained).contains(reason));
+    }
+  }
+
   /** Classifies {@code round} without evidence of a harness failure. */
   public static RoundClass classifyRound(Round round) {
-    if (round.verdict().isConclusive()) {
-      return round.verdict() == Verdict.LOSS ? RoundClass.LOSS : RoundClass.CLEAN;
-    }
-    return hasZeroBounds(round) && hasOnlyReasons(round)
-        ? RoundClass.EXCLUDED
-        : RoundClass.UNRESOLVED;
+    return switch (round.verdict()) {
+      case LOSS -> RoundClass.LOSS;
+      case ZERO_LOSS -> RoundClass.CLEAN;
+      case INCONCLUSIVE, INVALID ->
+          Evidence.of(round).classifyRound(/* workerFailed= */ false, /* machineFailed= */ false);
+    };
   }
 
   /** Classifies {@code round} with the harness failures that the valid {@code result} records. */
   public static RoundClass classifyRound(TrialResult result, Round round) {
-    RoundClass roundClass = classifyRound(round);
-    if (roundClass != RoundClass.UNRESOLVED) {
-      return roundClass;
-    }
-    if (wasDisturbedByMachine(result, round) && !hasFinding(round)) {
-      return hasZeroBounds(round) ? RoundClass.EXCLUDED : RoundClass.UNCOVERED;
-    }
-    return hasOnlyUncoveredWrites(round) && hasReplacedEveryUncoveredClient(result)
-        ? RoundClass.UNCOVERED
-        : RoundClass.UNRESOLVED;
+    return round.verdict().isConclusive()
+        ? classifyRound(round)
+        : Evidence.of(round)
+            .classifyRound(
+                hasReplacedEveryUncoveredClient(result), wasDisturbedByMachine(result, round));
   }
 
-  /** Counts the rounds of {@code result}. The clean rounds of an invalid one are no evidence. */
-  static RoundTally tallyRounds(int plannedCount, TrialResult result) {
-    if (result.verdict() == Verdict.INVALID) {
-      int lossCount = LossBounds.ZERO.add(result.roundLoss()).lower() > 0 ? 1 : 0;
-      return new RoundTally(plannedCount, lossCount, lossCount, 0, 0, 0, 0, 0, 0);
+  /** Classifies a round of a running or invalid attempt, which is never clean. */
+  public static RoundClass classifyRound(RoundFindings round, boolean harnessFailed) {
+    return round.lossBounds().lower() > 0
+        ? RoundClass.LOSS
+        : new Evidence(round.reasons(), round.lossBounds(), round.uncoveredAbsent())
+            .classifyRound(harnessFailed, /* machineFailed= */ false);
+  }
+
+  public static boolean mayHaveLostWrites(RoundFindings round) {
+    return classifyRound(round, /* harnessFailed= */ false) != RoundClass.EXCLUDED;
+  }
+
+  /** Counts the rounds that an invalid attempt leaves in the sample. */
+  static RoundTally tallyFindings(int plannedCount, TrialResult result, boolean harnessFailed) {
+    List<RoundClass> classes =
+        result.roundFindings().stream().map(round -> classifyRound(round, harnessFailed)).toList();
+    if (classes.isEmpty() && result.roundLoss() != null) {
+      // Format 2 published only the sum of the rounds' bounds.
+      classes = List.of(result.roundLoss().lower() > 0 ? RoundClass.LOSS : RoundClass.UNRESOLVED);
     }
-    return tallyRounds(plannedCount, result.rounds(), round -> classifyRound(result, round));
+    int lossCount = Collections.frequency(classes, RoundClass.LOSS);
+    int unresolvedCount = Collections.frequency(classes, RoundClass.UNRESOLVED);
+    int uncoveredCount = Collections.frequency(classes, RoundClass.UNCOVERED);
+    return new RoundTally(
+        plannedCount,
+        lossCount,
+        lossCount,
+        0,
+        0,
+        0,
+        unresolvedCount + uncoveredCount,
+        unresolvedCount,
+        uncoveredCount);
   }
 
   public static RoundTally tallyRounds(
@@ -96,31 +159,8 @@ public final class SampleRules {
         && HarnessFailureRules.of(trial).hasFailedInRound(trial.observations(), round.number());
   }
 
-  /** Returns whether {@code round} shows more than that its writes or primaries went unverified. */
-  private static boolean hasFinding(Round round) {
-    return !hasOnlyReasons(
-        round, Reason.UNCOVERED_ABSENT, Reason.NOT_SETTLED, Reason.UNREAD_PRIMARY);
-  }
-
   private static boolean isRecovery(Round round) {
     return round.oldPrimary() != null && round.oldPrimary().equals(round.newPrimary());
-  }
-
-  private static boolean hasZeroBounds(Round round) {
-    return LossBounds.ZERO.equals(round.lossBounds());
-  }
-
-  /** Returns whether each reason of {@code round} cannot hide a loss, or is {@code explained}. */
-  private static boolean hasOnlyReasons(Round round, Reason... explained) {
-    return round.reasons().stream()
-        .allMatch(
-            reason -> EXCLUSION_REASONS.contains(reason) || List.of(explained).contains(reason));
-  }
-
-  private static boolean hasOnlyUncoveredWrites(Round round) {
-    return round.counts() != null
-        && new LossBounds(0, round.counts().uncoveredAbsent()).equals(round.lossBounds())
-        && hasOnlyReasons(round, Reason.UNCOVERED_ABSENT);
   }
 
   /**

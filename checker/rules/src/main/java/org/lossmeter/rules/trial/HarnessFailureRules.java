@@ -35,7 +35,7 @@ public record HarnessFailureRules(ProcessGraph topology, List<UnplannedFault> fa
       Map.of(
           UnplannedFault.Kind.AGENT_LOST, Invalidity.Cause.AGENT_LOST,
           UnplannedFault.Kind.AGENT_RESTARTED, Invalidity.Cause.AGENT_LOST,
-          UnplannedFault.Kind.DISK_FULL, Invalidity.Cause.AGENT_LOST);
+          UnplannedFault.Kind.DISK_FULL, Invalidity.Cause.DISK_FULL);
 
   /**
    * Takes the failures from {@code trial}, except those of machines that an external step had hit.

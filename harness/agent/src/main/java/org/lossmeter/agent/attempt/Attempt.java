@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.agent.network.NamespaceBackend;
 import org.lossmeter.agent.network.NetworkBackend;
@@ -57,7 +58,7 @@ public final class Attempt {
   private volatile boolean retentionDecided;
   private volatile boolean stopRequested;
   private volatile int roundFindingsCount;
-  private volatile boolean hasRoundFinding;
+  private volatile List<RoundFindings> rounds = List.of();
 
   /**
    * What survives a restart of the agent. A process or proxy is local if its address is in {@code
@@ -109,7 +110,7 @@ public final class Attempt {
   public synchronized void recoverFromDisk() throws IOException {
     List<RoundFindings> versions = listRoundFindings(0);
     roundFindingsCount = versions.size();
-    hasRoundFinding = versions.stream().anyMatch(RoundFindings::hasFinding);
+    addRounds(versions);
     if (Files.exists(files.getStateFile())) {
       State saved = Json.fromBytes(Files.readAllBytes(files.getStateFile()), State.class);
       state =
@@ -185,8 +186,8 @@ public final class Attempt {
 
   public synchronized void recordRoundFindings(RoundFindings findings) throws IOException {
     roundFindingsCount = roundFindings.addVersion(findings);
+    addRounds(List.of(findings));
     if (findings.hasFinding()) {
-      hasRoundFinding = true;
       changes.recordChange();
     }
   }
@@ -252,7 +253,16 @@ public final class Attempt {
 
   public AttemptListing getListing() {
     return new AttemptListing(
-        attemptId, state.plan(), state.active(), files.getCommittedDigest(), hasRoundFinding);
+        attemptId,
+        state.plan(),
+        state.active(),
+        files.getCommittedDigest(),
+        rounds.stream().anyMatch(RoundFindings::hasFinding));
+  }
+
+  /** Returns the findings of each round, without its lost writes. */
+  public List<RoundFindings> listRounds() {
+    return rounds;
   }
 
   public AttemptStatus getStatus() {
@@ -278,6 +288,13 @@ public final class Attempt {
   public Deployment getDeployment() throws IOException {
     return Optional.ofNullable(deployment)
         .orElseThrow(() -> new IOException("attempt " + attemptId + " has not been started"));
+  }
+
+  private void addRounds(List<RoundFindings> versions) {
+    rounds =
+        RoundFindings.mergeByRound(
+            Stream.concat(rounds.stream(), versions.stream().map(RoundFindings::omitLostWrites))
+                .toList());
   }
 
   private void selectNetwork(TrialSettings settings) {

@@ -11,20 +11,25 @@ import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.apache.commons.io.function.Uncheck;
 import org.lossmeter.agent.attempt.Attempt;
 import org.lossmeter.control.AttemptProgress;
 import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.control.ProcessStatus;
+import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.observation.UnplannedFault;
 
 /** Formats an agent's state for Prometheus. */
 public final class AgentMetrics {
   private final MetricSnapshots.Builder families = MetricSnapshots.builder();
   private final Map<String, AttemptStatus> statuses = new HashMap<>();
+
+  private final Map<String, List<RoundFindings>> roundsByAttempt = new HashMap<>();
 
   private AgentMetrics() {}
 
@@ -33,11 +38,19 @@ public final class AgentMetrics {
     attempts.stream()
         .filter(Attempt::isActive)
         .forEach(
-            attempt -> metrics.statuses.put(attempt.getListing().attemptId(), attempt.getStatus()));
+            attempt -> {
+              String attemptId = attempt.getListing().attemptId();
+              metrics.statuses.put(attemptId, attempt.getStatus());
+              metrics.roundsByAttempt.put(attemptId, attempt.listRounds());
+            });
     metrics.addFamily("active_attempts", Map.of(Labels.EMPTY, metrics.statuses.size()));
     metrics.addProgress("writes_sent_total", AttemptProgress::sent);
     metrics.addProgress("writes_acknowledged_total", AttemptProgress::acknowledged);
     metrics.addProgress("ledger_backlog_bytes", AttemptProgress::ledgerBacklogBytes);
+    metrics.addRounds("rounds_read_total", round -> round.finished() ? 1 : 0);
+    metrics.addRounds("rounds_with_findings_total", round -> round.hasFinding() ? 1 : 0);
+    metrics.addRounds("writes_lost_total", round -> round.lossBounds().lower());
+    metrics.addRounds("writes_possibly_lost_total", round -> round.lossBounds().upper());
     metrics.addProcesses("process_running", process -> process.running() ? 1 : 0);
     metrics.addProcesses("process_cpu_seconds_total", process -> process.cpuNanos() / 1e9);
     metrics.addProcesses("process_peak_resident_bytes", ProcessStatus::peakResidentBytes);
@@ -56,6 +69,20 @@ public final class AgentMetrics {
             Optional.ofNullable(status.progress())
                 .ifPresent(
                     progress -> samples.put(Labels.of("attempt", id), metric.apply(progress))));
+    addFamily(name, samples);
+  }
+
+  /** Every agent of an attempt has its rounds, but only the controller's reports them. */
+  private void addRounds(String name, ToLongFunction<RoundFindings> metric) {
+    Map<Labels, Number> samples = new HashMap<>();
+    statuses.forEach(
+        (id, status) -> {
+          if (status.progress() != null) {
+            samples.put(
+                Labels.of("attempt", id),
+                roundsByAttempt.getOrDefault(id, List.of()).stream().mapToLong(metric).sum());
+          }
+        });
     addFamily(name, samples);
   }
 

@@ -24,6 +24,7 @@ import org.lossmeter.coordinator.fleet.Replies;
 import org.lossmeter.coordinator.placement.Placement;
 import org.lossmeter.process.Certificates;
 import org.lossmeter.recording.Invalidity;
+import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.report.DataFiles;
 import org.lossmeter.report.TrialAnalyzer;
 import org.lossmeter.report.TrialFiles;
@@ -39,7 +40,7 @@ import org.lossmeter.settings.TrialSettings;
 /**
  * Takes one attempt from its placement to its result files. A failure on an agent makes the result
  * invalid; an exception means that the coordinator itself cannot go on. Confined to one thread,
- * except for {@link #getProgress()}.
+ * except for {@link #getProgress()} and {@link #listRoundFindings()}.
  */
 public final class AttemptRunner {
   private static final String TOKEN_FILE_NAME = "database.token";
@@ -148,6 +149,10 @@ public final class AttemptRunner {
 
   public @Nullable AttemptProgress getProgress() {
     return state.getProgress();
+  }
+
+  public List<RoundFindings> listRoundFindings() {
+    return state.findings.listRounds();
   }
 
   /** Returns the {@code requested} processes whose data also fits their agents' limits. */

@@ -3,6 +3,7 @@ package org.lossmeter.coordinator.campaign;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.lossmeter.common.Numbers;
 import org.lossmeter.coordinator.attempt.JsonFiles;
@@ -12,6 +13,7 @@ import org.lossmeter.coordinator.attempt.JsonFiles;
  *
  * @param finishedTrials trials with a conclusive attempt, or with no rerun left
  * @param runningAttempts a line of progress by attempt directory
+ * @param findings what the rounds of running attempts have found, by attempt directory
  */
 public record CampaignProgress(
     int plannedTrials,
@@ -19,8 +21,14 @@ public record CampaignProgress(
     int queuedTrials,
     int machines,
     int reachableMachines,
-    Map<String, String> runningAttempts) {
+    Map<String, String> runningAttempts,
+    Map<String, String> findings) {
   private static final String FILE_NAME = "progress.json";
+
+  /** Earlier releases wrote no {@code findings}. */
+  public CampaignProgress {
+    findings = Objects.requireNonNullElse(findings, Map.of());
+  }
 
   /** Returns empty if no coordinator has published any progress. */
   public static Optional<CampaignProgress> readFrom(Path campaignDirectory) throws IOException {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.lossmeter.common.Numbers;
 import org.lossmeter.coordinator.attempt.Cancellation;
 import org.lossmeter.coordinator.attempt.ProgressText;
@@ -12,7 +13,6 @@ import org.lossmeter.report.CampaignFiles;
 import org.lossmeter.report.CampaignResult;
 import org.lossmeter.report.view.Phrases;
 import org.lossmeter.result.AttemptSummary;
-import org.lossmeter.rules.trial.VerdictRules;
 
 /** Keeps the terminal and the campaign's files current. Confined to the scheduler's thread. */
 final class ProgressPublisher {
@@ -41,7 +41,7 @@ final class ProgressPublisher {
       details.add(
           "%s lost of %s acknowledged"
               .formatted(
-                  Phrases.formatBounds(VerdictRules.computeLossBounds(summary.counts())),
+                  Phrases.formatBounds(Objects.requireNonNull(summary.lossBounds())),
                   Numbers.formatCount(summary.counts().countAcknowledged())));
     }
     details.addAll(summary.reasonDetails());
@@ -103,7 +103,8 @@ final class ProgressPublisher {
             queue.countQueuedTrials(),
             context.getFleet().listAgents().size(),
             context.getFleet().listAvailableMachines().size(),
-            running.describeAttempts());
+            running.describeAttempts(),
+            running.describeFindings());
     progress.writeTo(context.directory());
     return progress;
   }

@@ -83,6 +83,17 @@ final class RunningAttempts implements AutoCloseable {
     return descriptions;
   }
 
+  /** Like {@link #describeAttempts}, for the attempts whose rounds have found something. */
+  Map<String, String> describeFindings() {
+    Map<String, String> descriptions = new TreeMap<>();
+    runners.forEach(
+        (key, runner) ->
+            ProgressText.formatFindings(runner.listRoundFindings())
+                .ifPresent(
+                    text -> descriptions.put(key.resolveDirectory(Path.of("")).toString(), text)));
+    return descriptions;
+  }
+
   /** Waits up to {@code timeout} for an attempt to end, and records its result in the queue. */
   Optional<Completion> awaitCompletion(Duration timeout) throws IOException, InterruptedException {
     Future<Completion> future = completions.poll(timeout.toNanos(), TimeUnit.NANOSECONDS);

@@ -12,11 +12,12 @@ import org.lossmeter.settings.TrialSettings;
 class TrialQueueTest {
   private static final String TRIAL_ID = "0001-a-pause";
   private static final AttemptEvidence INTERRUPTED =
-      new AttemptEvidence(false, 0, true, true, true, RoundTally.NONE, null, null, 0, 0, null);
+      new AttemptEvidence(false, 0, true, true, true, RoundTally.NONE, null, 0, null, 0, 0, null);
   private static final AttemptEvidence DEGRADED =
-      new AttemptEvidence(false, 0, false, false, false, RoundTally.NONE, null, 9_000L, 0, 0, null);
+      new AttemptEvidence(
+          false, 0, false, false, false, RoundTally.NONE, null, 0, 9_000L, 0, 0, null);
   private static final AttemptEvidence SUSTAINED =
-      new AttemptEvidence(false, 0, true, false, false, RoundTally.NONE, null, 700L, 0, 0, null);
+      new AttemptEvidence(false, 0, true, false, false, RoundTally.NONE, null, 0, 700L, 0, 0, null);
 
   private TrialQueue queue =
       new TrialQueue(

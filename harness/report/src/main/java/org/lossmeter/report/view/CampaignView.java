@@ -13,13 +13,13 @@ import java.util.stream.Stream;
 import org.lossmeter.report.CampaignReport;
 import org.lossmeter.report.CampaignResult;
 import org.lossmeter.report.Finding;
-import org.lossmeter.report.campaign.CalibrationCheck;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.CampaignRow;
 import org.lossmeter.result.CampaignTotals;
 import org.lossmeter.result.TrialSummary;
 import org.lossmeter.result.Verdict;
 import org.lossmeter.rules.campaign.AttemptRules;
+import org.lossmeter.rules.campaign.CalibrationRules;
 
 /** The first sentence and the sections that every format of a campaign's report shows. */
 public record CampaignView(CampaignReport report, List<ProfileView> profiles) {
@@ -169,7 +169,7 @@ public record CampaignView(CampaignReport report, List<ProfileView> profiles) {
     return TrialSummary.listAttempts(report.result().trials()).stream()
         .map(AttemptSummary::calibration)
         .filter(Objects::nonNull)
-        .reduce(CalibrationCheck::addCalibrations)
+        .reduce(CalibrationRules::addOutcomes)
         .map(
             outcome ->
                 "Calibration %s: %s."

@@ -1,4 +1,4 @@
-package org.lossmeter.report.campaign;
+package org.lossmeter.recording.file;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -13,15 +13,10 @@ import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
 import org.lossmeter.recording.IdentitySet;
-import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.ProbeCodec;
-import org.lossmeter.result.CalibrationOutcome;
-import org.lossmeter.result.WriteClass;
-import org.lossmeter.rules.campaign.AttemptRules;
-import org.lossmeter.rules.trial.Classification;
 
-/** Compares a recording, identity by identity, with the database's lists of planted losses. */
-public final class CalibrationCheck {
+/** Reads the lists in which a calibration trial's nodes log the writes that they drop. */
+public final class PlantedLog {
   private static final String PLANTED_FILE_NAME = "planted.csv";
   private static final CSVFormat FORMAT =
       CSVFormat.DEFAULT.builder().setHeader().setLenientEof(true).get();
@@ -29,7 +24,7 @@ public final class CalibrationCheck {
   private static final Pattern PROBE_HEADER =
       Pattern.compile("\\p{XDigit}{" + 2 * ProbeCodec.HEADER_BYTES + "}");
 
-  private CalibrationCheck() {}
+  private PlantedLog() {}
 
   /** Returns the identities in every {@code planted.csv} under {@code logDirectory}. */
   public static IdentitySet readPlanted(Path logDirectory) throws IOException {
@@ -43,31 +38,6 @@ public final class CalibrationCheck {
       }
     }
     return planted;
-  }
-
-  public static CalibrationOutcome compareIdentities(
-      Classification classification, IdentitySet planted) {
-    IdentitySet lost = classification.getIdentities(WriteClass.LOST);
-    long plantedLost = planted.intersect(lost).getCardinality();
-    long plantedIndeterminate =
-        planted
-            .intersect(classification.getIdentities(WriteClass.INDETERMINATE))
-            .subtract(classification.getIdentities(Outcome.REJECTED))
-            .getCardinality();
-    return AttemptRules.assessCalibration(
-        planted.getCardinality(),
-        plantedLost,
-        plantedIndeterminate,
-        lost.getCardinality() - plantedLost);
-  }
-
-  public static CalibrationOutcome addCalibrations(
-      CalibrationOutcome sum, CalibrationOutcome next) {
-    return AttemptRules.assessCalibration(
-        sum.planted() + next.planted(),
-        sum.plantedLost() + next.plantedLost(),
-        sum.plantedIndeterminate() + next.plantedIndeterminate(),
-        sum.unplantedLost() + next.unplantedLost());
   }
 
   private static void readFile(Path file, IdentitySet planted) throws IOException {

@@ -1,0 +1,242 @@
+package org.lossmeter.rules.campaign;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.lossmeter.result.Answer.NO;
+import static org.lossmeter.result.Answer.NOT_YET;
+import static org.lossmeter.result.Answer.YES;
+import static org.lossmeter.result.Verdict.INCONCLUSIVE;
+import static org.lossmeter.result.Verdict.LOSS;
+import static org.lossmeter.result.Verdict.ZERO_LOSS;
+import static org.lossmeter.rules.campaign.ConfidenceBound.computeUpperBound;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.result.Answer;
+import org.lossmeter.result.CalibrationOutcome.Status;
+import org.lossmeter.result.Expectation;
+import org.lossmeter.result.ProfileSummary;
+import org.lossmeter.result.Verdict;
+import org.lossmeter.rules.campaign.CampaignModel.Attempt;
+
+class AnswerRulesTest {
+  private final CampaignModel campaign = new CampaignModel().addCleanTrial();
+
+  @Test
+  void cleanRoundsWithinTheBoundGiveYes() {
+    campaign.assertResult(ZERO_LOSS, YES);
+  }
+
+  @Test
+  void boundThatEqualsTheTargetMeetsIt() {
+    List<ProfileSummary> profiles = campaign.listProfiles();
+    double bound = computeUpperBound(0, 100);
+
+    assertThat(new AnswerRules(profiles, bound).decideAnswer(profiles.get(0))).isEqualTo(YES);
+    assertThat(new AnswerRules(profiles, Math.nextDown(bound)).decideAnswer(profiles.get(0)))
+        .isEqualTo(NOT_YET);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void lostWriteGivesNoEvenIfTheAttemptEndedInvalid(boolean valid) {
+    campaign
+        .addTrial(
+            attempt -> {
+              attempt.loseWrites();
+              if (!valid) {
+                attempt.stopByHarness();
+              }
+            })
+        .assertResult(LOSS, NO);
+
+    assertThat(campaign.trials)
+        .extracting(CampaignRules::decideTrialVerdict)
+        .containsExactly(ZERO_LOSS, LOSS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void logOnlyAckGivesNoButIsNotCalledLoss(boolean valid) {
+    campaign
+        .addTrial(
+            attempt -> {
+              attempt.leaveRoundUnresolved();
+              attempt.logOnlyAcks = 1;
+              if (!valid) {
+                attempt.stopByHarness();
+              }
+            })
+        .assertResult(INCONCLUSIVE, NO);
+  }
+
+  @Test
+  void unresolvedRoundRulesOutYesWithinTheBound() {
+    campaign.addTrial(Attempt::leaveRoundUnresolved).assertResult(INCONCLUSIVE, NOT_YET);
+  }
+
+  @Test
+  void invalidAttemptWithoutEvidenceRulesOutYes() {
+    campaign.addCleanTrial().addTrial(Attempt::endInvalid).assertResult(INCONCLUSIVE, NOT_YET);
+  }
+
+  @Test
+  void uncoveredRoundOnlyRaisesTheBound() {
+    new CampaignModel().addTrial(Attempt::leaveRoundUncovered).assertResult(INCONCLUSIVE, NOT_YET);
+    campaign.addTrial(Attempt::leaveRoundUncovered).assertResult(INCONCLUSIVE, YES);
+  }
+
+  @Test
+  void rerunReplacesAttemptThatTheHarnessStopped() {
+    campaign
+        .addTrial("safe", Expectation.ZERO_LOSS, List.of(Attempt::stopByHarness, attempt -> {}))
+        .assertResult(ZERO_LOSS, YES);
+  }
+
+  @Test
+  void unstartedAndUnfinishedTrialsDoNotChangeTheAnswer() {
+    campaign.campaignId = "night-2";
+    campaign
+        .addTrial("safe", Expectation.ZERO_LOSS, List.of())
+        .addTrial(Attempt::stopByHarness)
+        .assertResult(INCONCLUSIVE, YES);
+  }
+
+  @Test
+  void everyFaultMustMeetTheBound() {
+    campaign.fault = "pause";
+    campaign.addTrial("safe", Expectation.ZERO_LOSS, List.of()).assertResult(INCONCLUSIVE, NOT_YET);
+  }
+
+  @Test
+  void oneFaultMustMeetTheBoundByFailovers() {
+    new CampaignModel()
+        .addTrial(attempt -> attempt.recoveries = 100)
+        .assertResult(ZERO_LOSS, NOT_YET);
+    new CampaignModel()
+        .addTrial(attempt -> attempt.recoveries = 2)
+        .assertResult(ZERO_LOSS, NOT_YET);
+    campaign.fault = "crash-restart";
+    campaign.addTrial(attempt -> attempt.recoveries = 100).assertResult(ZERO_LOSS, YES);
+  }
+
+  @Test
+  void yesNeedsObservedServers() {
+    new CampaignModel()
+        .addTrial(attempt -> attempt.legacyFormat = true)
+        .assertResult(ZERO_LOSS, NOT_YET);
+    new CampaignModel()
+        .addTrial(attempt -> attempt.servers = null)
+        .assertResult(ZERO_LOSS, NOT_YET);
+    new CampaignModel().addTrial(PoolingTest::hideSetting).assertResult(ZERO_LOSS, NOT_YET);
+  }
+
+  @Test
+  void findingsOfAControlDoNotCountAgainstAnotherProfile() {
+    campaign
+        .addTrial(
+            "control",
+            Expectation.LOSS,
+            List.of(
+                attempt -> {
+                  attempt.loseWrites();
+                  attempt.stopByHarness();
+                },
+                Attempt::endInvalid,
+                Attempt::leaveRoundUnresolved,
+                Attempt::leaveRoundUncovered,
+                Attempt::loseWrites))
+        .assertResult(ZERO_LOSS, YES);
+  }
+
+  @Test
+  void findingsOfAnotherProfileUnderTestDoNotChangeTheAnswer() {
+    campaign
+        .addTrial(
+            "unsafe", Expectation.ZERO_LOSS, List.of(Attempt::endInvalid, Attempt::loseWrites))
+        .assertResult(LOSS, YES);
+  }
+
+  @Test
+  void everyFinishedControlMustLoseWritesUnderItsPlannedFault() {
+    campaign
+        .addTrial("control", Expectation.LOSS, List.of(Attempt::loseWrites))
+        .addTrial(
+            "other",
+            Expectation.LOSS,
+            List.of(
+                attempt -> {},
+                attempt -> {
+                  attempt.loseWrites();
+                  attempt.unplannedLosses = 1;
+                }))
+        .assertResult(INCONCLUSIVE, NOT_YET);
+  }
+
+  @Test
+  void unstartedControlIsAwaitedUntilAnotherHasPassed() {
+    campaign.addTrial("unstarted", Expectation.LOSS, List.of()).assertResult(INCONCLUSIVE, NOT_YET);
+    campaign.campaignId = "unrelated";
+    campaign
+        .addTrial("control", Expectation.LOSS, List.of(Attempt::loseWrites))
+        .assertResult(INCONCLUSIVE, NOT_YET);
+    campaign.addCleanTrial().assertResult(INCONCLUSIVE, YES);
+  }
+
+  @Test
+  void unstartedControlOfAnotherCampaignHasNoEffect() {
+    campaign.campaignId = "unrelated";
+    campaign.addTrial("unstarted", Expectation.LOSS, List.of()).assertResult(INCONCLUSIVE, YES);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "PASSED,ZERO_LOSS,YES",
+    "FAILED,INCONCLUSIVE,NOT_YET",
+    "NOTHING_PLANTED,INCONCLUSIVE,NOT_YET",
+    ",INCONCLUSIVE,NOT_YET"
+  })
+  void calibrationMustPass(Status status, Verdict expectedVerdict, Answer expectedAnswer) {
+    campaign
+        .addTrial(
+            "calibration",
+            Expectation.CALIBRATION,
+            List.of(attempt -> attempt.calibration = status))
+        .assertResult(expectedVerdict, expectedAnswer);
+  }
+
+  @Test
+  void controlsAloneAreInconclusive() {
+    CampaignModel controls =
+        new CampaignModel().addTrial("control", Expectation.LOSS, List.of(Attempt::loseWrites));
+
+    assertThat(CampaignRules.decideVerdict(controls.listProfiles())).isEqualTo(INCONCLUSIVE);
+    assertThat(
+            new AnswerRules(controls.listProfiles(), 0.03)
+                .canReachYes(controls.listProfiles().get(0)))
+        .isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"night-1,false,NOT_YET", "night-2,false,YES", "night-1,true,YES"})
+  void uncountedFaultCountsAgainstEveryVariantOfItsCampaign(
+      String campaignId, boolean counted, Answer expected) {
+    campaign.campaignId = campaignId;
+    campaign
+        .addTrial(
+            "safe",
+            Expectation.ZERO_LOSS,
+            List.of(
+                attempt -> {
+                  PoolingTest.upgradeServers(attempt);
+                  attempt.leaveRoundUnresolved();
+                  if (!counted) {
+                    attempt.endInvalid();
+                  }
+                },
+                PoolingTest::upgradeServers))
+        .assertResult(INCONCLUSIVE, expected);
+  }
+}

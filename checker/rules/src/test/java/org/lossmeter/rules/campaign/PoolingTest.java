@@ -1,0 +1,86 @@
+package org.lossmeter.rules.campaign;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.lossmeter.result.Verdict.ZERO_LOSS;
+import static org.lossmeter.rules.campaign.ConfidenceBound.computeUpperBound;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.lossmeter.result.AttemptSummary;
+import org.lossmeter.result.CampaignRow;
+import org.lossmeter.result.ProfileSummary;
+import org.lossmeter.result.ServerSummary;
+import org.lossmeter.result.TrialSummary;
+import org.lossmeter.rules.campaign.CampaignModel.Attempt;
+
+class PoolingTest {
+  private final CampaignModel campaign = new CampaignModel();
+
+  static void upgradeServers(Attempt attempt) {
+    attempt.servers = new ServerSummary(List.of("2.0"), Map.of());
+  }
+
+  static void hideSetting(Attempt attempt) {
+    attempt.servers = new ServerSummary(List.of("1.0"), Map.of("fsync", List.of("unknown")));
+  }
+
+  @Test
+  void recordingThatTwoCampaignsListCountsOnce() {
+    campaign.addCleanTrial().campaignId = "copy";
+    campaign.addCleanTrial();
+
+    assertThat(RowRules.sumTrials(Pooling.mergeCopies(campaign.trials)).failovers()).isEqualTo(100);
+  }
+
+  @Test
+  void copyWithCountsReplacesInvalidCopies() {
+    campaign.addTrial(Attempt::endInvalid).addCleanTrial().addTrial(Attempt::endInvalid);
+
+    assertThat(TrialSummary.listAttempts(Pooling.mergeCopies(campaign.trials)))
+        .extracting(AttemptSummary::verdict)
+        .containsExactly(ZERO_LOSS);
+  }
+
+  @Test
+  void serversBuildsAndSettingsEachMakeAVariant() {
+    assertThat(campaign.addCleanTrial().listProfiles().get(0).variant()).isNull();
+    campaign
+        .addTrial(PoolingTest::upgradeServers)
+        .addTrial(attempt -> attempt.build = "other")
+        .addTrial(attempt -> attempt.settingsDigest = "other")
+        .addTrial(attempt -> attempt.servers = null);
+
+    assertThat(campaign.listProfiles())
+        .extracting(ProfileSummary::variant)
+        .containsExactly(1, 2, 3, 4, 5);
+  }
+
+  @Test
+  void unknownSettingIsPooledOnlyWithinItsCampaign() {
+    campaign.addTrial(PoolingTest::hideSetting).addTrial(PoolingTest::hideSetting).campaignId =
+        "night-2";
+    campaign.fault = "pause";
+    campaign.addTrial(PoolingTest::hideSetting);
+
+    assertThat(campaign.listProfiles())
+        .allMatch(profile -> profile.rows().size() == 1)
+        .extracting(profile -> profile.totals().failovers())
+        .containsExactly(200, 100);
+  }
+
+  @Test
+  void unplannedLossHasARowWithoutBound() {
+    campaign
+        .addCleanTrial()
+        .addTrial(
+            attempt -> {
+              attempt.loseWrites();
+              attempt.unplannedLosses = 1;
+            });
+
+    assertThat(campaign.listProfiles().get(0).rows())
+        .extracting(CampaignRow::lossProbabilityBound)
+        .containsExactly(computeUpperBound(0, 100), null);
+  }
+}

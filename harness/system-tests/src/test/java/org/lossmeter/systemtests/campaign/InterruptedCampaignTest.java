@@ -1,0 +1,57 @@
+package org.lossmeter.systemtests.campaign;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.lossmeter.coordinator.campaign.CampaignProgress;
+import org.lossmeter.report.CampaignResult;
+import org.lossmeter.result.AttemptSummary;
+import org.lossmeter.systemtests.LossmeterProcess;
+
+/** Sends SIGTERM to a campaign once {@code status} shows that a round has lost writes. */
+@Tag("extended")
+class InterruptedCampaignTest {
+  @TempDir Path directory;
+
+  @Test
+  void statusReportExitCodeAndWritesAgreeOnTheFinishedRounds() throws Exception {
+    Files.writeString(
+        directory.resolve("campaign.yaml"),
+        """
+        faults: [{type: replica-lag, varied: false, duration: 500ms, count: 50}]
+        settings:
+          load: {clients: 10, rate: 500, duration: 5s, timeout: 2s}
+          failover: {detection_timeout: 1s}
+          replication.mode: async
+        """);
+    try (CampaignFixture fixture = new CampaignFixture(directory, List.of())) {
+      LossmeterProcess campaign = fixture.startCampaign("out");
+      campaign.waitUntil(
+          () ->
+              CampaignProgress.readFrom(directory.resolve("out"))
+                  .filter(progress -> !progress.findings().isEmpty())
+                  .isPresent());
+      assertThat(fixture.readStatus("out")).containsPattern("attempt-1-\\w+: [1-9][\\d,]* lost in");
+      campaign.getHandle().destroy();
+
+      assertThat(campaign.awaitExit(3).readStdout()).contains("Profile default: no");
+      CampaignResult result = fixture.readVerifiedResult("out");
+      AttemptSummary attempt = result.trials().get(0).attempts().get(0);
+      assertThat(attempt.evidence().interrupted()).isTrue();
+      assertThat(result.totals().failoversWithLoss()).isBetween(1, 49);
+      assertThat(
+              new LossmeterProcess(directory, "writes", "out/" + attempt.directory())
+                  .awaitExit(0)
+                  .readStdout()
+                  .lines()
+                  .skip(1)
+                  .count())
+          .isEqualTo(result.totals().counts().lost());
+    }
+  }
+}
