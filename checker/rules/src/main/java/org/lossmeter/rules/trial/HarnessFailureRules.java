@@ -45,7 +45,6 @@ public record HarnessFailureRules(ProcessGraph topology, List<UnplannedFault> fa
     return new HarnessFailureRules(
         Objects.requireNonNullElse(observed.topology(), new ProcessGraph(Map.of(), Map.of())),
         observed.unplannedFaults().stream()
-            .filter(fault -> CAUSES.containsKey(fault.kind()))
             .filter(fault -> !mayFollowExternalStep(trial, observed, fault))
             .toList());
   }

@@ -1,0 +1,175 @@
+package org.lossmeter.rules.trial;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.recording.Invalidity;
+import org.lossmeter.recording.Invalidity.Cause;
+import org.lossmeter.recording.ReadRows;
+import org.lossmeter.recording.Reason;
+import org.lossmeter.recording.Recording;
+import org.lossmeter.recording.observation.UnplannedFault;
+import org.lossmeter.recording.observation.UnplannedFault.Kind;
+
+class HarnessFailureRulesTest {
+  private static final Invalidity NO_PRIMARY =
+      InvalidityRules.describeUnreadableCluster(List.of(), List.of());
+  private static final Invalidity ERROR = InvalidityRules.describeHarnessError("error");
+
+  @ParameterizedTest
+  @CsvSource({
+    "AGENT_LOST,AGENT_LOST",
+    "AGENT_RESTARTED,AGENT_LOST",
+    "DISK_FULL,DISK_FULL",
+    "AGENT_UNREACHABLE,",
+    "EXITED,",
+    "STOPPED,",
+    "REPLICATION_DOWN,"
+  })
+  void onlyAFailedMachineIsEvidence(Kind kind, Cause expectedCause) {
+    Invalidity attributed =
+        attributeFailure(createRecording(kind, "database-2", 3_500), NO_PRIMARY);
+
+    assertThat(attributed.cause()).isEqualTo(expectedCause);
+    assertThat(attributed.reason())
+        .isEqualTo(expectedCause == null ? Reason.NO_PRIMARY : Reason.HARNESS_FAILED);
+    assertThat(attributed.beforeFault()).isFalse();
+    assertThat(createRules(kind, false, "database-2").findFatalFailure().map(Invalidity::cause))
+        .isEqualTo(Optional.ofNullable(expectedCause));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ledger-1,false,false,false",
+    "controller,false,true,false",
+    "worker-1,true,true,false",
+    "database-2,true,true,true",
+    "failover-manager,true,true,true"
+  })
+  void consequencesDependOnWhatTheMachineHosted(
+      String process, boolean endsAttempt, boolean excusesError, boolean excusesMissingPrimary) {
+    HarnessFailureRules rules = createRules(Kind.AGENT_LOST, false, process);
+    Recording recording = createRecording(Kind.AGENT_LOST, process, 3_500);
+
+    assertThat(rules.findFatalFailure().isPresent()).isEqualTo(endsAttempt);
+    assertThat(rules.attributeError(ERROR).cause() != null).isEqualTo(excusesError);
+    assertThat(attributeFailure(recording, InvalidityRules.describeFailedRead("")).cause() != null)
+        .isEqualTo(excusesError);
+    assertThat(attributeFailure(recording, NO_PRIMARY).cause() != null)
+        .isEqualTo(excusesMissingPrimary);
+  }
+
+  @Test
+  void onlyAMajorityOfLedgerMachinesExcusesAnError() {
+    assertThat(createRules(Kind.DISK_FULL, false, "ledger-1", "ledger-1").attributeError(ERROR))
+        .isEqualTo(ERROR);
+    assertThat(
+            createRules(Kind.DISK_FULL, false, "ledger-1", "ledger-2")
+                .attributeError(ERROR)
+                .cause())
+        .isEqualTo(Cause.DISK_FULL);
+  }
+
+  @Test
+  void keepsWhatIsAlreadyKnownOfAFailure() {
+    HarnessFailureRules rules = createRules(Kind.DISK_FULL, false, "worker-1");
+
+    assertThat(rules.attributeError(InvalidityRules.COORDINATOR_EXIT).cause())
+        .isEqualTo(Cause.INTERRUPTED);
+    assertThat(rules.attributeError(InvalidityRules.describeLostAgents("")).cause())
+        .isEqualTo(Cause.AGENT_LOST);
+    assertThat(rules.attributeError(InvalidityRules.describeMajorityLoss("")).reason())
+        .isEqualTo(Reason.LEDGER_MAJORITY_LOST);
+    assertThat(rules.attributeError(ERROR.markBeforeFault()).beforeFault()).isTrue();
+  }
+
+  /** The effects end at 3 s, and the deadline is 30 s. */
+  @ParameterizedTest
+  @CsvSource({"32999,false,true", "33000,false,false", "33000,true,true"})
+  void failureAfterAMissedFailoverExcusesNothing(
+      long millis, boolean hadPrimary, boolean expectedExcused) {
+    Recording recording =
+        MachineFaults.editTrial(
+            createRecording(Kind.AGENT_LOST, "database-2", millis),
+            trial -> {
+              if (!hadPrimary) {
+                trial.withArray("/observations/roles").removeAll();
+              }
+            });
+
+    assertThat(attributeFailure(recording, NO_PRIMARY).cause() != null).isEqualTo(expectedExcused);
+  }
+
+  /** An external step hits database-1 at 3 s. */
+  @ParameterizedTest
+  @CsvSource({
+    "database-1,3500,,false",
+    "failover-manager,3500,,false",
+    "database-1,1000,,true",
+    "database-2,3500,,true",
+    "failover-manager,3500,staging,true"
+  })
+  void machineThatAnExternalStepHitIsNoEvidence(
+      String process, long millis, String attachedCluster, boolean expectedExcused) {
+    Recording recording =
+        MachineFaults.editTrial(
+            createRecording(Kind.AGENT_LOST, process, millis),
+            trial -> {
+              trial
+                  .withObject("/observations/rounds/0/steps/0")
+                  .put("action", "external")
+                  .remove("properties");
+              trial.withObject("/placement").put("failover-manager", "machine of database-1");
+              trial.withObject("/settings/database").put("cluster", attachedCluster);
+            });
+
+    assertThat(attributeFailure(recording, NO_PRIMARY).cause() != null).isEqualTo(expectedExcused);
+  }
+
+  @Test
+  void signalDoesNotExplainTheLossOfItsTargetsMachine() {
+    assertThat(
+            attributeFailure(createRecording(Kind.AGENT_LOST, "database-1", 3_500), NO_PRIMARY)
+                .cause())
+        .isEqualTo(Cause.AGENT_LOST);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"database-1,DEADLINE_MISSED", "worker-1,HARNESS_FAILED"})
+  void runningAttemptWithExternalStepsCountsOnlyHarnessMachines(
+      String process, Reason expectedReason) {
+    assertThat(
+            createRules(Kind.AGENT_LOST, true, process)
+                .attributeError(InvalidityRules.describeMissedDeadline(""))
+                .reason())
+        .isEqualTo(expectedReason);
+  }
+
+  private static HarnessFailureRules createRules(
+      Kind kind, boolean externalSteps, String... processes) {
+    return HarnessFailureRules.ofRunningAttempt(
+        MachineFaults.TOPOLOGY,
+        Stream.of(processes).map(process -> new UnplannedFault(kind, process, "")).toList(),
+        externalSteps);
+  }
+
+  private static Recording createRecording(Kind kind, String process, long millis) {
+    RoundsBuilder builder = new RoundsBuilder(1, 1);
+    builder.injectFault();
+    return MachineFaults.editTrial(
+        MachineFaults.addFault(builder.build(ReadRows.empty()), kind, process, millis),
+        trial -> {
+          trial.withObject("/settings/failover").put("deadline", "30s");
+          trial.withObject("/observations/rounds/0").remove("read");
+        });
+  }
+
+  private static Invalidity attributeFailure(Recording recording, Invalidity failure) {
+    return HarnessFailureRules.attributeReadFailure(recording.trial(), failure);
+  }
+}
