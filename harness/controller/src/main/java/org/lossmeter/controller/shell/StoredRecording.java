@@ -29,6 +29,7 @@ import org.lossmeter.load.Checkpoint;
 import org.lossmeter.load.CommittedWrites;
 import org.lossmeter.load.StreamReplay;
 import org.lossmeter.process.BlockingTasks;
+import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Outcomes;
 import org.lossmeter.recording.ReadRows;
 import org.lossmeter.recording.Recording;
@@ -37,6 +38,7 @@ import org.lossmeter.recording.SealEvidence;
 import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.Role;
 
 /**
@@ -149,6 +151,7 @@ final class StoredRecording implements RecordingPort {
           Recording recording =
               includeRows
                   ? assembleRecording(trial, addPossibleCauses(trial, events), sealed, read.join())
+                      .withPlanted(readPlantedWrites())
                   : Recording.createInvalid(
                       trial, events, sealed.buildOutcomes(), sealed.buildMarkers());
           Map<String, ReadRows> rowsByRead = new TreeMap<>();
@@ -175,6 +178,17 @@ final class StoredRecording implements RecordingPort {
                         .getApi()
                         .commitRecording(plan.attemptId(), checksums)
                         .orTimeout(COMMIT_TIMEOUT_SECONDS, TimeUnit.SECONDS)));
+  }
+
+  private IdentitySet readPlantedWrites() throws IOException {
+    IdentitySet planted = new IdentitySet();
+    if (plan.settings().database().calibrationLoss() > 0) {
+      for (Endpoint agent :
+          plan.getProcesses(Role.DATABASE).stream().map(ProcessPlan::agent).distinct().toList()) {
+        planted.addRanges(agents.apply(agent).readPlantedWrites(plan.attemptId()));
+      }
+    }
+    return planted;
   }
 
   /** The recording holds the adapter's knowledge, so that its result never needs the adapter. */
