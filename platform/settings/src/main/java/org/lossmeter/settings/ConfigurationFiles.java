@@ -3,15 +3,21 @@ package org.lossmeter.settings;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A team's own configuration files, as absolute paths. A later file overrides an earlier one.
  *
+ * @param groupSuffix the {@code --defaults-group-suffix} of MySQL or MariaDB; null if not stated
  * @param nodes by node name, further files for that node alone
  */
 public record ConfigurationFiles(
-    List<String> server, List<String> failoverTool, Map<String, ConfigurationFiles> nodes) {
-  static final ConfigurationFiles NONE = new ConfigurationFiles(List.of(), List.of(), Map.of());
+    List<String> server,
+    List<String> failoverTool,
+    @Nullable String groupSuffix,
+    Map<String, ConfigurationFiles> nodes) {
+  static final ConfigurationFiles NONE =
+      new ConfigurationFiles(List.of(), List.of(), null, Map.of());
 
   /** Returns the shared files, followed by those of {@code node}. */
   ConfigurationFiles selectNode(String node) {
@@ -19,6 +25,7 @@ public record ConfigurationFiles(
     return new ConfigurationFiles(
         Stream.concat(server.stream(), own.server.stream()).toList(),
         Stream.concat(failoverTool.stream(), own.failoverTool.stream()).toList(),
+        own.groupSuffix == null ? groupSuffix : own.groupSuffix,
         Map.of());
   }
 }

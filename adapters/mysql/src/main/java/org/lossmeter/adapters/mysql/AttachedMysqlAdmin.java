@@ -40,26 +40,11 @@ final class AttachedMysqlAdmin implements ClusterObserver {
   /** Creates the attempt's table, which reaches the replicas by replication. */
   @Override
   public void initializeCluster() throws IOException {
-    List<String> primaries = new ArrayList<>();
-    for (String node : checks.listNodes()) {
-      if (getStatus(node).primary()) {
-        primaries.add(node);
-      }
-    }
-    if (primaries.size() != 1) {
-      for (String node : primaries) {
-        if (pool.runQuery(
-                node, STATUS_TIMEOUT, session -> ReplicationState.queryState(session, flavor))
-            .applying()) {
-          throw new PermanentSetupException(node + " is a replica with read_only=OFF; expected ON");
-        }
-      }
-      throw new IOException("expected one node without read_only, found " + primaries);
-    }
+    String primary = findPrimary();
     String firstLogFiles =
         new MysqlRowReader(context, flavor).createLogReader().formatFirstFiles(checks.listNodes());
     pool.runUpdate(
-        primaries.get(0),
+        primary,
         CREATE_TIMEOUT,
         session -> {
           boolean keyRequired =
@@ -72,7 +57,7 @@ final class AttachedMysqlAdmin implements ClusterObserver {
           session.executeStatement(
               "EXPLAIN " + ProbeTable.forAttempt(plan.attemptId()).formatPrivilegeCheck());
         });
-    NodeSchema.prepareWorkload(context, flavor, primaries.get(0));
+    NodeSchema.prepareWorkload(context, flavor, primary);
   }
 
   @Override
@@ -109,5 +94,39 @@ final class AttachedMysqlAdmin implements ClusterObserver {
   public void close() {
     checks.close();
     pool.close();
+  }
+
+  SemiSyncRules queryRules() throws IOException {
+    return checks.queryRules(findPrimary());
+  }
+
+  private String findPrimary() throws IOException {
+    List<String> primaries = new ArrayList<>();
+    for (String node : checks.listNodes()) {
+      refuseClusterPlugin(node);
+      if (getStatus(node).primary()) {
+        primaries.add(node);
+      }
+    }
+    if (primaries.size() != 1) {
+      for (String node : primaries) {
+        if (pool.runQuery(
+                node, STATUS_TIMEOUT, session -> ReplicationState.queryState(session, flavor))
+            .applying()) {
+          throw new PermanentSetupException(node + " is a replica with read_only=OFF; expected ON");
+        }
+      }
+      throw new IOException("expected one node without read_only, found " + primaries);
+    }
+    return primaries.get(0);
+  }
+
+  private void refuseClusterPlugin(String node) throws IOException {
+    ServerVariables variables = checks.queryVariables(node);
+    for (ClusterPlugin plugin : ClusterPlugin.values()) {
+      if (ClusterPlugin.isSelectedBy(variables.getText(plugin.getVariableName()))) {
+        throw new PermanentSetupException(plugin.formatRefusal(node));
+      }
+    }
   }
 }

@@ -9,6 +9,7 @@ import com.github.shyiko.mysql.binlog.event.deserialization.EventDeserializer;
 import com.github.shyiko.mysql.binlog.io.ByteArrayInputStream;
 import com.github.shyiko.mysql.binlog.network.SSLMode;
 import com.github.shyiko.mysql.binlog.network.ServerException;
+import com.github.shyiko.mysql.binlog.network.protocol.command.QueryCommand;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
@@ -148,7 +149,20 @@ final class BinlogFileReader extends BinaryLogClient.AbstractLifecycleListener {
 
   private BinaryLogClient createClient(Endpoint address) {
     BinaryLogClient client =
-        new BinaryLogClient(address.host(), address.port(), login.user(), login.password());
+        new BinaryLogClient(address.host(), address.port(), login.user(), login.password()) {
+          /**
+           * The library queries variables, which the server's session defaults could prevent. It
+           * also accepts checksums only if the newest file has them.
+           */
+          @Override
+          protected void setupConnection() throws IOException {
+            channel.write(
+                new QueryCommand(
+                    "SET SESSION sql_big_selects = 1, sql_select_limit = 1000, @master_binlog_checksum = @@GLOBAL.binlog_checksum"));
+            checkError(channel.read());
+            super.setupConnection();
+          }
+        };
     client.setEventDeserializer(new RawEventDeserializer());
     client.setBlocking(false);
     client.setKeepAlive(false);

@@ -4,10 +4,11 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.PermanentSetupException;
-import org.lossmeter.adapters.SettingConflict;
-import org.lossmeter.adapters.configuration.ServerDescription;
 import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.sql.SqlConnector;
 import org.lossmeter.adapters.sql.SqlRow;
@@ -16,7 +17,6 @@ import org.lossmeter.adapters.sql.SqlSessionPool;
 import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessPlan;
-import org.lossmeter.settings.ReplicationMode;
 import org.lossmeter.settings.ReplicationSettings;
 import org.lossmeter.settings.Role;
 
@@ -40,42 +40,59 @@ final class ClusterChecks implements AutoCloseable {
     return plan.getProcesses(Role.DATABASE).stream().map(ProcessPlan::name).toList();
   }
 
-  /** Throws unless {@code replication.mode} is active, and then watches for a fallback. */
+  /**
+   * Throws unless the nodes replicate as the trial's settings say, and then watches for a fallback.
+   */
   void confirmReplication(String primary) throws IOException {
-    for (String node : listNodes()) {
-      confirmSettings(node, node.equals(primary));
-    }
-    List<String> replicas = listNodes().stream().filter(node -> !node.equals(primary)).toList();
-    for (String replica : replicas) {
-      pool.runUpdate(replica, STATUS_TIMEOUT, session -> confirmReplica(replica, session));
-    }
-    ReplicationMode mode = plan.settings().replication().mode();
+    boolean semiSync = confirmReplicas(primary).countAwaitedReplicas(primary) > 0;
     SemiSyncStatus status = pool.runQuery(primary, STATUS_TIMEOUT, SemiSyncStatus::queryStatus);
-    if (status.active() == (mode == ReplicationMode.ASYNC)
-        || (status.active() && status.replicaCount() < replicas.size())) {
-      throw new IOException(
-          primary
-              + " is not replicating to "
-              + replicas
-              + " in mode "
-              + mode.getLabel()
-              + ": "
-              + status);
+    if (semiSync && !status.active()) {
+      throw new IOException(primary + " has fallen back to async replication: " + status);
     }
     if (status.active()) {
       fallbackMonitor.watchPrimary(primary);
     }
   }
 
+  /**
+   * Commits a transaction, and throws unless replicas confirmed it exactly if the variables say so.
+   * A primary with too few confirming replicas thereby falls back before the load starts.
+   */
+  void confirmFirstCommit(String primary) throws IOException {
+    boolean semiSync = confirmReplicas(primary).countAwaitedReplicas(primary) > 0;
+    SemiSyncStatus before = pool.runQuery(primary, STATUS_TIMEOUT, SemiSyncStatus::queryStatus);
+    SemiSyncStatus after =
+        pool.runQuery(
+            primary,
+            MysqlInspection.MAX_INITIAL_WAIT.plus(STATUS_TIMEOUT),
+            session -> {
+              // Both servers log this statement although it changes nothing.
+              session.executeStatement("DROP TABLE IF EXISTS replication_check");
+              return SemiSyncStatus.queryStatus(session);
+            });
+    if (semiSync != (after.confirmedCommitCount() > before.confirmedCommitCount())) {
+      throw new IOException(
+          "expected %s commit on %s: %s"
+              .formatted(semiSync ? "a confirmed" : "an unconfirmed", primary, after));
+    }
+  }
+
+  SemiSyncRules queryRules(String primary) throws IOException {
+    Map<String, ServerVariables> variables = new TreeMap<>();
+    for (String node : listNodes()) {
+      variables.put(node, queryVariables(node));
+    }
+    return SemiSyncRules.of(plan.settings(), variables, primary);
+  }
+
+  static String describeVariables(SemiSyncRules rules) {
+    return rules.listDecidingVariables().stream()
+        .map(variable -> rules.getVariables(variable.node()).describeVariable(variable.name()))
+        .collect(Collectors.joining("; "));
+  }
+
   ServerObservation describeServer(String node) throws IOException {
-    return ServerDescription.extendObservation(
-        queryVariables(node).describeServer(node, flavor),
-        plan.settings(),
-        () ->
-            pool.runQuery(
-                node,
-                STATUS_TIMEOUT,
-                session -> session.queryText("SELECT configuration FROM node_control")));
+    return queryVariables(node).describeServer(node, flavor, !isAttached());
   }
 
   /** Waits for a running applier, but never starts a stopped one on the failover tool's behalf. */
@@ -96,21 +113,49 @@ final class ClusterChecks implements AutoCloseable {
     pool.close();
   }
 
-  private ServerVariables queryVariables(String node) throws IOException {
-    return pool.runQuery(node, STATUS_TIMEOUT, ServerVariables::querySystemVariables);
+  /** Returns a started node's source flag as it would be on a primary. */
+  ServerVariables queryVariables(String node) throws IOException {
+    return pool.runQuery(
+        node,
+        STATUS_TIMEOUT,
+        session -> {
+          ServerVariables variables = ServerVariables.querySystemVariables(session);
+          String suspended = isAttached() ? "" : new SourceFlag(session).querySuspendedValue();
+          return suspended.isEmpty()
+              ? variables
+              : variables.withValue(ServerVariables.SOURCE_ENABLED, suspended);
+        });
   }
 
-  private void confirmSettings(String node, boolean primary) throws IOException {
-    ReplicationSettings settings = plan.settings().replication();
-    ServerVariables variables = queryVariables(node);
-    SettingConflict conflict = variables.findConflict(settings);
-    // On a started node, the failover manager may not have enabled semi-sync yet.
-    if (conflict == null && plan.settings().database().cluster() != null) {
-      conflict = variables.findRoleConflict(settings.mode(), primary);
+  private boolean isAttached() {
+    return plan.settings().database().cluster() != null;
+  }
+
+  /**
+   * Throws unless every replica is connected, and the running servers' variables imply the trial's
+   * replication.
+   */
+  private SemiSyncRules confirmReplicas(String primary) throws IOException {
+    for (String node : listNodes()) {
+      if (!node.equals(primary)) {
+        pool.runUpdate(node, STATUS_TIMEOUT, session -> confirmReplica(node, session));
+      }
     }
-    if (conflict != null) {
-      throw conflict.toSetupException(node);
+    SemiSyncRules rules = queryRules(primary);
+    ReplicationSettings expected = plan.settings().replication();
+    if (!rules.deriveReplication(expected).equals(expected)) {
+      throw new PermanentSetupException(
+          "the running servers do not replicate as the trial was planned: "
+              + describeVariables(rules));
     }
+    SemiSyncStatus status = pool.runQuery(primary, STATUS_TIMEOUT, SemiSyncStatus::queryStatus);
+    if (rules.countAwaitedReplicas(primary) > 0
+        && status.replicaCount() < rules.countConfirmingReplicas(primary)) {
+      throw new IOException(
+          "expected %s semi-sync replicas of %s: %s"
+              .formatted(rules.countConfirmingReplicas(primary), primary, status));
+    }
+    return rules;
   }
 
   private void confirmReplica(String node, SqlSession session) throws SQLException, IOException {

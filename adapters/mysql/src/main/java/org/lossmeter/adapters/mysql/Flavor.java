@@ -26,8 +26,14 @@ interface Flavor {
   /** Returns whether a replica positions itself by GTID, given {@code SHOW REPLICA STATUS}. */
   boolean usesGtids(SqlRow replicaStatus) throws SQLException;
 
-  /** Returns the server options that only this flavor needs. */
-  Map<String, String> getServerOptions();
+  /** Returns the option with which the server checks its other options and exits. */
+  String getValidationOption();
+
+  /** Returns the options that the measurement needs on this flavor only. */
+  Map<String, String> getRequiredOptions();
+
+  /** Returns where a server without the user's files departs from the vendor's defaults. */
+  Map<String, String> getDefaultOptions();
 
   /** Translates a variable or column name from MySQL's spelling into this flavor's. */
   String translateName(String mysqlName);
@@ -49,11 +55,8 @@ interface Flavor {
   /** Asks the applier to stop, even if the relay log ends inside a transaction. */
   void abortApplier(SqlSession session) throws SQLException;
 
-  /**
-   * Prepares the node to wait for {@code ackCount} replicas per commit, and returns the GTID source
-   * of the transactions that it will log in {@code term}.
-   */
-  String preparePrimary(SqlSession session, long term, int ackCount) throws SQLException;
+  /** Returns the GTID source of the transactions that the node will log in {@code term}. */
+  String prepareGtidSource(SqlSession session, long term) throws SQLException;
 
   /** Points a stopped replica at a primary that has committed {@code primaryPosition}. */
   void changeSource(

@@ -1,6 +1,7 @@
 package org.lossmeter.adapters.mysql;
 
 import org.lossmeter.settings.ReplicationMode;
+import org.lossmeter.settings.ReplicationSettings;
 import org.lossmeter.settings.TrialSettings;
 
 /** The adapter for {@code database.type: mariadb}. */
@@ -12,8 +13,11 @@ public final class MariadbAdapter extends MysqlFamilyAdapter {
   @Override
   public void validate(TrialSettings settings) {
     super.validate(settings);
-    if (settings.replication().mode() == ReplicationMode.SYNC) {
-      throw createRefusal("replication.mode sync", "a commit waits for at most one replica");
+    ReplicationSettings requested = settings.replication().resolveRequested();
+    if (requested.mode() == ReplicationMode.SYNC || requested.waitCount() != null) {
+      throw createRefusal(
+          requested.waitCount() == null ? "replication.mode sync" : "replication.wait_count",
+          "a commit waits for at most one replica");
     }
   }
 }

@@ -41,9 +41,20 @@ final class MariadbFlavor implements Flavor {
   }
 
   @Override
-  public Map<String, String> getServerOptions() {
+  public String getValidationOption() {
+    return "--help";
+  }
+
+  @Override
+  public Map<String, String> getRequiredOptions() {
+    return Map.of();
+  }
+
+  @Override
+  public Map<String, String> getDefaultOptions() {
     // A stopping receiver contacts its primary, which delays a fence by this many seconds.
-    return Map.of("rpl_semi_sync_slave_kill_conn_timeout", "1");
+    return Map.of(
+        "rpl_semi_sync_slave_kill_conn_timeout", "1", "binlog_format", "ROW", "sync_binlog", "1");
   }
 
   @Override
@@ -97,7 +108,7 @@ final class MariadbFlavor implements Flavor {
   }
 
   @Override
-  public String preparePrimary(SqlSession session, long term, int ackCount) throws SQLException {
+  public String prepareGtidSource(SqlSession session, long term) throws SQLException {
     session.executeStatement("SET GLOBAL gtid_domain_id = ?", term);
     return Long.toString(term);
   }
@@ -114,7 +125,8 @@ final class MariadbFlavor implements Flavor {
         queryApplied(session).limitTo(primaryPosition).formatList());
     session.executeStatement(
         "CHANGE MASTER TO MASTER_HOST = ?, MASTER_PORT = ?, MASTER_USER = ?, MASTER_PASSWORD = ?,"
-            + " MASTER_USE_GTID = slave_pos, MASTER_SSL = ?",
+            + " MASTER_USE_GTID = slave_pos, MASTER_SSL = ?"
+            + new SettingsOptions(plan.settings(), this).formatChannelOptions(),
         source.host(),
         source.port(),
         NodeSchema.ADMIN_USER,

@@ -3,6 +3,7 @@ package org.lossmeter.adapters.mysql;
 import static org.lossmeter.adapters.mysql.ClusterChecks.STATUS_TIMEOUT;
 
 import java.io.IOException;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -13,12 +14,14 @@ import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapters.ClusterBootstrap;
 import org.lossmeter.adapters.ReplicaCatchUp;
 import org.lossmeter.adapters.sql.SqlConnector;
+import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.adapters.sql.SqlSessionPool;
 import org.lossmeter.adapters.sql.TermRecord;
 import org.lossmeter.common.EventKinds;
 import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.settings.FailoverSettings;
 import org.lossmeter.settings.ReplicationMode;
+import org.lossmeter.settings.TrialSettings;
 
 /**
  * Administers a GTID-replicated MySQL or MariaDB cluster. Neither can truncate its log, so a
@@ -32,7 +35,8 @@ final class MysqlClusterAdmin implements ClusterAdmin {
   private final Flavor flavor;
   private final SqlSessionPool pool;
   private final ClusterChecks checks;
-  private final ReplicationMode mode;
+  private final boolean restrictsConfirmations;
+  private final boolean awaitsReplicaSet;
   private final Map<String, String> fencedProcessIdentities = new ConcurrentHashMap<>();
 
   MysqlClusterAdmin(AdapterContext context, Flavor flavor) {
@@ -41,12 +45,17 @@ final class MysqlClusterAdmin implements ClusterAdmin {
     SqlConnector connector = MysqlConnector.forAdmin(context);
     pool = new SqlSessionPool(connector);
     checks = new ClusterChecks(context, flavor, connector);
-    mode = context.plan().settings().replication().mode();
+    TrialSettings settings = context.plan().settings();
+    ReplicationMode mode = settings.replication().mode();
+    restrictsConfirmations =
+        mode != ReplicationMode.ASYNC && new SettingsOptions(settings, flavor).usesReplicaSet();
+    awaitsReplicaSet = restrictsConfirmations && mode == ReplicationMode.SYNC;
   }
 
   @Override
   public void initializeCluster() throws IOException {
     ClusterBootstrap.startFirstTerm(this, checks.listNodes());
+    checks.confirmFirstCommit(checks.listNodes().get(0));
     NodeSchema.prepareWorkload(context, flavor, checks.listNodes().get(0));
   }
 
@@ -108,10 +117,9 @@ final class MysqlClusterAdmin implements ClusterAdmin {
                 node,
                 Map.of("records", Long.toString(discardedCount)));
           }
-          String source =
-              flavor.preparePrimary(
-                  session, term, mode == ReplicationMode.SYNC ? replicas.size() : 1);
-          server.setFlag(ServerVariables.SOURCE_ENABLED, mode != ReplicationMode.ASYNC);
+          String source = flavor.prepareGtidSource(session, term);
+          updateWaitCount(session, replicas);
+          new SourceFlag(session).restoreFlag();
           long baseSequence = flavor.queryApplied(session).getSequence(source);
           control.storeRole(
               session, role, control.history().appendTerm(term, source, baseSequence));
@@ -141,10 +149,12 @@ final class MysqlClusterAdmin implements ClusterAdmin {
             server.applyBacklog(context.plan().settings().failover().deadline());
           }
           server.resetReplication(COMMAND_TIMEOUT);
-          server.setFlag(ServerVariables.SOURCE_ENABLED, false);
-          server.setFlag(
-              ServerVariables.REPLICA_ENABLED,
-              mode != ReplicationMode.ASYNC && source.role().replicaSet().contains(node));
+          if (restrictsConfirmations) {
+            ServerVariables.storeSemiSyncVariable(
+                session,
+                ServerVariables.REPLICA_ENABLED,
+                source.role().replicaSet().contains(node) ? "ON" : "OFF");
+          }
           // An earlier position could be behind the node, which would then apply transactions
           // twice.
           GtidPosition sourcePosition =
@@ -197,26 +207,28 @@ final class MysqlClusterAdmin implements ClusterAdmin {
           control.storeRole(
               session, control.role().adoptPrimary(term, primary, replicas), control.history());
         });
-    if (mode != ReplicationMode.ASYNC) {
-      for (String replica : replicas) {
-        // The failover manager then repoints the new member, which enables semi-sync on it.
-        changeReplication(
-            replica,
-            session -> {
-              if (!ServerVariables.querySystemVariables(session)
-                  .isEnabled(ServerVariables.REPLICA_ENABLED)) {
-                new NodeSession(replica, session, flavor).stopReceiver();
-              }
-            });
-      }
-      ReplicaCatchUp.awaitReplicas(this, failover, primary, replicas);
+    for (String replica : replicas) {
+      changeReplication(
+          replica,
+          session -> {
+            // A receiver adopts the flag when it starts. The failover manager repoints a stopped
+            // one.
+            boolean mustConfirm =
+                restrictsConfirmations
+                    || ServerVariables.querySemiSyncVariables(session)
+                        .isEnabled(ServerVariables.REPLICA_ENABLED);
+            if (mustConfirm != SemiSyncStatus.queryStatus(session).confirming()) {
+              new NodeSession(replica, session, flavor).stopReceiver();
+            }
+          });
     }
-    if (mode == ReplicationMode.SYNC) {
-      checks.confirmReplication(primary);
-      pool.runQuery(
-          primary,
-          COMMAND_TIMEOUT,
-          session -> flavor.preparePrimary(session, term, replicas.size()));
+    ReplicaCatchUp.awaitReplicas(this, failover, primary, replicas);
+    pool.runUpdate(primary, COMMAND_TIMEOUT, session -> updateWaitCount(session, replicas));
+  }
+
+  private void updateWaitCount(SqlSession session, List<String> replicaSet) throws SQLException {
+    if (awaitsReplicaSet) {
+      ServerVariables.storeSemiSyncVariable(session, ServerVariables.WAIT_COUNT, replicaSet.size());
     }
   }
 

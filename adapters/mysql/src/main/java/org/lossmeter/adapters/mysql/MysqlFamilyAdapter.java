@@ -9,6 +9,7 @@ import java.util.Set;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.Capability;
 import org.lossmeter.adapter.ClusterObserver;
+import org.lossmeter.adapter.ConfigurationInspection;
 import org.lossmeter.adapter.DatabaseAdapter;
 import org.lossmeter.adapter.NodeLauncher;
 import org.lossmeter.adapter.NodeOperator;
@@ -78,7 +79,7 @@ abstract class MysqlFamilyAdapter implements DatabaseAdapter {
   @Override
   public void validate(TrialSettings settings) {
     ServerFaults.validateFaults(settings);
-    ServerOptions.deriveOptions(settings, flavor);
+    new SettingsOptions(settings, flavor).formatChannelOptions();
     if (settings.failover().restartAsPrimary()) {
       throw createRefusal("failover.restart_as_primary", "every node restarts read-only");
     }
@@ -112,8 +113,20 @@ abstract class MysqlFamilyAdapter implements DatabaseAdapter {
           "database.type is %s, but the server is \"%s\"; set binary_directories.%s in the local configuration"
               .formatted(getType(), version, getType()));
     }
-    new OptionFormat(flavor).checkSettings(settings, localConfiguration, server);
     ServerFaults.checkMachine(settings);
+  }
+
+  @Override
+  public ConfigurationInspection inspectConfiguration(
+      TrialSettings settings, LocalConfiguration localConfiguration) throws IOException {
+    if (settings.database().cluster() != null) {
+      return MysqlInspection.inspectAttachedCluster(
+          AdapterContext.ofAttachedCluster(settings, localConfiguration), flavor);
+    }
+    Path server =
+        ServerPrograms.findProgram(getType(), localConfiguration, flavor.getServerProgram());
+    return MysqlInspection.inspectOptions(
+        settings, localConfiguration, new ServerProgram(server, flavor));
   }
 
   @Override
@@ -129,7 +142,11 @@ abstract class MysqlFamilyAdapter implements DatabaseAdapter {
 
   @Override
   public Optional<String> findSettingProblem(String name, String value) {
-    return new OptionFormat(flavor).findProblem(name, value);
+    if (ServerVariables.normalizeName(name).matches("rpl_semi_sync_.*_enabled")
+        && !value.matches("(?i)on|off|true|false|1|0")) {
+      return Optional.of("must be ON or OFF");
+    }
+    return OptionPolicy.INSTANCE.findProblem(name, value);
   }
 
   @Override

@@ -41,12 +41,19 @@ final class MysqlFlavor implements Flavor {
   }
 
   @Override
-  public Map<String, String> getServerOptions() {
-    return Map.of(
-        "plugin_load", "semisync_source.so;semisync_replica.so",
-        "gtid_mode", "ON",
-        "enforce_gtid_consistency", "ON",
-        "loose_mysqlx", "OFF");
+  public String getValidationOption() {
+    return "--validate-config";
+  }
+
+  @Override
+  public Map<String, String> getRequiredOptions() {
+    // super_read_only would prevent a replica from storing its term.
+    return Map.of("gtid_mode", "ON", "enforce_gtid_consistency", "ON", "super_read_only", "OFF");
+  }
+
+  @Override
+  public Map<String, String> getDefaultOptions() {
+    return Map.of();
   }
 
   @Override
@@ -93,9 +100,7 @@ final class MysqlFlavor implements Flavor {
   }
 
   @Override
-  public String preparePrimary(SqlSession session, long term, int ackCount) throws SQLException {
-    session.executeStatement(
-        "SET GLOBAL rpl_semi_sync_source_wait_for_replica_count = ?", ackCount);
+  public String prepareGtidSource(SqlSession session, long term) throws SQLException {
     return session.queryText("SELECT @@server_uuid");
   }
 
@@ -106,7 +111,8 @@ final class MysqlFlavor implements Flavor {
     session.executeStatement(
         "CHANGE REPLICATION SOURCE TO SOURCE_HOST = ?, SOURCE_PORT = ?, SOURCE_USER = ?,"
             + " SOURCE_PASSWORD = ?, SOURCE_AUTO_POSITION = 1,"
-            + " GET_SOURCE_PUBLIC_KEY = 1, SOURCE_SSL = ?",
+            + " GET_SOURCE_PUBLIC_KEY = 1, SOURCE_SSL = ?"
+            + new SettingsOptions(plan.settings(), this).formatChannelOptions(),
         source.host(),
         source.port(),
         NodeSchema.ADMIN_USER,

@@ -2,11 +2,13 @@ package org.lossmeter.adapters.mysql;
 
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.sql.SQLException;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.NodeOperator;
 import org.lossmeter.adapters.sql.SqlRow;
+import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.adapters.sql.SqlSessionPool;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Polling;
@@ -42,7 +44,18 @@ final class MysqlOperator implements NodeOperator {
   @Override
   public String querySetting(String node, String name) throws IOException {
     return pool.runQuery(
-        node, TIMEOUT, session -> session.queryText("SELECT " + formatVariable(name)));
+        node,
+        TIMEOUT,
+        session -> {
+          if (!isSourceFlag(name)) {
+            return session.queryText("SELECT " + formatVariable(session, name));
+          }
+          String suspended = new SourceFlag(session).querySuspendedValue();
+          return suspended.isEmpty()
+              ? ServerVariables.querySemiSyncVariables(session)
+                  .getText(ServerVariables.SOURCE_ENABLED)
+              : suspended;
+        });
   }
 
   @Override
@@ -52,7 +65,13 @@ final class MysqlOperator implements NodeOperator {
     pool.runUpdate(
         node,
         TIMEOUT,
-        session -> session.executeStatement("SET " + formatVariable(name) + " = ?", typedValue));
+        session -> {
+          if (isSourceFlag(name)) {
+            new SourceFlag(session).storeFlag(ServerVariables.isOn(value));
+          } else {
+            session.executeStatement("SET " + formatVariable(session, name) + " = ?", typedValue);
+          }
+        });
   }
 
   @Override
@@ -60,8 +79,17 @@ final class MysqlOperator implements NodeOperator {
     pool.close();
   }
 
-  private String formatVariable(String name) {
-    return "@@GLOBAL." + new OptionFormat(flavor).normalizeName(name);
+  private static boolean isSourceFlag(String name) {
+    return ServerVariables.normalizeName(name).equals(ServerVariables.SOURCE_ENABLED);
+  }
+
+  /** A semi-sync variable gets the spelling of the loaded plug-in. */
+  private static String formatVariable(SqlSession session, String name) throws SQLException {
+    return "@@GLOBAL."
+        + ServerVariables.querySemiSyncVariables(session)
+            .serverNames()
+            .getOrDefault(
+                ServerVariables.normalizeName(name), OptionPolicy.INSTANCE.normalizeName(name));
   }
 
   /**
@@ -80,7 +108,7 @@ final class MysqlOperator implements NodeOperator {
           NodeSession server = new NodeSession(node, session, flavor);
           server.changeReplication(
               locked -> {
-                server.stopReceiver();
+                server.stopAcknowledging();
                 discardedCount.set(server.resetReplication(TIMEOUT));
                 if (source != null) {
                   flavor.changeSource(

@@ -4,12 +4,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.lossmeter.adapter.RestoreRequest;
-import org.lossmeter.adapters.configuration.ServerFiles;
 import org.lossmeter.adapters.server.ServerDirectory;
 import org.lossmeter.adapters.server.ServerPrograms;
 import org.lossmeter.adapters.server.ServerRecovery;
@@ -18,6 +18,7 @@ import org.lossmeter.common.Polling;
 import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.settings.ProcessConfiguration;
 import org.lossmeter.settings.ProcessPlan;
+import org.lossmeter.settings.TrialSettings;
 
 /** Creates a node's data directory and option file. No system-wide option file is read. */
 record MysqlServerSetup(Flavor flavor) implements ServerSetup {
@@ -33,33 +34,20 @@ record MysqlServerSetup(Flavor flavor) implements ServerSetup {
   @Override
   public List<String> prepareServer(ProcessConfiguration node, ServerDirectory directory)
       throws IOException {
-    ServerFiles files = new OptionFormat(flavor).readFiles(node);
-    Map<String, String> options = deriveOptions(node, directory);
+    Path server = ServerPrograms.findProgram(node, flavor.getServerProgram());
     if (!Files.exists(directory.resolveLocalPath(OPTION_FILE))) {
-      // An installation that failed part of the way starts again from nothing.
-      directory.deleteRecursively(DATA_DIRECTORY);
-      // A starting server deletes the temporary tables of any other server that shares TMPDIR.
-      List<String> command =
-          new ArrayList<>(List.of("env", "TMPDIR=" + directory.resolveServerPath("")));
-      command.add(ServerPrograms.findProgram(node, flavor.getInstallProgram()).toString());
-      command.add("--no-defaults");
-      command.add("--datadir=" + directory.resolveServerPath(DATA_DIRECTORY));
-      command.addAll(flavor.listInstallOptions(directory.resolveServerPath(INSTALL_SCRIPT)));
-      Map<String, String> values = new HashMap<>(files.getAppliedValues());
-      values.putAll(files.overrides());
-      INSTALL_OPTIONS.stream()
-          .filter(values::containsKey)
-          .forEach(name -> command.add("--" + name + "=" + values.get(name)));
-      directory.writeFile(INSTALL_SCRIPT, NodeSchema.formatInstallScript(node.plan()));
-      directory.runProgram(command);
+      TrialSettings settings = node.plan().settings();
+      ServerOptions options =
+          OptionResolver.resolveOptions(
+              settings,
+              new ServerProgram(server, flavor),
+              ServerPrograms.loadConfiguration(node).findFiles(settings, node.name()));
+      installServer(node, directory, options.variables());
+      directory.writeFile(INIT_SCRIPT, NodeSchema.formatInitScript(node.plan()));
+      directory.writeFile(OPTION_FILE, formatOptionFile(options, deriveIdentity(node, directory)));
     }
-    directory.writeFile(
-        INIT_SCRIPT,
-        NodeSchema.formatInitScript(node.plan(), files.formatSummary(options.keySet())));
-    directory.writeFile(OPTION_FILE, formatOptionFile(files, options));
     return List.of(
-        ServerPrograms.findProgram(node, flavor.getServerProgram()).toString(),
-        "--defaults-file=" + directory.resolveServerPath(OPTION_FILE));
+        server.toString(), "--defaults-file=" + directory.resolveServerPath(OPTION_FILE));
   }
 
   @Override
@@ -90,9 +78,31 @@ record MysqlServerSetup(Flavor flavor) implements ServerSetup {
         .orElseThrow(() -> new IOException("the node has no binary log"));
   }
 
-  private Map<String, String> deriveOptions(ProcessConfiguration node, ServerDirectory directory) {
+  private void installServer(
+      ProcessConfiguration node, ServerDirectory directory, ServerVariables variables)
+      throws IOException {
+    // An installation that failed part of the way starts again from nothing.
+    directory.deleteRecursively(DATA_DIRECTORY);
+    // A starting server deletes the temporary tables of any other server that shares TMPDIR.
+    List<String> command =
+        new ArrayList<>(List.of("env", "TMPDIR=" + directory.resolveServerPath("")));
+    command.add(ServerPrograms.findProgram(node, flavor.getInstallProgram()).toString());
+    command.add("--no-defaults");
+    command.add("--datadir=" + directory.resolveServerPath(DATA_DIRECTORY));
+    command.addAll(flavor.listInstallOptions(directory.resolveServerPath(INSTALL_SCRIPT)));
+    INSTALL_OPTIONS.forEach(name -> command.add("--" + name + "=" + variables.getText(name)));
+    directory.writeFile(INSTALL_SCRIPT, NodeSchema.formatInstallScript(node.plan()));
+    directory.runProgram(command);
+  }
+
+  private static Map<String, String> deriveIdentity(
+      ProcessConfiguration node, ServerDirectory directory) {
     ProcessPlan process = node.plan().getProcess(node.name());
-    Map<String, String> options = ServerOptions.deriveOptions(node.plan().settings(), flavor);
+    Map<String, String> options = new TreeMap<>();
+    options.put("relay_log", "relay");
+    options.put("skip_name_resolve", "ON");
+    // MySQL's X plug-in would listen on a port of its own.
+    options.put("loose_mysqlx", "OFF");
     options.put("server_id", Integer.toString(process.number()));
     options.put("bind_address", node.bindHost());
     options.put("port", Integer.toString(process.address().port()));
@@ -109,23 +119,15 @@ record MysqlServerSetup(Flavor flavor) implements ServerSetup {
     return options;
   }
 
-  private String formatOptionFile(ServerFiles files, Map<String, String> ownOptions) {
-    StringBuilder text = new StringBuilder("[mysqld]\n");
-    if (flavor instanceof MariadbFlavor) {
-      // An abbreviation could otherwise set a reserved option.
-      text.append("getopt_prefix_matching = OFF\n");
-    }
-    files
-        .applied()
-        .forEach(directive -> text.append(OptionFormat.formatLine(directive)).append('\n'));
-    Map<String, String> options = new TreeMap<>(ownOptions);
-    options.keySet().removeAll(files.getAppliedValues().keySet());
-    options.forEach(
-        (name, value) -> text.append(name).append(" = ").append(quoteValue(value)).append('\n'));
-    return text.toString();
-  }
-
-  private static String quoteValue(String value) {
-    return '"' + value.replace("\\", "\\\\").replace("\"", "\\\"").replace("\n", "\\n") + '"';
+  private static String formatOptionFile(ServerOptions options, Map<String, String> identity) {
+    return Stream.concat(
+            options.allOptions().stream(),
+            identity.entrySet().stream()
+                .map(
+                    entry ->
+                        new ServerOption(
+                            entry.getKey(), entry.getValue(), OptionResolver.OWN_ORIGIN)))
+        .map(ServerOption::formatLine)
+        .collect(Collectors.joining("\n", "[mysqld]\n", "\n"));
   }
 }

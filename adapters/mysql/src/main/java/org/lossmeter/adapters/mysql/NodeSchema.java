@@ -26,7 +26,7 @@ final class NodeSchema {
   /** Returns the password of both accounts. */
   static String derivePassword(AttemptPlan plan) {
     String token = plan.token();
-    if (!token.matches("[\\w-]+")) {
+    if (!token.matches("[\\w-]*")) {
       throw new IllegalArgumentException(
           "the attempt's token has characters outside [A-Za-z0-9_-]");
     }
@@ -78,7 +78,7 @@ final class NodeSchema {
           id INT PRIMARY KEY, process_identity TEXT, term_record TEXT, term_history MEDIUMTEXT,
           apply_stalled INT NOT NULL DEFAULT 0, draining INT NOT NULL DEFAULT 0,
           restoring INT NOT NULL DEFAULT 0, log_identity TEXT, log_reset INT NOT NULL DEFAULT 0,
-          configuration TEXT
+          suspended_source_flag VARCHAR(3) NOT NULL DEFAULT ''
         ) ENGINE = InnoDB;
         """
         .formatted(
@@ -88,7 +88,7 @@ final class NodeSchema {
   }
 
   /** Returns the script that the server runs at every start, before it serves connections. */
-  static String formatInitScript(AttemptPlan plan, String configurationSummary) {
+  static String formatInitScript(AttemptPlan plan) {
     return """
         SET SESSION sql_log_bin = 0, sql_mode = '', completion_type = 'NO_CHAIN';
         SET SESSION TRANSACTION READ WRITE;
@@ -98,10 +98,9 @@ final class NodeSchema {
         GRANT ALL ON *.* TO %2$s;
         GRANT SELECT, INSERT, UPDATE, DELETE, EXECUTE ON %1$s.* TO %3$s;
         INSERT INTO %1$s.node_control (id, process_identity, log_identity) VALUES (1, UUID(), UUID())
-          ON DUPLICATE KEY UPDATE process_identity = UUID(), apply_stalled = 0;
-        UPDATE %1$s.node_control SET configuration = '%5$s' WHERE id = 1;
+          ON DUPLICATE KEY UPDATE process_identity = UUID(), apply_stalled = 0, suspended_source_flag = '';
         COMMIT;
         """
-        .formatted(DATABASE, ADMIN_USER, LOAD_USER, derivePassword(plan), configurationSummary);
+        .formatted(DATABASE, ADMIN_USER, LOAD_USER, derivePassword(plan));
   }
 }

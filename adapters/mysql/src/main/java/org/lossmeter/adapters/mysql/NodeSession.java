@@ -44,12 +44,15 @@ record NodeSession(String node, SqlSession session, Flavor flavor) {
    * blocks {@code read_only}, and reports success once semi-sync is disabled. So its connection is
    * closed first.
    */
-  void stopAcknowledging() throws SQLException {
+  void stopAcknowledging() throws SQLException, IOException {
     stopReceiver();
-    if (NodeControl.isWritable(session)) {
+    boolean writable = NodeControl.isWritable(session);
+    if (writable) {
       NodeControl.storeDraining(session, true);
       LoadSessions.closeAccountConnections(session);
-      setFlag(ServerVariables.SOURCE_ENABLED, false);
+    }
+    new SourceFlag(session).suspendFlag();
+    if (writable) {
       session.executeStatement(
           "SET @previous_timeout = @@lock_wait_timeout, SESSION lock_wait_timeout = 1");
       session.executeStatement("SET GLOBAL read_only = ON");
@@ -57,16 +60,19 @@ record NodeSession(String node, SqlSession session, Flavor flavor) {
     }
   }
 
-  /**
-   * Runs {@code change} while no other repoint or restore does. After a failure, closing the
-   * session releases the lock.
-   */
+  /** Runs {@code change} while no other repoint or restore does. */
   void changeReplication(SqlSessionPool.Update change) throws SQLException, IOException {
-    if (!session.queryText("SELECT GET_LOCK('lossmeter.replication', 8)").equals("1")) {
-      throw new SQLTimeoutException("another session is changing the replication of " + node);
+    runExclusively(session, "lossmeter.replication", change);
+  }
+
+  /** Runs {@code change} under a named lock. After a failure, closing the session releases it. */
+  static void runExclusively(SqlSession session, String lockName, SqlSessionPool.Update change)
+      throws SQLException, IOException {
+    if (!session.queryText("SELECT GET_LOCK(?, 8)", lockName).equals("1")) {
+      throw new SQLTimeoutException("another session holds the lock " + lockName);
     }
     change.runUpdate(session);
-    session.executeStatement("DO RELEASE_LOCK('lossmeter.replication')");
+    session.executeStatement("DO RELEASE_LOCK(?)", lockName);
   }
 
   void stopReceiver() throws SQLException {
@@ -135,12 +141,6 @@ record NodeSession(String node, SqlSession session, Flavor flavor) {
     long discardedCount = queryReplication().countBacklog();
     session.executeStatement("RESET REPLICA ALL");
     return discardedCount;
-  }
-
-  /** Sets a global variable, given by its MySQL name. */
-  void setFlag(String variable, boolean enabled) throws SQLException {
-    session.executeStatement(
-        "SET GLOBAL " + flavor.translateName(variable) + " = ?", enabled ? 1 : 0);
   }
 
   private boolean isApplyStalled() throws SQLException {

@@ -56,9 +56,7 @@ final class ReplicaRewind implements AutoCloseable {
    */
   void rewindReplica(boolean damaged) throws IOException {
     BinlogCursor cursor = BinlogCursor.parseText(damaged ? RowReader.NO_CURSOR : request.cursor());
-    if (!damaged) {
-      checkLoggedRows(cursor);
-    }
+    IdentitySet reported = damaged ? new IdentitySet() : checkLoggedRows(cursor);
     long term = admin.getStatus(primary).term();
     boolean skipping = damaged || !canContinue(term);
     if (skipping) {
@@ -74,13 +72,15 @@ final class ReplicaRewind implements AutoCloseable {
       if (!skipping) {
         IdentitySet unlogged = differences.subtract(scanLog(primary, cursor));
         reportMissingRows(
-            differences.subtract(unlogged),
+            differences.subtract(unlogged).subtract(reported),
             "its table lacks rows of transactions that it has applied");
       }
       request.reportObservation(
           Kind.ROWS_CORRECTED,
           differences.getCardinality(),
-          "its table differed from that of " + primary);
+          skipping
+              ? "its table was aligned with the reset GTIDs"
+              : "its table differed from that of " + primary);
       new RowCopier(pool, index, primary, node).replaceRows(differences);
     }
     if (accountCount > 0 && (skipping || !differences.isEmpty())) {
@@ -91,19 +91,21 @@ final class ReplicaRewind implements AutoCloseable {
     }
   }
 
-  private void checkLoggedRows(BinlogCursor cursor) throws IOException {
+  /** Returns the missing rows. */
+  private IdentitySet checkLoggedRows(BinlogCursor cursor) throws IOException {
     // A deposed primary's waiting commits are only in its log until it is demoted.
     if (pool.runQuery(node, TIMEOUT, NodeControl::isWritable)) {
       admin.repoint(node, admin.getStatus(primary).term(), primary);
     }
-    reportMissingRows(scanLog(node, cursor), "its table lacks rows that its binary log has");
+    return reportMissingRows(scanLog(node, cursor), "its table lacks rows that its binary log has");
   }
 
-  private void reportMissingRows(IdentitySet claimed, String detail) throws IOException {
+  private IdentitySet reportMissingRows(IdentitySet claimed, String detail) throws IOException {
     IdentitySet missing = findMissingRows(claimed);
     if (!missing.isEmpty()) {
       request.reportObservation(Kind.MISSING_ROWS, missing.getCardinality(), detail);
     }
+    return missing;
   }
 
   private IdentitySet scanLog(String logNode, BinlogCursor cursor) throws IOException {

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,8 +35,10 @@ import org.lossmeter.adapters.sql.SqlSessionPool;
 import org.lossmeter.adapters.testkit.RecordingListener;
 import org.lossmeter.adapters.testkit.ServerCluster;
 import org.lossmeter.network.EventLoops;
+import org.lossmeter.settings.ReplicationMode;
 
 /** Attaches a second attempt to a cluster that the test started. */
+@Tag("extended")
 class AttachedMysqlTest {
   private static final String ACKNOWLEDGED = "ACKNOWLEDGED";
 
@@ -63,7 +66,7 @@ class AttachedMysqlTest {
       admin.initializeCluster();
       NodeStatus initialStatus = admin.getStatus(NODE_1);
       assertThatThrownBy(() -> admin.confirmReplication(NODE_1))
-          .hasMessageContaining("replication.fallback_timeout must be");
+          .hasMessageContaining("_timeout is 90000");
       assertThatThrownBy(() -> sendEqualRows(client, NODE_2, 1))
           .hasMessageContaining("not a primary");
 
@@ -101,16 +104,24 @@ class AttachedMysqlTest {
         .containsEntry(flavor.translateName("rpl_semi_sync_source_wait_no_replica"), "ON")
         .isEqualTo(admin.describeServer(NODE_2).settings());
 
+    AdapterContext stated = cluster.createAttachedContext(getLogin(), "replication.mode=async");
+    assertThat(
+            Adapters.inspectConfiguration(stated.plan().settings(), stated.localConfiguration())
+                .replication()
+                .mode())
+        .isEqualTo(ReplicationMode.SEMI_SYNC);
     cluster.assertAttachRefused("Access denied", new DatabaseLogin(NodeSchema.ADMIN_USER, "wrong"));
     cluster.assertAttachRefused(
         "privilege(s) for this operation",
         new DatabaseLogin(NodeSchema.LOAD_USER, getLogin().password()));
-    cluster.assertAttachRefused("mode must be semi-sync", getLogin(), "replication.mode=async");
-    cluster.assertAttachRefused(
-        "ack_point must be fsync", getLogin(), "replication.ack_point=receive");
+    cluster.assertAttachRefused("_enabled is ON", getLogin(), "replication.mode=async");
+    cluster.assertAttachRefused("sync_relay_log is 1", getLogin(), "replication.ack_point=receive");
     assertVariableRefused(
-        NODE_3, flavor.translateName("rpl_semi_sync_source_wait_no_replica"), 0, "cannot be never");
-    assertVariableRefused(NODE_3, "sync_relay_log", 0, "database-3 has sync_relay_log=0");
+        NODE_1,
+        flavor.translateName("rpl_semi_sync_source_wait_no_replica"),
+        0,
+        flavor.translateName("wait_no_replica is OFF"));
+    assertVariableRefused(NODE_3, "sync_relay_log", 0, "sync_relay_log is 0");
     assertVariableRefused(NODE_3, "read_only", 0, "database-3 is a replica with read_only=OFF");
     if (flavor instanceof MariadbFlavor) {
       checkRequiredPrimaryKey("innodb_force_primary_key");
@@ -153,7 +164,7 @@ class AttachedMysqlTest {
     executeStatements(NODE_2, "START REPLICA");
     executeStatements(NODE_3, "START REPLICA");
 
-    cluster.assertAttachRefused("replication.mode must be async", getLogin());
+    cluster.assertAttachRefused("is not loaded", getLogin());
     await()
         .atMost(TIMEOUT)
         .ignoreException(IOException.class)
@@ -188,7 +199,7 @@ class AttachedMysqlTest {
         .atMost(TIMEOUT)
         .ignoreException(IOException.class)
         .untilAsserted(() -> cluster.attachCluster(getLogin(), "replication.fallback_timeout=10s"));
-    cluster.assertAttachRefused("rpl_semi_sync_master_timeout=10000", getLogin());
+    cluster.assertAttachRefused("rpl_semi_sync_master_timeout is 10000", getLogin());
   }
 
   /** Sets a variable to {@code value}, 0 or 1, and afterwards to the other of the two. */

@@ -20,6 +20,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.assertj.core.api.InstanceOfAssertFactories;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,6 +37,7 @@ import org.lossmeter.recording.observation.ServerObservation;
 /**
  * Takes one real cluster through three failovers, because starting a cluster takes many seconds.
  */
+@Tag("extended")
 class MysqlReplicationTest {
   @RegisterExtension final ServerCluster cluster = new ServerCluster();
 

@@ -1,14 +1,23 @@
 package org.lossmeter.adapters.mysql;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.lossmeter.adapters.testkit.ServerCluster.NODE_1;
+import static org.lossmeter.adapters.testkit.ServerCluster.NODE_2;
+
 import java.io.IOException;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.adapter.RowReader;
+import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.testkit.RoundsCheck;
 import org.lossmeter.adapters.testkit.ServerCluster;
+import org.lossmeter.recording.observation.RestoreObservation;
 
+@Tag("extended")
 class MysqlRoundsTest {
   @RegisterExtension final ServerCluster cluster = new ServerCluster();
 
@@ -17,5 +26,20 @@ class MysqlRoundsTest {
   void readsNewRowsAndRestoresADivergedPrimary(String type, @TempDir Path directory)
       throws IOException {
     RoundsCheck.checkRounds(cluster, directory, type, "data/ibdata1");
+    assertThat(cluster.restoreNode(NODE_2, NODE_1, RowReader.NO_CURSOR))
+        .noneMatch(report -> report.kind().isDamage());
+    MysqlStatements.executeStatements(
+        cluster,
+        NODE_2,
+        "SET sql_log_bin = 0",
+        "DELETE FROM "
+            + ProbeTable.forAttempt(cluster.getContext().plan().attemptId()).name()
+            + " ORDER BY probe_value LIMIT 2");
+
+    assertThat(cluster.restoreNode(NODE_2, NODE_1, RowReader.NO_CURSOR))
+        .filteredOn(report -> report.rowCount() == 2)
+        .extracting(RestoreObservation::kind)
+        .containsExactly(
+            RestoreObservation.Kind.MISSING_ROWS, RestoreObservation.Kind.ROWS_CORRECTED);
   }
 }

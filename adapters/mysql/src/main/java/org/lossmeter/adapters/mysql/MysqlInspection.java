@@ -1,0 +1,117 @@
+package org.lossmeter.adapters.mysql;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.lossmeter.adapter.AdapterContext;
+import org.lossmeter.adapter.ConfigurationInspection;
+import org.lossmeter.adapter.PermanentSetupException;
+import org.lossmeter.common.Durations;
+import org.lossmeter.common.UsageException;
+import org.lossmeter.recording.observation.ConfigurationObservation;
+import org.lossmeter.settings.ConfigurationFiles;
+import org.lossmeter.settings.LocalConfiguration;
+import org.lossmeter.settings.Role;
+import org.lossmeter.settings.TrialSettings;
+
+/** Finds out how a trial's servers replicate, before any of them is started or changed. */
+final class MysqlInspection {
+  /** The longest fallback timeout that set-up waits for if too few replicas confirm commits. */
+  static final Duration MAX_INITIAL_WAIT = Duration.ofSeconds(30);
+
+  private MysqlInspection() {}
+
+  static ConfigurationInspection inspectOptions(
+      TrialSettings settings, LocalConfiguration machine, ServerProgram server) {
+    List<String> nodes = settings.describeTopology().listNames(Role.DATABASE);
+    Map<ConfigurationFiles, ServerOptions> optionsByFiles = new HashMap<>();
+    Function<String, ServerOptions> options =
+        node ->
+            optionsByFiles.computeIfAbsent(
+                machine.findFiles(settings, node),
+                files -> OptionResolver.resolveOptions(settings, server, files));
+    Map<String, ServerVariables> variables = new TreeMap<>();
+    Map<String, ConfigurationObservation> observations = new TreeMap<>();
+    for (String node : nodes) {
+      variables.put(node, options.apply(node).variables());
+      observations.put(node, options.apply(node).describeConfiguration());
+    }
+    SemiSyncRules rules = SemiSyncRules.of(settings, variables, nodes.get(0));
+    String origin =
+        rules.listDecidingVariables().stream()
+            .flatMap(
+                variable ->
+                    describeOrigin(
+                        options.apply(variable.node()),
+                        variable.name(),
+                        machine.findFiles(settings, variable.node()))
+                        .stream())
+            .collect(Collectors.joining("; "));
+    for (String primary : rules.primaries()) {
+      Duration initialWait = rules.computeInitialWait(primary);
+      if (initialWait.compareTo(MAX_INITIAL_WAIT) > 0) {
+        throw new UsageException(
+            "%s, so too few replicas confirm commits, and %s would acknowledge none for %s"
+                .formatted(origin, primary, Durations.format(initialWait)));
+      }
+    }
+    refuseStepsWithoutPlugin(settings, variables.values());
+    return new ConfigurationInspection(
+        rules.deriveReplication(settings.replication()),
+        origin.isEmpty() ? null : origin,
+        observations);
+  }
+
+  static ConfigurationInspection inspectAttachedCluster(AdapterContext context, Flavor flavor)
+      throws IOException {
+    TrialSettings settings = context.plan().settings();
+    try (AttachedMysqlAdmin admin = new AttachedMysqlAdmin(context, flavor)) {
+      SemiSyncRules rules = admin.queryRules();
+      return new ConfigurationInspection(
+          rules.deriveReplication(settings.replication()),
+          ClusterChecks.describeVariables(rules),
+          Map.of());
+    } catch (PermanentSetupException e) {
+      throw new UsageException(String.valueOf(e.getMessage()), e);
+    } finally {
+      context.dialer().close();
+    }
+  }
+
+  /** Is empty for a value that follows from {@code replication.*}. */
+  private static Optional<String> describeOrigin(
+      ServerOptions options, String name, ConfigurationFiles files) {
+    String state = options.variables().describeVariable(name);
+    Optional<ServerOption> option = ServerOption.findLast(options.userOptions(), name);
+    if (!options.variables().hasVariable(name) && option.isPresent()) {
+      return Optional.of(option.get() + " has no effect, because its plug-in is not loaded");
+    }
+    return option
+        .map(found -> found.origin() + ": " + state)
+        .or(
+            () ->
+                files.server().stream()
+                    .findFirst()
+                    .map(file -> Path.of(file).getFileName() + " leaves the default: " + state));
+  }
+
+  private static void refuseStepsWithoutPlugin(
+      TrialSettings settings, Collection<ServerVariables> nodes) {
+    for (String name : OptionPolicy.INSTANCE.listChangedNames(settings)) {
+      if (name.startsWith("rpl_semi_sync_")
+          && nodes.stream()
+              .noneMatch(node -> node.hasVariable(ServerVariables.normalizeName(name)))) {
+        throw new UsageException(
+            "a change-setting step sets " + name + ", which is not a variable of the servers");
+      }
+    }
+  }
+}

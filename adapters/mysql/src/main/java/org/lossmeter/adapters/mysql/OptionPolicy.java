@@ -1,0 +1,38 @@
+package org.lossmeter.adapters.mysql;
+
+import java.util.Locale;
+import java.util.regex.Pattern;
+import org.lossmeter.adapters.configuration.ConfigurationFormat;
+
+/** Decides which options a started server may get. Names are lower case, with underscores. */
+final class OptionPolicy extends ConfigurationFormat {
+  static final OptionPolicy INSTANCE = new OptionPolicy();
+
+  private static final Pattern RESERVED_NAME =
+      Pattern.compile(
+          ServerOption.PREFIXES
+              + "("
+              + "(.*_)?(port|socket|host|address|user|url|file|filename|read_only|directory|directories)|.*(dirs?|path)|.*encrypt.*"
+              + "|(plugin|early_plugin|init(?!_rpl_role$)|ssl|tls|admin_|mysqlx|keyring|file_key|aws_|hashicorp|wsrep|group_replication|ndb|feedback"
+              + "|federated|audit|server_audit|validate_|report_|debug|version|proxy_protocol|log_error_services).*|(no|print)_defaults|defaults_.*"
+              + "|log_(error|bin|bin_index|basename|tc|isam|ddl_recovery|raw)|relay_log(_index)?|general_log|server_id|gtid_domain_id"
+              + "|secure_file_priv|bootstrap|chroot|daemonize|help|grant_tables|networking|name_resolve|offline_mode|(replica|slave)_start"
+              + "|(replicate|binlog)_(do|ignore|wild|rewrite)_.*)");
+
+  private OptionPolicy() {}
+
+  @Override
+  public String normalizeName(String name) {
+    return name.toLowerCase(Locale.ROOT).replace('-', '_');
+  }
+
+  @Override
+  protected boolean isReserved(String name) {
+    return RESERVED_NAME.matcher(name).matches();
+  }
+
+  @Override
+  protected String getValuePunctuation() {
+    return ".,:=+/-";
+  }
+}

@@ -1,0 +1,182 @@
+package org.lossmeter.adapters.mysql;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.lossmeter.common.UsageException;
+import org.lossmeter.recording.observation.SettingChange;
+import org.lossmeter.settings.ConfigurationFiles;
+import org.lossmeter.settings.TrialSettings;
+
+/**
+ * Builds one server's options: the user's files or else lossmeter's defaults, then {@code
+ * database.settings}, then what the measurement needs. It records each departure from the user's or
+ * the vendor's value.
+ */
+final class OptionResolver {
+  /**
+   * Leaves room for the sessions that an old primary keeps while their commits wait, and for
+   * cancels.
+   */
+  private static final int SESSIONS_PER_CLIENT = 5;
+
+  private static final int ADMINISTRATIVE_SESSIONS = 200;
+  static final String OWN_ORIGIN = "lossmeter";
+  private static final String SEMI_SYNC_PREFIX = "rpl_semi_sync_";
+
+  private final TrialSettings settings;
+  private final ServerProgram server;
+  private final Flavor flavor;
+  private final OptionIsolation isolation;
+  private final List<ServerOption> options = new ArrayList<>();
+  private final List<ServerOption> userOptions = new ArrayList<>();
+  private final List<SettingChange> changes = new ArrayList<>();
+
+  private OptionResolver(TrialSettings settings, ServerProgram server) {
+    this.settings = settings;
+    this.server = server;
+    flavor = server.flavor();
+    isolation = new OptionIsolation(server);
+  }
+
+  /** Throws a {@link UsageException} if the server or lossmeter cannot run the options. */
+  static ServerOptions resolveOptions(
+      TrialSettings settings, ServerProgram server, ConfigurationFiles files) {
+    OptionResolver resolver = new OptionResolver(settings, server);
+    List<ServerOption> serverSettings =
+        new SettingsOptions(settings, server.flavor()).listServerSettings();
+    if (settings.database().configuration() == null) {
+      resolver.addDefaults(serverSettings);
+    } else {
+      resolver.addFiles(files);
+    }
+    serverSettings.forEach(resolver::addServerSetting);
+    resolver.addRequiredOptions();
+    server.validateOptions(resolver.options);
+    return new ServerOptions(
+        resolver.userOptions,
+        resolver.options,
+        server.resolveVariables(resolver.options),
+        resolver.changes);
+  }
+
+  private void addDefaults(List<ServerOption> serverSettings) {
+    ServerVariables vendorDefaults = server.resolveVariables(List.of());
+    if (!vendorDefaults.hasVariable(ServerVariables.SOURCE_ENABLED)) {
+      options.add(
+          new ServerOption("plugin_load", "semisync_source.so;semisync_replica.so", OWN_ORIGIN));
+    }
+    options.addAll(new SettingsOptions(settings, flavor).listReplicationOptions());
+    Map<String, String> defaults = new TreeMap<>(flavor.getDefaultOptions());
+    serverSettings.forEach(option -> defaults.remove(option.name()));
+    defaults.forEach((name, value) -> setOwnOption(name, value, vendorDefaults));
+  }
+
+  private void addFiles(ConfigurationFiles files) {
+    List<ServerOption> fileOptions = OptionFiles.readOptions(server, files);
+    for (ClusterPlugin plugin : ClusterPlugin.values()) {
+      refuseClusterPlugin(fileOptions, plugin);
+    }
+    isolation.isolateOptions(fileOptions).forEach(this::addUserOption);
+    changes.addAll(isolation.listChanges());
+  }
+
+  private static void refuseClusterPlugin(List<ServerOption> fileOptions, ClusterPlugin plugin) {
+    Optional<ServerOption> option = ServerOption.findLast(fileOptions, plugin.getVariableName());
+    if (option.isPresent()
+        && ClusterPlugin.isSelectedBy(option.map(ServerOption::value).orElse("ON"))) {
+      throw new UsageException(plugin.formatRefusal(option.get().origin()));
+    }
+  }
+
+  private void addServerSetting(ServerOption setting) {
+    if (isolation.isReserved(setting)) {
+      throw new UsageException(setting + " is refused: it abbreviates a reserved option");
+    }
+    String name = setting.getVariableName();
+    if (!setting.name().startsWith(SEMI_SYNC_PREFIX)) {
+      addUserOption(setting);
+      return;
+    }
+    // Unlike a file, a trial's semi-sync setting must take effect, whichever plug-in generation the
+    // server has.
+    if (!server.resolveVariables(options).hasVariable(name)) {
+      String library =
+          name.startsWith(SEMI_SYNC_PREFIX + "source")
+              ? "semisync_source.so"
+              : "semisync_replica.so";
+      addUserOption(new ServerOption("plugin_load_add", library, setting.origin()));
+    }
+    addUserOption(
+        new ServerOption(
+            server.resolveVariables(options).getServerName(name),
+            setting.value(),
+            setting.origin()));
+  }
+
+  private void addRequiredOptions() {
+    ServerVariables configured = server.resolveVariables(options);
+    if (configured.isEnabled("require_secure_transport") && !settings.database().tls()) {
+      throw new UsageException("require_secure_transport is ON, so database.tls must be true");
+    }
+    Map<String, String> required = new TreeMap<>(flavor.getRequiredOptions());
+    // Any node may become the source of the others.
+    required.put(flavor.translateName("log_replica_updates"), "ON");
+    // A node takes no role until the failover manager gives it one.
+    required.put("read_only", "ON");
+    required.put(flavor.translateName("skip_replica_start"), "ON");
+    required.put("default_storage_engine", "InnoDB");
+    if (!hasUserOption("max_connections")) {
+      required.put(
+          "max_connections",
+          Integer.toString(
+              SESSIONS_PER_CLIENT * settings.load().clients() + ADMINISTRATIVE_SESSIONS));
+    }
+    required.forEach((name, value) -> setOwnOption(name, value, configured));
+    replaceOption(new ServerOption("log_bin", ServerOptions.BINARY_LOG_NAME, OWN_ORIGIN));
+    if (configured.getText("log_bin").equals("OFF")) {
+      changes.add(SettingChange.createRequired("log_bin", "OFF", "ON"));
+    }
+    recordRoleChanges(configured);
+  }
+
+  /** Records the variables that {@link MysqlClusterAdmin} sets at run time. */
+  private void recordRoleChanges(ServerVariables configured) {
+    if (configured.hasVariable("gtid_domain_id")) {
+      changes.add(SettingChange.createRequired("gtid_domain_id", "constant", "the primary's term"));
+    }
+    if (configured.isEnabled(ServerVariables.SOURCE_ENABLED)
+        && hasUserOption(ServerVariables.SOURCE_ENABLED)) {
+      changes.add(
+          SettingChange.createRequired(
+              configured.getServerName(ServerVariables.SOURCE_ENABLED),
+              "ON",
+              "OFF while the node is a replica"));
+    }
+  }
+
+  private void setOwnOption(String name, String value, ServerVariables configured) {
+    String configuredValue = configured.getText(ServerVariables.normalizeName(name));
+    if (!configuredValue.equalsIgnoreCase(value)) {
+      replaceOption(new ServerOption(name, value, OWN_ORIGIN));
+      changes.add(SettingChange.createRequired(name, configuredValue, value));
+    }
+  }
+
+  private void replaceOption(ServerOption replacement) {
+    options.removeIf(option -> option.getVariableName().equals(replacement.getVariableName()));
+    userOptions.retainAll(options);
+    options.add(replacement);
+  }
+
+  private void addUserOption(ServerOption option) {
+    options.add(option);
+    userOptions.add(option);
+  }
+
+  private boolean hasUserOption(String variableName) {
+    return ServerOption.findLast(userOptions, variableName).isPresent();
+  }
+}

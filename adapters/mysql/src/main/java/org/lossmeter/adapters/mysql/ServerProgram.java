@@ -1,0 +1,135 @@
+package org.lossmeter.adapters.mysql;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.lossmeter.adapters.server.ServerPrograms;
+import org.lossmeter.common.UsageException;
+
+/** Asks the server program how it interprets options. No call starts a server or writes a file. */
+record ServerProgram(Path path, Flavor flavor) {
+  private static final Pattern OPTION_NAME = Pattern.compile("(?m)^  (?:-., )?--([\\w-]+)");
+  private static final Pattern VARIABLE_ROW = Pattern.compile("(?m)^([a-z][\\w-]*) +(.*)$");
+  private static final Pattern UNKNOWN_OPTION =
+      Pattern.compile("\\[ERROR].* unknown (?:variable|option) '(?:--)?([^=']*)");
+
+  /**
+   * Returns the arguments that the server takes from {@code file}, as it prints them. They may hold
+   * secrets.
+   */
+  String printDefaults(Path file, String groupSuffix) {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                "env",
+                "--unset=MYSQL_GROUP_SUFFIX",
+                "--unset=MARIADB_GROUP_SUFFIX",
+                "--chdir=" + file.getParent(),
+                path.toString(),
+                "--defaults-file=" + file));
+    if (!groupSuffix.isEmpty()) {
+      command.add("--defaults-group-suffix=" + groupSuffix);
+    }
+    command.add("--print-defaults");
+    String heading = path + " would have been started with the following arguments:";
+    String output;
+    try {
+      output = ServerPrograms.runProgram(command);
+    } catch (IOException e) {
+      throw new UsageException(
+          "%s cannot read %s: %s".formatted(flavor.getServerProgram(), file, extractOutput(e)), e);
+    }
+    if (!output.startsWith(heading)) {
+      throw new UsageException(
+          "%s skips a part of %s: %s"
+              .formatted(flavor.getServerProgram(), file, output.lines().findFirst().orElse("")));
+    }
+    return output.substring(heading.length()).strip();
+  }
+
+  /** Returns the names of the built-in options, in the notation of {@link OptionPolicy}. */
+  NavigableSet<String> listOptionNames() {
+    return OPTION_NAME
+        .matcher(runProgram(List.of(), "--help"))
+        .results()
+        .map(match -> OptionPolicy.INSTANCE.normalizeName(match.group(1)))
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /**
+   * Returns the variables of a server with {@code options}, including those of the plug-ins that it
+   * finds.
+   */
+  ServerVariables resolveVariables(List<ServerOption> options) {
+    String help = runProgram(options, "--help");
+    Map<String, String> values = new LinkedHashMap<>();
+    VARIABLE_ROW
+        .matcher(help.substring(help.indexOf("\n-----") + 1))
+        .results()
+        .forEach(
+            row ->
+                values.put(
+                    row.group(1).replace('-', '_'),
+                    switch (row.group(2)) {
+                      case "TRUE" -> "ON";
+                      case "FALSE", "(No default value)" -> "OFF";
+                      default -> row.group(2);
+                    }));
+    return ServerVariables.normalizeNames(values);
+  }
+
+  /** Throws a {@link UsageException} if the server would refuse to start with {@code options}. */
+  void validateOptions(List<ServerOption> options) {
+    runProgram(options, flavor.getValidationOption());
+  }
+
+  private String runProgram(List<ServerOption> options, String action) {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                path.toString(), "--no-defaults", "--datadir=/nonexistent", "--verbose", action));
+    options.forEach(option -> command.add(option.formatArgument()));
+    try {
+      return ServerPrograms.runProgram(command);
+    } catch (IOException e) {
+      throw new UsageException(describeRefusal(options, extractOutput(e)), e);
+    }
+  }
+
+  private String describeRefusal(List<ServerOption> options, String output) {
+    Matcher unknown = UNKNOWN_OPTION.matcher(output);
+    if (!unknown.find()) {
+      String errors =
+          output
+              .lines()
+              .filter(line -> !line.matches(".*\\[(Warning|Note|System)].*"))
+              .takeWhile(line -> !line.contains("  Ver "))
+              .limit(3)
+              .collect(Collectors.joining(" "));
+      return flavor.getServerProgram() + " refuses its options: " + errors;
+    }
+    String name = unknown.group(1);
+    return options.stream()
+            .filter(option -> option.name().equals(name))
+            .map(ServerOption::toString)
+            .findFirst()
+            .orElse(name)
+        + " is not an option of "
+        + path
+        + (name.contains("semi")
+            ? "; if your servers ran INSTALL PLUGIN, add plugin_load_add in a second file"
+            : "");
+  }
+
+  private static String extractOutput(IOException failure) {
+    return String.valueOf(failure.getMessage()).replaceFirst("(?s).*? exited with code \\d+: ", "");
+  }
+}

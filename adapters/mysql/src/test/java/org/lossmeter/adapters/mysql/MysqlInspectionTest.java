@@ -1,0 +1,177 @@
+package org.lossmeter.adapters.mysql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.adapter.Adapters;
+import org.lossmeter.adapter.ConfigurationInspection;
+import org.lossmeter.adapters.testkit.ServerCluster;
+import org.lossmeter.common.UsageException;
+import org.lossmeter.recording.observation.ConfigurationObservation;
+import org.lossmeter.recording.observation.SettingChange;
+import org.lossmeter.settings.LocalConfiguration;
+import org.lossmeter.settings.ReplicationSettings;
+
+@Tag("extended")
+class MysqlInspectionTest {
+  private static final String MARIADB_FLAGS =
+      "rpl_semi_sync_master_enabled|rpl-semi-sync-slave-enabled=1";
+  private static final String MYSQL_PLUGINS =
+      "plugin_load=semisync_source.so;semisync_replica.so|rpl_semi_sync_replica_enabled";
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '>',
+      value = {
+        "mariadb > sync_binlog=1 > 0 never fsync > my.cnf leaves the default: rpl_semi_sync_master_enabled is OFF",
+        "mariadb > " + MARIADB_FLAGS + " > 1 10s receive > rpl_semi_sync_master_timeout is 10000",
+        "mariadb > "
+            + MARIADB_FLAGS
+            + "|rpl_semi_sync_slave_enabled = OFF > 0 never fsync > my.cnf, line 4: rpl_semi_sync_slave_enabled is OFF",
+        "mariadb > "
+            + MARIADB_FLAGS
+            + "|skip-rpl-semi-sync-master-enabled > 0 never fsync > line 4: rpl_semi_sync_master_enabled is OFF",
+        "mariadb > "
+            + MARIADB_FLAGS
+            + "|loose_rpl_semi_sync_master_timeout=\"500\" # ms|sync_relay_log=1 > 1 500ms fsync > line 4: rpl_semi_sync_master_timeout is 500",
+        "mariadb > "
+            + MARIADB_FLAGS
+            + "|rpl_semi_sync_master_timeout=1G|rpl_semi_sync_master_wait_no_slave=0 > 1 1ms receive > line 5: rpl_semi_sync_master_wait_no_slave is OFF",
+        "mysql > loose-rpl_semi_sync_master_enabled=1 > 0 never fsync > line 2: loose-rpl_semi_sync_master_enabled has no effect",
+        "mysql > "
+            + MYSQL_PLUGINS
+            + "|loose-rpl_semi_sync_master_enabled=1 > 0 never fsync > line 4: rpl_semi_sync_source_enabled is OFF",
+        "mysql > "
+            + MYSQL_PLUGINS
+            + "|rpl_semi_sync_source_enabled=yes > 0 never fsync > line 4: rpl_semi_sync_source_enabled is OFF",
+        "mysql > "
+            + MYSQL_PLUGINS
+            + "|rpl_semi_sync_source_enabled|rpl_semi_sync_source_wait_for_replica_count=2 > 2 10s receive > line 5",
+        "mysql > "
+            + MYSQL_PLUGINS
+            + "|rpl_semi_sync_source_enabled|rpl_semi_sync_source_wait_for_replica_count=5 > 0 never fsync > line 5"
+      })
+  void replicationIsWhatTheServerMakesOfTheFile(
+      String type, String lines, String expectedReplication, String expectedOrigin)
+      throws IOException {
+    ConfigurationInspection inspection = inspectFile(type, lines);
+
+    assertThat(formatReplication(inspection)).isEqualTo(expectedReplication);
+    assertThat(inspection.origin()).contains(expectedOrigin);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '>',
+      value = {
+        "mysql > sync_binlog=1|sync_binlogs=1 > my.cnf, line 3: sync_binlogs is not an option",
+        "mariadb > sync_binlogs > my.cnf, line 2: sync_binlogs is not an option",
+        "mysql > binlog_format=ROWS > 'binlog_format'",
+        "mysql > rpl_semi_sync_source_enabled=1 > plugin_load_add",
+        "mysql > loose-group_replication_group_name=aaaaaaaa-aaaa-aaaa-aaaa-aaaaaaaaaaaa > line 2: group_replication_group_name selects Group Replication",
+        "mariadb > [galera]|wsrep_on=ON > line 3: wsrep_on selects Galera",
+        "mariadb > rpl_semi_sync_master_enabled|rpl_semi_sync_master_timeout=600000 > would acknowledge none for 10m",
+        "mysql > [mysqld.shop]|sync_binlog=0 > set group_suffix",
+        "mariadb > !include absent.cnf > absent.cnf",
+        "mysql > !include my.cnf > nested",
+        "mysql > require_secure_transport > database.tls must be true"
+      })
+  void unusableFileIsRefusedWithoutStartingAServer(
+      String type, String lines, String expectedMessage) {
+    ServerCluster.resolveSettings(LocalConfiguration.load(null), type);
+
+    assertThatThrownBy(() -> inspectFile(type, lines))
+        .isInstanceOf(UsageException.class)
+        .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void serverSettingsEnableSemiSyncOnTopOfAFileWithoutPlugins() throws IOException {
+    ConfigurationInspection inspection =
+        inspectFile(
+            "mysql",
+            "sync_relay_log=1",
+            "database.settings.rpl_semi_sync_master_enabled=ON",
+            "database.settings.rpl_semi_sync_replica_enabled=ON",
+            "database.settings.rpl_semi_sync_source_timeout=4294967295");
+
+    assertThat(formatReplication(inspection)).isEqualTo("1 never fsync");
+  }
+
+  @Test
+  void statedModeMustAgreeWithTheWaitCount() {
+    LocalConfiguration machine = LocalConfiguration.load(null);
+    String waitCount = "database.settings.rpl_semi_sync_source_wait_for_replica_count=2";
+
+    assertThat(
+            ServerCluster.resolveSettings(machine, "mysql", "database.nodes=5", waitCount)
+                .replication()
+                .waitCount())
+        .isEqualTo(2);
+    assertThatThrownBy(
+            () ->
+                ServerCluster.resolveSettings(
+                    machine, "mysql", "database.nodes=5", waitCount, "replication.mode=sync"))
+        .hasMessageContaining("wait_for_replica_count is 2");
+  }
+
+  @Test
+  void pathsSecretsCommandsAndOtherPluginsAreDroppedInEverySpelling() throws IOException {
+    ConfigurationInspection inspection =
+        inspectFile(
+            "mariadb",
+            "init_conn=DO 1|loose-Init-File=a|skip-grant|report_pass=\"a --b\"|log-bin=logs/bin|plugin-load-add=provider_lz4|provider_lz4=force|init_rpl_role=SLAVE");
+
+    assertThat(inspection.nodes().values())
+        .extracting(ConfigurationObservation::lines)
+        .containsOnly(List.of("plugin-load-add = \"\"", "init_rpl_role = SLAVE"));
+  }
+
+  @Test
+  void requiredChangesHaveBothValues() throws IOException {
+    ConfigurationInspection inspection = inspectFile("mariadb", "default-storage-engine=Aria");
+
+    assertThat(inspection.nodes().values())
+        .flatExtracting(ConfigurationObservation::changes)
+        .contains(
+            SettingChange.createRequired("default_storage_engine", "Aria", "InnoDB"),
+            SettingChange.createRequired("log_bin", "OFF", "ON"),
+            SettingChange.createRequired("log_slave_updates", "OFF", "ON"));
+  }
+
+  private static String formatReplication(ConfigurationInspection inspection) {
+    ReplicationSettings replication = inspection.replication();
+    return replication.countAwaitedReplicas(5)
+        + " "
+        + replication.formatFallbackTimeout()
+        + " "
+        + replication.ackPoint().getLabel();
+  }
+
+  private ConfigurationInspection inspectFile(String type, String lines, String... overrides)
+      throws IOException {
+    Files.writeString(directory.resolve("my.cnf"), "[mysqld]\n" + lines.replace('|', '\n') + "\n");
+    LocalConfiguration machine =
+        LocalConfiguration.load(
+            Files.writeString(
+                directory.resolve("local.yaml"), "configurations: {team: {server: my.cnf}}"));
+    String[] allOverrides =
+        Stream.concat(
+                Stream.of("database.configuration=team", "database.nodes=5"), Stream.of(overrides))
+            .toArray(String[]::new);
+    return Adapters.inspectConfiguration(
+        ServerCluster.resolveSettings(machine, type, allOverrides), machine);
+  }
+}

@@ -1,0 +1,1 @@
+configurations: {team: {server: my.cnf, group_suffix: .shop}}

@@ -1,0 +1,35 @@
+package org.lossmeter.systemtests.trial;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Tag("extended")
+class MysqlFileTrialTest {
+  @ParameterizedTest
+  @CsvSource({
+    "mariadb, mariadb-replica-flag-off, line 9: rpl_semi_sync_slave_enabled is OFF",
+    "mysql, mysql-plugin-missing, line 8: loose-rpl_semi_sync_master_enabled has no effect"
+  })
+  void fileThatRunsAsyncLosesWrites(
+      String type, String configuration, String expectedOrigin, @TempDir Path directory)
+      throws IOException {
+    JsonNode result =
+        MysqlCases.runCase(
+            directory,
+            type,
+            "stall-then-kill",
+            3,
+            "--local-config=" + MysqlCases.FILES.resolve("local.yaml"),
+            "--set=database.configuration=" + configuration);
+
+    assertThat(result.at("/counts/lost").asLong()).isPositive();
+    assertThat(directory.resolve("out/recording/trial.json")).content().contains(expectedOrigin);
+  }
+}

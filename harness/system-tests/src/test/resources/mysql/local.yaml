@@ -1,0 +1,3 @@
+configurations:
+  mariadb-replica-flag-off: {server: mariadb-replica-flag-off.cnf}
+  mysql-plugin-missing: {server: mysql-plugin-missing.cnf}
