@@ -25,13 +25,13 @@ import org.lossmeter.control.ProcessStatus;
 import org.lossmeter.network.EventLoops;
 import org.lossmeter.network.LoopbackPlans;
 import org.lossmeter.recording.observation.StepEffect;
-import org.lossmeter.settings.Action;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.SettingsLoader;
 import org.lossmeter.settings.Signal;
 import org.lossmeter.settings.TrialSettings;
+import org.lossmeter.settings.action.ProcessActions;
 
 /** An embedded agent and one attempt on it, driven through the agent's socket. */
 abstract class AgentFixture {
@@ -41,8 +41,8 @@ abstract class AgentFixture {
   static final String LEDGER = "ledger-1";
   static final long GENERATION = 1;
   static final TrialSettings SETTINGS = SettingsLoader.load(null, List.of("seed=1"), 2);
-  static final FaultStep KILL = FaultStep.of(Action.SIGNAL).withSignal(Signal.KILL);
-  static final FaultStep STOP = FaultStep.of(Action.SIGNAL).withSignal(Signal.STOP);
+  static final FaultStep KILL = FaultStep.of(new ProcessActions.SendSignal(Signal.KILL, true));
+  static final FaultStep STOP = FaultStep.of(new ProcessActions.SendSignal(Signal.STOP, true));
 
   final EventLoopGroup group = EventLoops.createGroup(1, "test");
   @TempDir Path directory;

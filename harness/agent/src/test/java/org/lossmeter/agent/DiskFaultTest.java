@@ -9,14 +9,15 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.lossmeter.settings.Action;
 import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.WipeMode;
+import org.lossmeter.settings.action.DiskActions;
+import org.lossmeter.settings.action.ProcessActions;
 
 class DiskFaultTest extends AgentFixture {
-  private static final FaultStep POWER_CUT = FaultStep.of(Action.POWER_CUT);
-  private static final FaultStep RESTART = FaultStep.of(Action.RESTART);
-  private static final FaultStep STALL = FaultStep.of(Action.DISK_STALL);
+  private static final FaultStep POWER_CUT = FaultStep.of(new ProcessActions.PowerCut(true));
+  private static final FaultStep RESTART = FaultStep.of(new ProcessActions.Restart());
+  private static final FaultStep STALL = FaultStep.of(new DiskActions.Stall());
 
   private Path log;
 
@@ -70,7 +71,7 @@ class DiskFaultTest extends AgentFixture {
 
   @Test
   void wipeGivesOldCorruptOrEmptyDisk() throws IOException {
-    applyFault("snapshot", FaultStep.of(Action.SNAPSHOT));
+    applyFault("snapshot", FaultStep.of(new DiskActions.Snapshot()));
     long lengthAfterSnapshot = Files.size(log);
     waitUntil(() -> getAcknowledgedLength() > lengthAfterSnapshot);
     applyFault("kill", KILL);
@@ -90,7 +91,8 @@ class DiskFaultTest extends AgentFixture {
   void wipeDamagesOnlyTheTailOfTheLog() throws IOException {
     applyFault("kill", KILL);
     byte[] expected = Files.readAllBytes(log);
-    FaultStep wipe = replaceField(FaultStep.of(Action.WIPE), "bytes", 10);
+    FaultStep wipe =
+        replaceField(FaultStep.of(new DiskActions.Wipe(WipeMode.EMPTY, null)), "bytes", 10);
 
     applyFault("tear", replaceField(wipe, "wipe", WipeMode.TORN_TAIL));
     expected = Arrays.copyOf(expected, expected.length - 10);
@@ -111,7 +113,9 @@ class DiskFaultTest extends AgentFixture {
   }
 
   private void wipeDisk(WipeMode mode) {
-    applyFault("wipe-" + mode, replaceField(FaultStep.of(Action.WIPE), "wipe", mode));
+    applyFault(
+        "wipe-" + mode,
+        replaceField(FaultStep.of(new DiskActions.Wipe(WipeMode.EMPTY, null)), "wipe", mode));
   }
 
   private void awaitAcknowledgement() {

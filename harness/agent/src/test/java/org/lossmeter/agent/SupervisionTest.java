@@ -20,9 +20,12 @@ import org.lossmeter.control.EventTransfer;
 import org.lossmeter.process.EventLog;
 import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.recording.observation.UnplannedFault;
-import org.lossmeter.settings.Action;
+import org.lossmeter.settings.Direction;
 import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.Signal;
+import org.lossmeter.settings.action.DiskActions;
+import org.lossmeter.settings.action.LinkActions;
+import org.lossmeter.settings.action.ProcessActions;
 
 class SupervisionTest extends AgentFixture {
   /** Longer than the agent's interval between restarts. */
@@ -76,7 +79,7 @@ class SupervisionTest extends AgentFixture {
         .during(OBSERVATION_PERIOD)
         .atMost(OBSERVATION_PERIOD.multipliedBy(4))
         .until(() -> !getProcess().running());
-    applyFault("restart", FaultStep.of(Action.RESTART));
+    applyFault("restart", FaultStep.of(new ProcessActions.Restart()));
     assertThat(getEffect("restart")).isEqualTo(1);
   }
 
@@ -122,7 +125,7 @@ class SupervisionTest extends AgentFixture {
     awaitIncarnation(1);
     applyFault("stop", STOP);
 
-    applyFault("stall", FaultStep.of(Action.LINK_STALL));
+    applyFault("stall", FaultStep.of(new LinkActions.Stall(Direction.BOTH)));
     applyFault("kill", KILL);
 
     awaitIncarnation(2);
@@ -137,12 +140,12 @@ class SupervisionTest extends AgentFixture {
             ATTEMPT_ID,
             new BoundStep(
                 "stall",
-                FaultStep.of(Action.LINK_STALL),
+                FaultStep.of(new LinkActions.Stall(Direction.BOTH)),
                 List.of("ledger-2", "ledger-3", "database-1"),
                 List.of(LEDGER)))
         .join();
     // A later rule on the same links shows the traffic without a read of the counts under test.
-    applyFault("probe", FaultStep.of(Action.LINK_STALL));
+    applyFault("probe", FaultStep.of(new LinkActions.Stall(Direction.BOTH)));
     waitUntil(() -> countLinkEffects("probe").getOrDefault(LEDGER, 0L) > 0);
 
     applyFault("kill", replaceField(KILL, "auto_restart", false));
@@ -158,11 +161,11 @@ class SupervisionTest extends AgentFixture {
     startAttempt(LEDGER);
     awaitIncarnation(1);
     applyFault("kill", replaceField(KILL, "auto_restart", false));
-    applyFault("ended", FaultStep.of(Action.LINK_STALL));
-    applyFault("lasting", FaultStep.of(Action.LINK_STALL));
+    applyFault("ended", FaultStep.of(new LinkActions.Stall(Direction.BOTH)));
+    applyFault("lasting", FaultStep.of(new LinkActions.Stall(Direction.BOTH)));
     api.revertFaults(ATTEMPT_ID, "ended").join();
 
-    applyFault("restart", FaultStep.of(Action.RESTART));
+    applyFault("restart", FaultStep.of(new ProcessActions.Restart()));
 
     assertThat(api.listFaultEffects(ATTEMPT_ID, "ended").join())
         .containsExactly(StepEffect.ofProcess(LEDGER, 0));
@@ -178,12 +181,13 @@ class SupervisionTest extends AgentFixture {
 
     applyFault(
         "term",
-        replaceField(FaultStep.of(Action.SIGNAL).withSignal(Signal.TERM), "auto_restart", false));
+        replaceField(
+            FaultStep.of(new ProcessActions.SendSignal(Signal.TERM, true)), "auto_restart", false));
 
     assertThat(getProcess().running()).isTrue();
     assertThat(getEffect("term")).isEqualTo(1);
     api.revertFaults(ATTEMPT_ID, "stop").join();
-    applyFault("restart", FaultStep.of(Action.RESTART));
+    applyFault("restart", FaultStep.of(new ProcessActions.Restart()));
     assertThat(getEffect("restart")).isEqualTo(1);
   }
 
@@ -191,7 +195,7 @@ class SupervisionTest extends AgentFixture {
   void diskStallThatBlocksNoThreadOfNativeServerHasNoEffect() {
     startShell();
 
-    applyFault("stall", FaultStep.of(Action.DISK_STALL));
+    applyFault("stall", FaultStep.of(new DiskActions.Stall()));
 
     assertThat(getEffect("stall")).isZero();
   }

@@ -25,6 +25,7 @@ import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.Role;
 import org.lossmeter.settings.Signal;
+import org.lossmeter.settings.action.ProcessActions;
 
 /** Hosts every process. SIGKILL makes a node unreachable; the test scripts every other effect. */
 final class FakeAgent implements AgentPort {
@@ -110,7 +111,8 @@ final class FakeAgent implements AgentPort {
         () -> {
           steps.add(bound);
           appliedMillis.put(bound.step().name(), scheduler.getMillis());
-          if (bound.step().signal() == Signal.KILL) {
+          if (bound.step().parameters() instanceof ProcessActions.SendSignal send
+              && send.signal() == Signal.KILL) {
             bound.targets().forEach(cluster::removeNode);
             killListener.run();
           }

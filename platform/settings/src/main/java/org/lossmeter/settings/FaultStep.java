@@ -1,156 +1,152 @@
 package org.lossmeter.settings;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonValue;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Json;
 import org.lossmeter.recording.observation.ActionProperties;
-import org.lossmeter.recording.observation.ActionProperties.Evidence;
 import org.lossmeter.recording.observation.ActionProperties.Impact;
+import org.lossmeter.settings.action.ControlActions;
+import org.lossmeter.settings.action.FaultAction;
+import org.lossmeter.settings.action.ProcessActions;
 
 /**
- * One primitive of a fault, with its targets still unbound.
+ * One primitive of a fault, with its targets still unbound. Its JSON is one flat object.
  *
+ * @param parameters the action with its own fields
  * @param unless the step is skipped if the latest wait for this condition saw it
  * @param offset the time between the {@code trigger} and the injection
- * @param bandwidth the bytes per second that each connection of a limited link carries
- * @param factor the multiple of the load's rate during a burst
- * @param bytes the distance of a log's damage from its end
- * @param setting the server setting that a change-setting step sets to {@code value}
  */
 public record FaultStep(
-    Action action,
+    FaultAction parameters,
     String name,
     List<String> targets,
     List<String> peers,
-    Direction direction,
-    @Nullable Signal signal,
-    @Nullable Duration delay,
     @Nullable Duration duration,
-    @Nullable WaitCondition until,
-    boolean autoRestart,
-    WipeMode wipe,
-    @Nullable String hook,
     @Nullable WaitCondition unless,
     @Nullable Trigger trigger,
-    @Nullable Duration offset,
-    @Nullable Integer bandwidth,
-    @Nullable Integer factor,
-    @Nullable Integer bytes,
-    @Nullable String setting,
-    @Nullable String value,
-    @Nullable ExpectedEffect expect) {
-  /** Returns a step with default values and no targets. */
-  public static FaultStep of(Action action) {
+    @Nullable Duration offset) {
+  /**
+   * The order and the defaults of the fields in a recording, for every action. Must not be
+   * modified.
+   */
+  public static final ObjectNode DEFAULT_FIELDS =
+      Json.fromBytes(
+          """
+      {"action": null, "name": null, "targets": [], "peers": [], "direction": "both", "signal": null,
+       "delay": null, "duration": null, "until": null, "auto_restart": true, "wipe": "empty",
+       "hook": null, "unless": null, "trigger": null, "offset": null, "bandwidth": null,
+       "factor": null, "bytes": null, "setting": null, "value": null}
+      """
+              .getBytes(StandardCharsets.UTF_8),
+          ObjectNode.class);
+
+  @JsonIgnoreProperties(ignoreUnknown = true)
+  record CommonFields(
+      Action action,
+      String name,
+      List<String> targets,
+      List<String> peers,
+      @Nullable Duration duration,
+      @Nullable WaitCondition unless,
+      @Nullable Trigger trigger,
+      @Nullable Duration offset) {}
+
+  /** Returns a step without targets, whose effect has no {@code duration}. */
+  public static FaultStep of(FaultAction parameters) {
+    return of(parameters, null);
+  }
+
+  public static FaultStep of(FaultAction parameters, @Nullable Duration duration) {
     return new FaultStep(
-        action,
-        action.getLabel(),
+        parameters,
+        Action.of(parameters).getLabel(),
         List.of(),
         List.of(),
-        Direction.BOTH,
-        null,
-        null,
-        null,
-        null,
-        true,
-        WipeMode.EMPTY,
-        null,
-        null,
-        null,
-        null,
-        null,
-        null,
-        null,
+        duration,
         null,
         null,
         null);
   }
 
-  public FaultStep withSignal(Signal newSignal) {
+  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+  static FaultStep fromJson(JsonNode json) {
+    CommonFields step = Json.getMapper().convertValue(json, CommonFields.class);
     return new FaultStep(
-        action,
-        name,
-        targets,
-        peers,
-        direction,
-        newSignal,
-        delay,
-        duration,
-        until,
-        autoRestart,
-        wipe,
-        hook,
-        unless,
-        trigger,
-        offset,
-        bandwidth,
-        factor,
-        bytes,
-        setting,
-        value,
-        expect);
+        step.action.decodeParameters(json),
+        step.name,
+        step.targets,
+        step.peers,
+        step.duration,
+        step.unless,
+        step.trigger,
+        step.offset);
+  }
+
+  @JsonValue
+  ObjectNode toJson() {
+    ObjectNode json = DEFAULT_FIELDS.deepCopy();
+    CommonFields common =
+        new CommonFields(action(), name, targets, peers, duration, unless, trigger, offset);
+    Stream.of(common, parameters)
+        .forEach(part -> json.setAll(Json.getMapper().<ObjectNode>valueToTree(part)));
+    json.properties().removeIf(field -> field.getValue().isNull());
+    return json;
+  }
+
+  public Action action() {
+    return Action.of(parameters);
+  }
+
+  public <T extends FaultAction> Optional<T> findParameters(Class<T> type) {
+    return Optional.of(parameters).filter(type::isInstance).map(type::cast);
+  }
+
+  public ActionProperties describeAction() {
+    return parameters.describeProperties();
+  }
+
+  public boolean hasImpact(Impact impact) {
+    return describeAction().impact() == impact;
   }
 
   /** Returns false for a step that only ends a failure. */
   public boolean canCauseFailure() {
-    return action != Action.RESTART && signal != Signal.CONT;
+    return !hasImpact(Impact.RESUMPTION);
   }
 
-  public String requireSetting() {
-    return Objects.requireNonNull(setting, "setting");
+  public boolean affectsLinks() {
+    return describeAction().affectsLinks();
   }
 
-  public String requireValue() {
-    return Objects.requireNonNull(value, "value");
+  public boolean awaitsCondition() {
+    return parameters instanceof ControlActions.Wait wait && wait.until() != null;
   }
 
-  public ActionProperties describeAction() {
-    return switch (action) {
-      case WAIT, HEAL -> new ActionProperties(Impact.NONE, Evidence.NONE);
-      case SNAPSHOT -> new ActionProperties(Impact.NONE, Evidence.PROCESSES);
-      case SIGNAL ->
-          new ActionProperties(
-              switch (Objects.requireNonNull(signal)) {
-                case KILL, TERM -> Impact.EXIT;
-                case STOP -> Impact.PAUSE;
-                case CONT -> Impact.RESUMPTION;
-              },
-              Evidence.PROCESSES);
-      case POWER_CUT -> new ActionProperties(Impact.EXIT, Evidence.PROCESSES);
-      case RESTART -> new ActionProperties(Impact.RESUMPTION, Evidence.PROCESSES);
-      case WIPE, PROMOTE, REPOINT, PURGE_RELAY_LOG, CHANGE_SETTING ->
-          new ActionProperties(Impact.DISRUPTION, Evidence.PROCESSES);
-      case LINK_STALL -> new ActionProperties(Impact.LINK_OUTAGE, Evidence.HELD_BYTES);
-      case LINK_RESET -> new ActionProperties(Impact.LINK_OUTAGE, Evidence.RESET_CONNECTIONS);
-      case LINK_DELAY, LINK_LIMIT -> new ActionProperties(Impact.SLOWDOWN, Evidence.HELD_BYTES);
-      case DISK_STALL, DISK_FULL ->
-          new ActionProperties(Impact.DISRUPTION, Evidence.DISK_OPERATIONS);
-      case DISK_DELAY -> new ActionProperties(Impact.SLOWDOWN, Evidence.DISK_OPERATIONS);
-      case APPLY_STALL -> new ActionProperties(Impact.SLOWDOWN, Evidence.BACKLOG);
-      case LOAD_BURST -> new ActionProperties(Impact.SLOWDOWN, Evidence.EXTRA_WRITES);
-      case SWITCHOVER -> new ActionProperties(Impact.DISRUPTION, Evidence.PROMOTIONS);
-      case EXTERNAL -> Objects.requireNonNullElse(expect, ExpectedEffect.CHANGE).describeAction();
-    };
+  public @Nullable String findHook() {
+    return parameters instanceof ControlActions.External external ? external.hook() : null;
   }
 
   /** Returns a name such as {@code kill-primary} or {@code link-stall-primary-to-replicas}. */
   String formatDescription() {
-    List<String> words =
-        new ArrayList<>(List.of(signal == null ? action.getLabel() : signal.getLabel()));
-    words.addAll(targets);
-    if (!peers.isEmpty()) {
-      words.add("to");
-      words.addAll(peers);
-    }
-    return String.join("-", words).replace(':', '-');
+    Labeled verb = parameters instanceof ProcessActions.SendSignal send ? send.signal() : action();
+    return Stream.of(
+            List.of(verb.getLabel()), targets, peers.isEmpty() ? peers : List.of("to"), peers)
+        .flatMap(List::stream)
+        .collect(Collectors.joining("-"))
+        .replace(':', '-');
   }
 
   FaultStep withName(String newName) {
-    return Json.getMapper()
-        .convertValue(
-            Json.getMapper().<ObjectNode>valueToTree(this).put("name", newName), FaultStep.class);
+    return new FaultStep(parameters, newName, targets, peers, duration, unless, trigger, offset);
   }
 }

@@ -8,6 +8,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.lossmeter.recording.Marker;
+import org.lossmeter.recording.observation.ActionProperties;
 
 /** When the rounds of a trial are due, as offsets from the start of its load. */
 public record RoundSchedule(TrialSettings settings) {
@@ -101,16 +102,10 @@ public record RoundSchedule(TrialSettings settings) {
   private Duration estimateDisconnectedTime(List<FaultStep> steps) {
     List<FaultStep> remainder =
         steps.stream().dropWhile(step -> !step.name().equals(Marker.REFERENCE_STEP)).toList();
-    return remainder.isEmpty() || !endsProcess(remainder.get(0))
+    return remainder.isEmpty() || !remainder.get(0).hasImpact(ActionProperties.Impact.EXIT)
         ? Duration.ZERO
         : Collections.max(
             List.of(settings.failover().detectionTimeout(), sumWaits(remainder.stream())));
-  }
-
-  private static boolean endsProcess(FaultStep step) {
-    return step.action() == Action.POWER_CUT
-        || step.signal() == Signal.KILL
-        || step.signal() == Signal.TERM;
   }
 
   private static Duration sumWaits(Stream<FaultStep> steps) {
@@ -122,7 +117,7 @@ public record RoundSchedule(TrialSettings settings) {
 
   private Duration estimateRoundDuration() {
     FailoverSettings failover = settings.failover();
-    Duration waits = sumWaits(streamSampleSteps().filter(step -> step.until() == null));
+    Duration waits = sumWaits(streamSampleSteps().filter(step -> !step.awaitsCondition()));
     return computeSteadyTime()
         .plus(waits.dividedBy(ESTIMATE_DRAW_COUNT))
         .plus(failover.detectionTimeout())

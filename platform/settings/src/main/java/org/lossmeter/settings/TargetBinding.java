@@ -105,7 +105,7 @@ public final class TargetBinding {
   public List<String> resolvePeers(FaultStep step) {
     List<String> targets = resolveTargets(step);
     return resolveSelectors(
-            step.peers().isEmpty() && step.action().isLinkFault() ? List.of("all") : step.peers())
+            step.peers().isEmpty() && step.affectsLinks() ? List.of("all") : step.peers())
         .filter(peer -> !targets.contains(peer))
         .toList();
   }

@@ -11,7 +11,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.FieldSource;
+import org.lossmeter.common.Json;
 import org.lossmeter.recording.Marker;
+import org.lossmeter.settings.action.LinkActions;
 
 class FaultStepsTest {
   @ParameterizedTest
@@ -41,7 +43,8 @@ class FaultStepsTest {
     TrialSettings settings =
         loadOverrides("fault={type: one_way_partition, direction: Inbound, duration: 11s}");
 
-    assertThat(findReferenceStep(settings).direction()).isEqualTo(Direction.INBOUND);
+    assertThat(findReferenceStep(settings).parameters())
+        .isEqualTo(new LinkActions.Stall(Direction.INBOUND));
     assertThat(settings.fault().steps())
         .extracting(FaultStep::duration)
         .contains(Duration.ofSeconds(11));
@@ -74,6 +77,13 @@ class FaultStepsTest {
       {action: signal, signal: kill, target: primary, duration: 1s} | cannot have duration
       {action: link-delay, target: primary}                   | needs delay
       {action: wait}                                          | needs duration
+      {action: heal, target: primary}                         | cannot have target
+      {action: restart, target: primary, direction: inbound}  | cannot have direction
+      {action: signal, signal: stop, target: primary, auto_restart: no} | cannot have auto_restart
+      {action: link-delay, target: primary, dealy: 1s}        | nearest valid name is delay
+      {action: wipe, wipe: torn-tail, target: primary}        | needs bytes
+      {action: repoint, target: replica-1, peers: databases}  | one source
+      {action: external, expect: lag, target: failover-manager} | must be a database node
       {action: restart, target: primary, targets: replicas}   | both target and targets
       {action: restart, target: database-4}                   | "database-4" is neither
       {action: power-cut, target: ledger-1}                   | move the step to harness_faults
@@ -105,6 +115,20 @@ class FaultStepsTest {
         () -> loadOverrides("load.workers=1", "harness_faults={at: 1s, steps: " + steps + "}"),
         "harness_faults",
         expectedCause);
+  }
+
+  @Test
+  void stepHasTheJsonFieldsOfFormat2() {
+    TrialSettings settings =
+        loadOverrides("fault.steps={action: link-delay, target: primary, delay: 1s, duration: 2s}");
+
+    assertThat(Json.toBytes(findReferenceStep(settings)))
+        .asString()
+        .isEqualToIgnoringWhitespace(
+            """
+ {"action": "link-delay", "name": "fault", "targets": ["primary"], "peers": [],
+  "direction": "both", "delay": "1s", "duration": "2s", "auto_restart": true, "wipe": "empty"}
+ """);
   }
 
   @Test

@@ -18,6 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.lossmeter.common.Json;
+import org.lossmeter.settings.action.ControlActions;
 import org.lossmeter.settings.reader.FaultReader;
 
 class RoundDrawTest {
@@ -190,7 +191,7 @@ class RoundDrawTest {
     assertThat(draws)
         .filteredOn(draw -> draw.variants().contains("burst"))
         .hasSizeBetween(70, 130)
-        .extracting(draw -> draw.steps().get(1).factor())
+        .extracting(draw -> ((ControlActions.LoadBurst) draw.steps().get(1).parameters()).factor())
         .containsOnly(2, 3, 4);
     assertThat(drawRounds(settings.withSeed(2))).isNotEqualTo(draws);
     assertThat(SettingsLoader.load(null, SettingsLoader.formatOverrides(settings), 8))

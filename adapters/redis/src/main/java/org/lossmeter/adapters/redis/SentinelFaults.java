@@ -4,11 +4,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
 import org.lossmeter.common.UsageException;
+import org.lossmeter.recording.observation.ActionProperties;
 import org.lossmeter.settings.Action;
 import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.Role;
 import org.lossmeter.settings.RoundDraw;
-import org.lossmeter.settings.Signal;
 import org.lossmeter.settings.TargetBinding;
 import org.lossmeter.settings.TrialSettings;
 
@@ -52,9 +52,9 @@ final class SentinelFaults {
       } else if (step.action() == Action.HEAL) {
         primaryFailed &= processEnded || failureDuration.compareTo(detectionTimeout) >= 0;
       } else if (duration.compareTo(detectionTimeout) >= 0) {
-        processEnded |= !step.action().isLinkFault() && step.signal() != Signal.STOP;
+        processEnded |= !step.affectsLinks() && !step.hasImpact(ActionProperties.Impact.PAUSE);
         primaryFailed |=
-            step.action().isLinkFault()
+            step.affectsLinks()
                 ? affectsLink(binding, step, PRIMARY::equals, Sentinel.PROCESS_NAME::equals)
                 : binding.resolveTargets(step).contains(PRIMARY);
       }
@@ -68,7 +68,7 @@ final class SentinelFaults {
       Predicate<String> secondEnd) {
     List<String> targets = binding.resolveTargets(step);
     List<String> peers = binding.resolvePeers(step);
-    return step.action().isLinkFault()
+    return step.affectsLinks()
         && ((targets.stream().anyMatch(firstEnd) && peers.stream().anyMatch(secondEnd))
             || (targets.stream().anyMatch(secondEnd) && peers.stream().anyMatch(firstEnd)));
   }

@@ -9,12 +9,12 @@ import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.lossmeter.adapters.server.ServerPrograms;
 import org.lossmeter.common.UsageException;
-import org.lossmeter.settings.Action;
 import org.lossmeter.settings.ConfigurationFiles;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.ProcessConfiguration;
 import org.lossmeter.settings.Role;
 import org.lossmeter.settings.TrialSettings;
+import org.lossmeter.settings.action.ServerActions;
 
 /**
  * The syntax of one database's configuration files, and the settings that lossmeter keeps from its
@@ -103,9 +103,9 @@ public abstract class ConfigurationFormat {
   /** Returns the canonical names that the fault's {@code change-setting} steps may set. */
   public final List<String> listChangedNames(TrialSettings settings) {
     return settings.fault().steps().stream()
-        .filter(step -> step.action() == Action.CHANGE_SETTING)
-        .filter(step -> findProblem(step.requireSetting(), step.requireValue()).isEmpty())
-        .map(step -> normalizeName(step.requireSetting()))
+        .flatMap(step -> step.findParameters(ServerActions.ChangeSetting.class).stream())
+        .filter(change -> findProblem(change.setting(), change.value()).isEmpty())
+        .map(change -> normalizeName(change.setting()))
         .distinct()
         .toList();
   }

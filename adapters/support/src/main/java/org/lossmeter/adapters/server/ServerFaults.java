@@ -15,6 +15,7 @@ import org.lossmeter.settings.Role;
 import org.lossmeter.settings.TargetBinding;
 import org.lossmeter.settings.TrialSettings;
 import org.lossmeter.settings.WipeMode;
+import org.lossmeter.settings.action.DiskActions;
 
 /** Decides which faults a {@link ServerLauncher} can apply to a database server. */
 public final class ServerFaults {
@@ -48,7 +49,11 @@ public final class ServerFaults {
   /** Throws a {@link UsageException} that names a step that no server supports. */
   public static void validateFaults(TrialSettings settings) {
     String refusal = " is not supported for database.type " + settings.database().type();
-    if (settings.fault().steps().stream().anyMatch(step -> step.wipe() == WipeMode.CORRUPT)) {
+    if (settings.fault().steps().stream()
+        .anyMatch(
+            step ->
+                step.parameters() instanceof DiskActions.Wipe wipe
+                    && wipe.wipe() == WipeMode.CORRUPT)) {
       throw new UsageException("wipe: corrupt" + refusal);
     }
     Set<Action> actions = listDatabaseActions(settings);

@@ -34,6 +34,12 @@ public record StepObservation(
     /** The step failed or its result is unknown. It may have had an effect. */
     @JsonProperty("unconfirmed")
     UNCONFIRMED,
+    /**
+     * An agent could not apply the step, for a reason outside the system under test. It may have
+     * had an effect.
+     */
+    @JsonProperty("failed")
+    FAILED,
     /** The step's {@code unless} condition held. */
     @JsonProperty("skipped")
     SKIPPED

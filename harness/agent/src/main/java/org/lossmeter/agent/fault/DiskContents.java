@@ -11,8 +11,8 @@ import org.apache.commons.io.FileUtils;
 import org.lossmeter.adapter.NodeLauncher;
 import org.lossmeter.agent.process.ManagedProcess;
 import org.lossmeter.agent.process.ProcessFiles;
-import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.WipeMode;
+import org.lossmeter.settings.action.DiskActions;
 import org.lossmeter.storage.StorageControl;
 
 /**
@@ -29,7 +29,7 @@ final class DiskContents {
   }
 
   static boolean wipeDisk(
-      ManagedProcess process, FaultStep step, NodeLauncher launcher, RandomGenerator random)
+      ManagedProcess process, DiskActions.Wipe step, NodeLauncher launcher, RandomGenerator random)
       throws IOException {
     if (process.findRunning().isPresent()) {
       throw new IOException(
@@ -53,7 +53,8 @@ final class DiskContents {
   }
 
   private static boolean damageTail(
-      ProcessFiles directories, File log, long endOffset, FaultStep step) throws IOException {
+      ProcessFiles directories, File log, long endOffset, DiskActions.Wipe step)
+      throws IOException {
     if (endOffset == 0) {
       return false;
     }

@@ -4,35 +4,33 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import org.lossmeter.adapter.NodeLauncher;
 import org.lossmeter.agent.process.Incarnation;
 import org.lossmeter.agent.process.ManagedProcess;
 import org.lossmeter.recording.observation.StepEffect;
-import org.lossmeter.settings.Action;
-import org.lossmeter.settings.FaultStep;
+import org.lossmeter.settings.action.FaultHost;
 import org.lossmeter.storage.StorageControl;
 
 /** The stalls, delays and full-disk faults of one process, which may overlap. Thread-safe. */
 final class DiskFaults {
   private final ManagedProcess process;
   private final NodeLauncher nodeLauncher;
-  private final List<FaultStep> activeSteps = new ArrayList<>();
+  private final List<FaultHost.DiskImpairment> impairments = new ArrayList<>();
 
   DiskFaults(ManagedProcess process, NodeLauncher nodeLauncher) {
     this.process = process;
     this.nodeLauncher = nodeLauncher;
   }
 
-  Effect applyFault(FaultStep step) throws IOException {
-    if (process.isNative() && step.action() != Action.DISK_STALL) {
+  Effect applyFault(FaultHost.DiskImpairment impairment) throws IOException {
+    if (process.isNative() && !impairment.stalled()) {
       throw new IOException(
-          step.action().getLabel() + " cannot be applied to " + process.getName());
+          "a disk fault other than disk-stall cannot be applied to " + process.getName());
     }
     StorageControl control = new StorageControl(process.getFiles().runtimeDirectory());
     long countBefore = control.getAffectedCount();
-    updateDisk(control, () -> activeSteps.add(step));
+    updateDisk(control, () -> impairments.add(impairment));
     return new Effect() {
       private long blockedThreadCount;
       private boolean reverted;
@@ -52,7 +50,7 @@ final class DiskFaults {
       public synchronized void revertEffect() throws IOException {
         sampleBlockedThreads();
         reverted = true;
-        updateDisk(control, () -> activeSteps.remove(step));
+        updateDisk(control, () -> impairments.remove(impairment));
       }
 
       /** A thread of a native program stays in its one blocked operation until the stall ends. */
@@ -67,20 +65,16 @@ final class DiskFaults {
 
   private synchronized void updateDisk(StorageControl control, Runnable update) throws IOException {
     update.run();
+    boolean stalled = impairments.stream().anyMatch(FaultHost.DiskImpairment::stalled);
     if (process.isNative()) {
-      nodeLauncher.setDiskStalled(process.getConfiguration(), isActive(Action.DISK_STALL));
+      nodeLauncher.setDiskStalled(process.getConfiguration(), stalled);
     } else {
-      control.setStalled(isActive(Action.DISK_STALL));
-      control.setFull(isActive(Action.DISK_FULL));
+      control.setStalled(stalled);
+      control.setFull(impairments.stream().anyMatch(FaultHost.DiskImpairment::full));
       control.setSyncDelay(
-          activeSteps.stream()
-              .map(FaultStep::delay)
-              .filter(Objects::nonNull)
+          impairments.stream()
+              .map(FaultHost.DiskImpairment::syncDelay)
               .reduce(Duration.ZERO, Duration::plus));
     }
-  }
-
-  private boolean isActive(Action action) {
-    return activeSteps.stream().anyMatch(step -> step.action() == action);
   }
 }

@@ -6,6 +6,11 @@ import org.lossmeter.recording.observation.StepEffect;
 
 /** What one fault step did on this machine. */
 interface Effect {
+  /** Returns an effect on {@code process} that does not last. */
+  static Effect countIf(boolean affected, String process) {
+    return () -> List.of(StepEffect.ofProcess(process, affected ? 1 : 0));
+  }
+
   /** Returns how many processes, bytes or disk operations the step has affected. */
   List<StepEffect> countAffected() throws IOException;
 

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
+import org.apache.commons.io.function.IOFunction;
 import org.lossmeter.adapter.NodeLauncher;
 import org.lossmeter.agent.process.Incarnation;
 import org.lossmeter.agent.process.ManagedProcess;
@@ -24,10 +24,11 @@ import org.lossmeter.control.BoundStep;
 import org.lossmeter.network.LinkRule;
 import org.lossmeter.process.BlockingTasks;
 import org.lossmeter.recording.observation.StepEffect;
-import org.lossmeter.settings.Action;
-import org.lossmeter.settings.FaultStep;
+import org.lossmeter.settings.Direction;
 import org.lossmeter.settings.Role;
 import org.lossmeter.settings.Signal;
+import org.lossmeter.settings.action.DiskActions;
+import org.lossmeter.settings.action.FaultHost;
 import org.lossmeter.storage.StorageControl;
 
 /** Applies the local part of each fault step, and remembers its effect. Thread-safe. */
@@ -42,10 +43,6 @@ public final class FaultApplier {
   private final Map<ManagedProcess, DiskFaults> diskFaults = new ConcurrentHashMap<>();
   private final List<AppliedStep> appliedSteps = new CopyOnWriteArrayList<>();
   private final Set<Incarnation> shuttingDown = ConcurrentHashMap.newKeySet();
-
-  private interface ProcessOperation {
-    boolean applyTo(ManagedProcess process) throws IOException;
-  }
 
   public FaultApplier(
       Map<String, ManagedProcess> processes,
@@ -65,7 +62,7 @@ public final class FaultApplier {
     AppliedStep applied = new AppliedStep(bound.id());
     appliedSteps.add(applied);
     try {
-      createEffects(bound, applied);
+      bound.step().parameters().applyOn(new StepHost(bound, applied));
     } finally {
       Duration duration = bound.step().duration();
       if (duration != null) {
@@ -93,11 +90,114 @@ public final class FaultApplier {
     return counts;
   }
 
-  private void createEffects(BoundStep bound, AppliedStep applied) throws IOException {
-    FaultStep step = bound.step();
-    List<ManagedProcess> targets =
-        bound.targets().stream().map(processes::get).filter(Objects::nonNull).toList();
-    if (Set.of(Action.RESTART, Action.SNAPSHOT, Action.WIPE).contains(step.action())) {
+  private final class StepHost implements FaultHost {
+    private final BoundStep bound;
+    private final AppliedStep applied;
+    private final List<ManagedProcess> targets;
+
+    StepHost(BoundStep bound, AppliedStep applied) {
+      this.bound = bound;
+      this.applied = applied;
+      this.targets = findLocal(bound.targets().stream());
+    }
+
+    @Override
+    public void sendSignal(Signal signal, boolean autoRestart) throws IOException {
+      applied.addEffect(signalProcesses(signal, targets, autoRestart));
+    }
+
+    @Override
+    public void cutPower(boolean autoRestart) throws IOException {
+      applied.addEffect(cutPowerOf(targets, autoRestart));
+    }
+
+    @Override
+    public void restartTargets() throws IOException {
+      awaitShutdown();
+      applied.addEffect(restartProcesses(targets));
+    }
+
+    @Override
+    public void takeSnapshots() throws IOException {
+      awaitShutdown();
+      applyToEach(target -> Effect.countIf(takeSnapshot(target), target.getName()));
+    }
+
+    @Override
+    public void wipeDisks(DiskActions.Wipe wipe) throws IOException {
+      awaitShutdown();
+      applyToEach(
+          target ->
+              Effect.countIf(
+                  DiskContents.wipeDisk(target, wipe, nodeLauncher, random), target.getName()));
+    }
+
+    @Override
+    public void impairDisks(DiskImpairment impairment) throws IOException {
+      applyToEach(target -> getDiskFaults(target).applyFault(impairment));
+    }
+
+    @Override
+    public void stallLinks(Direction direction) throws IOException {
+      applyLinkRule(LinkRule.Kind.STALL, direction, Duration.ZERO, 0);
+    }
+
+    @Override
+    public void resetLinks(Direction direction) throws IOException {
+      applyLinkRule(LinkRule.Kind.RESET, direction, Duration.ZERO, 0);
+    }
+
+    @Override
+    public void delayLinks(Direction direction, Duration delay) throws IOException {
+      applyLinkRule(LinkRule.Kind.DELAY, direction, delay, 0);
+    }
+
+    @Override
+    public void limitLinks(Direction direction, int bytesPerSecond) throws IOException {
+      applyLinkRule(LinkRule.Kind.LIMIT, direction, Duration.ZERO, bytesPerSecond);
+    }
+
+    @Override
+    public void promoteTargets() throws IOException {
+      runCommand((operator, target) -> serverCommands.promoteNode(operator, target.getName()));
+    }
+
+    @Override
+    public void repointTargets() throws IOException {
+      runCommand(
+          (operator, target) -> serverCommands.repointNode(operator, target, bound.peers().get(0)));
+    }
+
+    @Override
+    public void purgeRelayLogs() throws IOException {
+      runCommand(ServerCommands::purgeRelayLog);
+    }
+
+    @Override
+    public void changeSetting(String name, String value) throws IOException {
+      runCommand((operator, target) -> serverCommands.changeSetting(operator, target, name, value));
+    }
+
+    private void runCommand(ServerCommands.Command command) throws IOException {
+      applyToEach(target -> serverCommands.runCommand(command, target));
+    }
+
+    private void applyToEach(IOFunction<ManagedProcess, Effect> operation) throws IOException {
+      for (ManagedProcess target : targets) {
+        applied.addEffect(operation.apply(target));
+      }
+    }
+
+    private void applyLinkRule(
+        LinkRule.Kind kind, Direction direction, Duration delay, int bandwidth) throws IOException {
+      applied.addEffect(
+          new ProcessLiveness(
+              findLocal(Stream.concat(bound.targets().stream(), bound.peers().stream()))));
+      links.applyRules(
+          bound, LinkFaults.createRules(bound, kind, direction, delay, bandwidth), applied);
+    }
+
+    private void awaitShutdown() throws IOException {
       Polling.waitUntil(
           READY_TIMEOUT,
           () ->
@@ -105,33 +205,9 @@ public final class FaultApplier {
                   .flatMap(target -> target.findRunning().stream())
                   .noneMatch(shuttingDown::contains));
     }
-    switch (step.action()) {
-      case SIGNAL ->
-          applied.addEffect(
-              sendSignal(Objects.requireNonNull(step.signal()), targets, step.autoRestart()));
-      case POWER_CUT -> applied.addEffect(cutPower(targets, step.autoRestart()));
-      case RESTART -> applied.addEffect(restartProcesses(targets));
-      case SNAPSHOT -> applied.addEffect(applyToEach(targets, this::takeSnapshot));
-      case WIPE ->
-          applied.addEffect(
-              applyToEach(
-                  targets, process -> DiskContents.wipeDisk(process, step, nodeLauncher, random)));
-      case LINK_STALL -> applyLinkRule(bound, LinkRule.Kind.STALL, applied);
-      case LINK_DELAY -> applyLinkRule(bound, LinkRule.Kind.DELAY, applied);
-      case LINK_LIMIT -> applyLinkRule(bound, LinkRule.Kind.LIMIT, applied);
-      case LINK_RESET -> applyLinkRule(bound, LinkRule.Kind.RESET, applied);
-      case DISK_STALL, DISK_DELAY, DISK_FULL -> {
-        for (ManagedProcess target : targets) {
-          applied.addEffect(getDiskFaults(target).applyFault(step));
-        }
-      }
-      case PROMOTE, REPOINT, PURGE_RELAY_LOG, CHANGE_SETTING -> {
-        for (ManagedProcess target : targets) {
-          applied.addEffect(serverCommands.applyCommand(bound, target));
-        }
-      }
-      case APPLY_STALL, LOAD_BURST, SWITCHOVER, WAIT, HEAL, EXTERNAL ->
-          throw new IOException("an agent does not apply the action " + step.action().getLabel());
+
+    private List<ManagedProcess> findLocal(Stream<String> names) {
+      return names.map(processes::get).filter(Objects::nonNull).toList();
     }
   }
 
@@ -140,7 +216,7 @@ public final class FaultApplier {
     if (!target.isNative()) {
       return DiskContents.takeSnapshot(target);
     }
-    Effect stop = sendSignal(Signal.STOP, List.of(target), false);
+    Effect stop = signalProcesses(Signal.STOP, List.of(target), false);
     try {
       nodeLauncher.takeSnapshot(
           target.getConfiguration(), target.getFiles().getSnapshotDirectory());
@@ -150,18 +226,7 @@ public final class FaultApplier {
     return true;
   }
 
-  private void applyLinkRule(BoundStep bound, LinkRule.Kind kind, AppliedStep applied)
-      throws IOException {
-    applied.addEffect(
-        new ProcessLiveness(
-            Stream.concat(bound.targets().stream(), bound.peers().stream())
-                .map(processes::get)
-                .filter(Objects::nonNull)
-                .toList()));
-    links.applyRule(bound, kind, applied);
-  }
-
-  private Effect sendSignal(Signal signal, List<ManagedProcess> targets, boolean autoRestart)
+  private Effect signalProcesses(Signal signal, List<ManagedProcess> targets, boolean autoRestart)
       throws IOException {
     boolean terminates = signal == Signal.KILL || signal == Signal.TERM;
     if (terminates) {
@@ -197,8 +262,8 @@ public final class FaultApplier {
     };
   }
 
-  private Effect cutPower(List<ManagedProcess> targets, boolean autoRestart) throws IOException {
-    Effect effect = sendSignal(Signal.KILL, targets, false);
+  private Effect cutPowerOf(List<ManagedProcess> targets, boolean autoRestart) throws IOException {
+    Effect effect = signalProcesses(Signal.KILL, targets, false);
     for (ManagedProcess target : targets) {
       long discardedBytes =
           target.modifyFiles(
@@ -232,17 +297,6 @@ public final class FaultApplier {
 
   private DiskFaults getDiskFaults(ManagedProcess target) {
     return diskFaults.computeIfAbsent(target, process -> new DiskFaults(process, nodeLauncher));
-  }
-
-  private static Effect applyToEach(List<ManagedProcess> targets, ProcessOperation operation)
-      throws IOException {
-    Set<String> affected = new HashSet<>();
-    for (ManagedProcess target : targets) {
-      if (operation.applyTo(target)) {
-        affected.add(target.getName());
-      }
-    }
-    return () -> countEachOnce(affected);
   }
 
   private static List<StepEffect> countEachOnce(Set<String> targets) {

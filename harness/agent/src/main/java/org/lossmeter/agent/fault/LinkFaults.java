@@ -24,6 +24,7 @@ import org.lossmeter.network.LinkControl;
 import org.lossmeter.network.LinkCount;
 import org.lossmeter.network.LinkRule;
 import org.lossmeter.recording.observation.StepEffect;
+import org.lossmeter.settings.Direction;
 
 /**
  * Keeps the link rules of an attempt's network backend and local harness processes the same.
@@ -81,26 +82,23 @@ public final class LinkFaults {
     return bound.id() + target;
   }
 
-  private static List<LinkRule> createRules(BoundStep bound, String target, LinkRule.Kind kind) {
-    String id = formatRuleId(bound, target);
-    Set<String> targets = Set.of(target);
+  static List<LinkRule> createRules(
+      BoundStep bound, LinkRule.Kind kind, Direction direction, Duration delay, int bandwidth) {
     Set<String> peers = Set.copyOf(bound.peers());
-    Duration delay = Objects.requireNonNullElse(bound.step().delay(), Duration.ZERO);
-    int bandwidth = Objects.requireNonNullElse(bound.step().bandwidth(), 0);
-    LinkRule outbound = new LinkRule(id, targets, peers, kind, delay, bandwidth);
-    LinkRule inbound = new LinkRule(id, peers, targets, kind, delay, bandwidth);
-    return switch (bound.step().direction()) {
-      case OUTBOUND -> List.of(outbound);
-      case INBOUND -> List.of(inbound);
-      case BOTH -> List.of(outbound, inbound);
-    };
+    List<LinkRule> rules = new ArrayList<>();
+    for (String target : bound.targets()) {
+      String id = formatRuleId(bound, target);
+      if (direction != Direction.INBOUND) {
+        rules.add(new LinkRule(id, Set.of(target), peers, kind, delay, bandwidth));
+      }
+      if (direction != Direction.OUTBOUND) {
+        rules.add(new LinkRule(id, peers, Set.of(target), kind, delay, bandwidth));
+      }
+    }
+    return rules;
   }
 
-  void applyRule(BoundStep bound, LinkRule.Kind kind, AppliedStep applied) throws IOException {
-    List<LinkRule> rules =
-        bound.targets().stream()
-            .flatMap(target -> createRules(bound, target, kind).stream())
-            .toList();
+  void applyRules(BoundStep bound, List<LinkRule> rules, AppliedStep applied) throws IOException {
     try {
       callControls(() -> activeRules.addAll(rules), control -> control.addRules(rules));
     } finally {

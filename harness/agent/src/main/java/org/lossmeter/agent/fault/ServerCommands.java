@@ -14,7 +14,6 @@ import org.lossmeter.agent.process.Incarnation;
 import org.lossmeter.agent.process.ManagedProcess;
 import org.lossmeter.agent.process.RestoredProcess;
 import org.lossmeter.common.EventKinds;
-import org.lossmeter.control.BoundStep;
 import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.settings.FailoverSettings;
 import org.lossmeter.settings.ProcessPlan;
@@ -23,23 +22,20 @@ import org.slf4j.LoggerFactory;
 
 /** Applies the steps in which an operator sends a command to a running server. */
 public record ServerCommands(DatabaseAdapter adapter, AdapterContext context) {
-  Effect applyCommand(BoundStep bound, ManagedProcess target) throws IOException {
+  interface Command {
+    Effect runOn(NodeOperator operator, ManagedProcess target) throws IOException;
+  }
+
+  Effect runCommand(Command command, ManagedProcess target) throws IOException {
     try (NodeOperator operator = adapter.createNodeOperator(context)) {
-      return switch (bound.step().action()) {
-        case PROMOTE -> promoteNode(operator, target.getName());
-        case REPOINT -> repointNode(operator, target, bound.peers().get(0));
-        case PURGE_RELAY_LOG -> purgeRelayLog(operator, target);
-        default ->
-            changeSetting(
-                operator, target, bound.step().requireSetting(), bound.step().requireValue());
-      };
+      return command.runOn(operator, target);
     }
   }
 
   /**
    * The old primary is not told. Under the built-in manager, the target needs a term of its own.
    */
-  private Effect promoteNode(NodeOperator operator, String node) throws IOException {
+  Effect promoteNode(NodeOperator operator, String node) throws IOException {
     try (ClusterObserver observer = adapter.createClusterObserver(context)) {
       NodeStatus before = observer.getStatus(node);
       if (before.primary()) {
@@ -54,13 +50,12 @@ public record ServerCommands(DatabaseAdapter adapter, AdapterContext context) {
       } else {
         operator.promoteNode(node);
       }
-      boolean promoted = observer.getStatus(node).primary();
-      return () -> countIf(promoted, node);
+      return Effect.countIf(observer.getStatus(node).primary(), node);
     }
   }
 
   /** The restore after the round reverts it, because no failover tool knows of the new source. */
-  private Effect repointNode(NodeOperator operator, ManagedProcess target, String source)
+  Effect repointNode(NodeOperator operator, ManagedProcess target, String source)
       throws IOException {
     String node = target.getName();
     boolean repointed = operator.repointNode(node, source);
@@ -91,8 +86,7 @@ public record ServerCommands(DatabaseAdapter adapter, AdapterContext context) {
     };
   }
 
-  private static Effect purgeRelayLog(NodeOperator operator, ManagedProcess target)
-      throws IOException {
+  static Effect purgeRelayLog(NodeOperator operator, ManagedProcess target) throws IOException {
     long discardedCount = operator.purgeRelayLog(target.getName());
     if (discardedCount > 0) {
       target.recordEvent(
@@ -101,8 +95,8 @@ public record ServerCommands(DatabaseAdapter adapter, AdapterContext context) {
     return () -> List.of(StepEffect.ofProcess(target.getName(), discardedCount));
   }
 
-  private Effect changeSetting(
-      NodeOperator operator, ManagedProcess target, String name, String value) throws IOException {
+  Effect changeSetting(NodeOperator operator, ManagedProcess target, String name, String value)
+      throws IOException {
     // The step arrives over the network.
     Optional<String> problem = adapter.findSettingProblem(name, value);
     if (problem.isPresent()) {

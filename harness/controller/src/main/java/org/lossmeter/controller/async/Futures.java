@@ -32,6 +32,16 @@ public final class Futures {
         .map(CompletableFuture::join);
   }
 
+  /** Starts each of {@code stages} once the previous one has succeeded. */
+  public static CompletableFuture<Void> runSequence(Stage... stages) {
+    return runInOrder(List.of(stages), stage -> stage.startStage().thenRun(() -> {}));
+  }
+
+  /** One part of a {@linkplain #runSequence sequence}. */
+  public interface Stage {
+    CompletableFuture<?> startStage();
+  }
+
   /** Runs {@code task} for each of {@code items} in turn. */
   public static <T> CompletableFuture<Void> runInOrder(
       List<T> items, Function<T, CompletableFuture<Void>> task) {

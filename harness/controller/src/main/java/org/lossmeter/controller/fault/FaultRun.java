@@ -9,16 +9,13 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.NodeStatus;
-import org.lossmeter.common.Durations;
-import org.lossmeter.common.Failures;
-import org.lossmeter.control.BoundStep;
 import org.lossmeter.controller.TrialContext;
 import org.lossmeter.controller.async.Futures;
+import org.lossmeter.recording.observation.ActionProperties;
 import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.settings.Action;
 import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.RoundDraw;
-import org.lossmeter.settings.Signal;
 import org.lossmeter.settings.TargetBinding;
 import org.lossmeter.settings.Trigger;
 
@@ -57,9 +54,10 @@ public final class FaultRun {
     this.reaction = new ReactionWatch(context);
     this.triggers = new TriggerWatch(context, primary);
     this.binding = new TargetBinding(context.plan().settings(), primary, draw.targetSeed());
-    List<ApplyStall> activeStalls = new ArrayList<>();
+    StepOperations.FaultState state =
+        new StepOperations.FaultState(new ArrayList<>(), reaction, this::liftEffects);
     for (FaultStep step : draw.steps()) {
-      steps.add(new StepRun(context, idPrefix + steps.size() + "/", step, binding, activeStalls));
+      steps.add(new StepRun(context, idPrefix + steps.size() + "/", step, binding, state));
     }
     this.leadingStepCount = (int) steps.stream().takeWhile(step -> !step.injectsFault()).count();
   }
@@ -69,7 +67,10 @@ public final class FaultRun {
     return steps.subList(0, leadingStepCount).stream()
         .map(StepRun::getStep)
         .filter(step -> step.action() == Action.WAIT)
-        .map(this::getWaitDuration)
+        .map(
+            step ->
+                Objects.requireNonNullElse(
+                    step.duration(), context.getFailoverSettings().deadline()))
         .reduce(Duration.ZERO, Duration::plus);
   }
 
@@ -138,7 +139,7 @@ public final class FaultRun {
   public boolean hasOpenEffects() {
     return steps.stream().anyMatch(StepRun::isEffectActive)
         || steps.stream()
-            .filter(step -> step.wasInjected() && step.getStep().action() == Action.EXTERNAL)
+            .filter(step -> step.wasInjected() && step.getStep().describeAction().external())
             .limit(1)
             .anyMatch(
                 step ->
@@ -181,18 +182,16 @@ public final class FaultRun {
 
   /** A stopped or stalled node can resume its applier only after the other effects have ended. */
   private CompletableFuture<Void> liftEffects(Predicate<StepRun> selected) {
-    Predicate<StepRun> applyStall = step -> step.getStep().action() == Action.APPLY_STALL;
-    CompletableFuture<Void> others =
-        Futures.awaitAll(
-            steps.stream().filter(selected.and(applyStall.negate())).map(StepRun::liftEffect));
-    return CompletableFuture.allOf(
-        others,
-        others
-            .exceptionally(failure -> null)
-            .thenCompose(
-                unused ->
-                    Futures.awaitAll(
-                        steps.stream().filter(selected.and(applyStall)).map(StepRun::liftEffect))));
+    Predicate<StepRun> applyStall = step -> step.getOperations().stallsAppliers();
+    CompletableFuture<Void> others = liftEach(selected.and(applyStall.negate()));
+    return Futures.runSequence(
+        () -> others.exceptionally(failure -> null),
+        () -> liftEach(selected.and(applyStall)),
+        () -> others);
+  }
+
+  private CompletableFuture<Void> liftEach(Predicate<StepRun> selected) {
+    return Futures.awaitAll(steps.stream().filter(selected).map(StepRun::liftEffect));
   }
 
   /**
@@ -225,18 +224,12 @@ public final class FaultRun {
   }
 
   public CompletableFuture<List<StepObservation>> collectObservations() {
-    return (lastInjection == null
-            ? Futures.createCompleted()
-            : lastInjection.observeExternalEffects())
-        .thenCompose(
-            observed -> {
-              List<CompletableFuture<StepObservation>> observations =
-                  steps.stream()
-                      .filter(StepRun::hasBegun)
-                      .map(StepRun::collectObservation)
-                      .toList();
-              return Futures.collectResults(observations);
-            });
+    return Futures.awaitAll(
+            steps.stream().map(step -> step.getOperations().observeExternalEffects()))
+        .thenApply(
+            unused ->
+                steps.stream().filter(StepRun::hasBegun).map(StepRun::collectObservation).toList())
+        .thenCompose(Futures::collectResults);
   }
 
   private CompletableFuture<Void> runStep(StepRun step) {
@@ -244,19 +237,10 @@ public final class FaultRun {
       step.skipStep();
       return Futures.createCompleted();
     }
-    // Acks recur within milliseconds, so only the injection itself follows that trigger.
-    return awaitTrigger(step, TriggerWatch.hasRoleTrigger(step.getStep()))
-        .thenRun(() -> bindRemainingSteps(step))
-        .thenCompose(
-            unused -> step.injectsFault() ? prepareInjection(step) : Futures.createCompleted())
-        .thenCompose(
-            unused ->
-                wrapper.wrapInjection(
-                    step.getStep(),
-                    () ->
-                        awaitTrigger(step, step.getStep().trigger() == Trigger.ACK)
-                            .thenCompose(fired -> injectStep(step))))
-        .thenRun(() -> {});
+    return Futures.runSequence(
+        () -> awaitTrigger(step, TriggerWatch.hasRoleTrigger(step.getStep())),
+        () -> prepareStep(step),
+        () -> wrapper.wrapInjection(step.getStep(), () -> injectStep(step)));
   }
 
   /** A step whose trigger does not fire still runs, because later steps may depend on it. */
@@ -266,21 +250,24 @@ public final class FaultRun {
         : Futures.createCompleted();
   }
 
+  private CompletableFuture<Void> prepareStep(StepRun step) {
+    bindRemainingSteps(step);
+    return step.injectsFault()
+        ? Futures.runSequence(this::observeLastInjection, () -> saveIntentAndRoles(step))
+        : Futures.createCompleted();
+  }
+
   /**
    * Brings the role history up to date, so that no earlier change is attributed to {@code step}.
    */
-  private CompletableFuture<Void> prepareInjection(StepRun step) {
-    return observeLastInjection()
-        .thenCompose(
-            unused ->
-                context
-                    .timers()
-                    .awaitReply(
-                        CompletableFuture.allOf(
-                            step.hasBegun() ? Futures.createCompleted() : step.saveIntent(),
-                            context.monitor().probeReachableNodes()),
-                        PREPARATION_TIMEOUT)
-                    .exceptionally(failure -> null));
+  private CompletableFuture<Void> saveIntentAndRoles(StepRun step) {
+    CompletableFuture<?> intent = step.hasBegun() ? Futures.createCompleted() : step.saveIntent();
+    CompletableFuture<Void> prepared =
+        CompletableFuture.allOf(intent, context.monitor().probeReachableNodes());
+    return context
+        .timers()
+        .awaitReply(prepared, PREPARATION_TIMEOUT)
+        .exceptionally(failure -> null);
   }
 
   /** No agent reports the effect of these steps, so it must be seen before the next one begins. */
@@ -288,94 +275,39 @@ public final class FaultRun {
     if (lastInjection == null) {
       return Futures.createCompleted();
     }
-    return switch (lastInjection.getStep().action()) {
-      case SWITCHOVER ->
-          lastInjection.isPending() ? Futures.createCompleted() : reaction.awaitSwitchover();
-      case EXTERNAL ->
-          CompletableFuture.allOf(
-              context.monitor().probeAllNodes(), lastInjection.observeExternalEffects());
-      default -> Futures.createCompleted();
-    };
+    ActionProperties properties = lastInjection.getStep().describeAction();
+    if (properties.external()) {
+      return CompletableFuture.allOf(
+          context.monitor().probeAllNodes(),
+          lastInjection.getOperations().observeExternalEffects());
+    }
+    return properties.evidence() == ActionProperties.Evidence.PROMOTIONS
+            && !lastInjection.isPending()
+        ? reaction.awaitSwitchover()
+        : Futures.createCompleted();
   }
 
+  /** Acks recur within milliseconds, so only the injection itself follows that trigger. */
   private CompletableFuture<Boolean> injectStep(StepRun step) {
-    step.markStart();
-    return performAction(step)
-        .handle(
-            (detail, failure) -> {
-              if (failure == null) {
-                step.recordResult(StepObservation.Status.APPLIED, detail);
-              } else {
-                step.recordResult(
-                    StepObservation.Status.UNCONFIRMED, Failures.describeFailure(failure));
-              }
-              if (step.injectsFault()) {
-                lastInjection = step;
-                triggers.recordInjection(step.getBoundStep(), step.getStartMillis());
-                reaction.recordInjection(step.getStep(), step.getStartMillis());
-              }
-              return failure == null;
-            });
+    return awaitTrigger(step, step.getStep().trigger() == Trigger.ACK)
+        .thenCompose(unused -> step.injectStep())
+        .whenComplete((confirmed, failure) -> recordStep(step));
   }
 
-  /** Returns a remark for the step's observation. */
-  private CompletableFuture<String> performAction(StepRun run) {
+  private void recordStep(StepRun run) {
     FaultStep step = run.getStep();
-    return switch (step.action()) {
-      case WAIT -> awaitCondition(step);
-      case HEAL -> liftEffects().thenApply(unused -> "ended the effects of the earlier steps");
-      case SWITCHOVER ->
-          context
-              .timers()
-              .awaitReply(
-                  context.cluster().requestSwitchover(), context.getFailoverSettings().deadline())
-              .thenApply(unused -> "the failover manager accepted the switchover");
-      case EXTERNAL ->
-          run.applyStep()
-              .thenApply(
-                  unused ->
-                      step.hook() == null
-                          ? "an operator confirmed the step"
-                          : "the hook succeeded");
-      default ->
-          run.applyStep()
-              .thenRun(() -> recordEndedStops(run.getBoundStep()))
-              .thenApply(unused -> "");
-    };
-  }
-
-  private void recordEndedStops(BoundStep applied) {
-    FaultStep step = applied.step();
-    if (step.signal() == Signal.CONT
-        || step.signal() == Signal.KILL
-        || step.action() == Action.POWER_CUT) {
+    if (step.awaitsCondition()) {
+      lastWaitSawPromotion = run.getOperations().hasSeenPromotion();
+    }
+    if (!run.isPending() && step.parameters().endsPause()) {
       steps.stream()
-          .filter(earlier -> earlier.getStep().signal() == Signal.STOP)
-          .forEach(earlier -> earlier.recordEffectEnd(applied.targets()));
+          .filter(earlier -> earlier.getStep().hasImpact(ActionProperties.Impact.PAUSE))
+          .forEach(earlier -> earlier.recordEffectEnd(run.getBoundStep().targets()));
     }
-  }
-
-  /** A promotion that does not come is no miss of the step: the verdict names it as no_failover. */
-  private CompletableFuture<String> awaitCondition(FaultStep step) {
-    Duration duration = getWaitDuration(step);
-    if (step.until() == null) {
-      return context
-          .timers()
-          .awaitDelay(duration)
-          .thenApply(unused -> "waited " + Durations.format(duration));
+    if (run.injectsFault()) {
+      lastInjection = run;
+      triggers.recordInjection(run.getBoundStep(), run.getStartMillis());
+      reaction.recordInjection(step, run.getStartMillis());
     }
-    return reaction
-        .awaitPromotion(duration)
-        .thenApply(
-            promotion -> {
-              lastWaitSawPromotion = promotion.isPresent();
-              return promotion
-                  .map(primary -> primary.node() + " was promoted")
-                  .orElse("no promotion within " + Durations.format(duration));
-            });
-  }
-
-  private Duration getWaitDuration(FaultStep step) {
-    return Objects.requireNonNullElse(step.duration(), context.getFailoverSettings().deadline());
   }
 }

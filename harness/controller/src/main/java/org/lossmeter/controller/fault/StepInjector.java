@@ -17,12 +17,13 @@ import org.lossmeter.controller.agents.ProcessWatch;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.port.AgentPort;
 import org.lossmeter.recording.observation.StepEffect;
-import org.lossmeter.settings.Action;
 import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.Direction;
 import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.Role;
-import org.lossmeter.settings.Signal;
+import org.lossmeter.settings.action.LinkActions;
+import org.lossmeter.settings.action.ProcessActions;
 
 /**
  * Applies and reverts single fault steps through the agents. A step needs the agents of its
@@ -43,22 +44,6 @@ public final class StepInjector {
     this.plan = context.plan();
     this.agents = context.agents();
     this.processWatch = context.processWatch();
-  }
-
-  /** Applies a step that agents implement, and fails unless every agent concerned confirms it. */
-  CompletableFuture<Void> applyStep(BoundStep bound) {
-    FaultStep step = bound.step();
-    CompletableFuture<Void> prepared =
-        switch (step.action()) {
-          case POWER_CUT -> freezeAndSilence(bound);
-          case RESTART -> restoreLinks(bound.targets());
-          default -> Futures.createCompleted();
-        };
-    boolean kills = step.signal() == Signal.KILL || step.action() == Action.POWER_CUT;
-    return prepared
-        .thenCompose(unused -> sendStep(bound))
-        .thenCompose(
-            unused -> kills ? discardHeldBytes(bound.targets()) : Futures.createCompleted());
   }
 
   /**
@@ -110,8 +95,13 @@ public final class StepInjector {
   /** Restarts those of {@code processes} that are not running. */
   public CompletableFuture<Void> restoreProcesses(String id, List<String> processes) {
     return filterProcesses(processes, process -> !process.running())
-        .thenCompose(
-            dead -> applyStep(new BoundStep(id, FaultStep.of(Action.RESTART), dead, List.of())));
+        .thenCompose(dead -> restartProcesses(id, dead));
+  }
+
+  private CompletableFuture<Void> restartProcesses(String id, List<String> processes) {
+    BoundStep restart =
+        new BoundStep(id, FaultStep.of(new ProcessActions.Restart()), processes, List.of());
+    return Futures.runSequence(() -> restoreLinks(processes), () -> sendStep(restart));
   }
 
   /**
@@ -120,19 +110,12 @@ public final class StepInjector {
    */
   public CompletableFuture<Void> prepareRestore(String idPrefix, List<String> stepTargets) {
     List<String> targets = stepTargets.stream().filter(this::isUnderTest).toList();
-    return healProcesses(idPrefix, targets)
-        .thenCompose(
-            unused ->
-                Futures.awaitAll(
-                    targets.stream()
-                        .map(target -> healProcesses(formatSilenceId(target), List.of(target)))))
-        .thenCompose(
-            unused ->
-                restoreProcesses(
-                    idPrefix + "restore/",
-                    targets.stream()
-                        .filter(target -> plan.getProcess(target).role() != Role.DATABASE)
-                        .toList()));
+    List<String> tools =
+        targets.stream().filter(target -> plan.getProcess(target).role() != Role.DATABASE).toList();
+    return Futures.runSequence(
+        () -> healProcesses(idPrefix, targets),
+        () -> endSilence(targets),
+        () -> restoreProcesses(idPrefix + "restore/", tools));
   }
 
   private CompletableFuture<List<String>> filterProcesses(
@@ -143,47 +126,36 @@ public final class StepInjector {
             statuses -> statuses.stream().filter(condition).map(ProcessStatus::name).toList());
   }
 
-  private CompletableFuture<Void> restoreLinks(List<String> processes) {
-    return Futures.awaitAll(
-            processes.stream()
-                .map(process -> healProcesses(formatSilenceId(process), List.of(process))))
-        .exceptionally(failure -> null);
+  /** Stalls every link of {@code processes} until {@link #restoreLinks}. */
+  CompletableFuture<Void> silenceLinks(List<String> processes) {
+    return Futures.awaitAll(processes.stream().map(process -> sendStep(bindSilence(process))));
   }
 
-  /**
-   * Freezes every target before it kills any, so that no target outlives another. The links of a
-   * target that stays down are silent until its restart, as those of a machine without power are.
-   */
-  private CompletableFuture<Void> freezeAndSilence(BoundStep bound) {
-    // A frozen controller could not go on to kill itself.
-    List<String> targets =
-        bound.targets().stream()
-            .filter(target -> plan.getProcess(target).role() != Role.CONTROLLER)
-            .toList();
-    FaultStep freeze = FaultStep.of(Action.SIGNAL).withSignal(Signal.STOP);
-    return sendStep(new BoundStep(bound.id() + "freeze", freeze, targets, List.of()))
-        .thenCompose(
-            unused ->
-                Futures.awaitAll(
-                    targets.stream()
-                        .filter(
-                            target ->
-                                plan.getProcess(target).role() == Role.DATABASE
-                                    || !bound.step().autoRestart())
-                        .map(target -> sendStep(bindSilence(target)))));
+  /** Never fails, so that the restart that follows is still attempted. */
+  CompletableFuture<Void> restoreLinks(List<String> processes) {
+    return endSilence(processes).exceptionally(failure -> null);
+  }
+
+  private CompletableFuture<Void> endSilence(List<String> processes) {
+    return Futures.awaitAll(
+        processes.stream()
+            .map(process -> healProcesses(formatSilenceId(process), List.of(process))));
   }
 
   private BoundStep bindSilence(String target) {
     List<String> others = listAllProcesses().stream().filter(name -> !name.equals(target)).toList();
     return new BoundStep(
-        formatSilenceId(target), FaultStep.of(Action.LINK_STALL), List.of(target), others);
+        formatSilenceId(target),
+        FaultStep.of(new LinkActions.Stall(Direction.BOTH)),
+        List.of(target),
+        others);
   }
 
   private static String formatSilenceId(String target) {
     return "power/" + target + "/";
   }
 
-  private CompletableFuture<Void> discardHeldBytes(List<String> senders) {
+  CompletableFuture<Void> discardHeldBytes(List<String> senders) {
     return Futures.awaitAll(
         senders.stream()
             .map(
@@ -195,13 +167,9 @@ public final class StepInjector {
                         agent -> agent.discardFrom(sender))));
   }
 
-  private CompletableFuture<Void> sendStep(BoundStep bound) {
-    Duration timeout =
-        switch (bound.step().action()) {
-          case RESTART, WIPE, SNAPSHOT, PROMOTE, REPOINT, PURGE_RELAY_LOG, CHANGE_SETTING ->
-              RESTART_TIMEOUT;
-          default -> APPLY_TIMEOUT;
-        };
+  /** Fails unless every agent that the step needs confirms it. */
+  CompletableFuture<Void> sendStep(BoundStep bound) {
+    Duration timeout = bound.step().parameters().mayBlock() ? RESTART_TIMEOUT : APPLY_TIMEOUT;
     return requireConfirmations(bound, timeout, agent -> agent.applyFault(bound));
   }
 

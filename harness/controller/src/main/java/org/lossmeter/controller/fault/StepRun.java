@@ -2,43 +2,34 @@ package org.lossmeter.controller.fault;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.Failures;
 import org.lossmeter.control.BoundStep;
 import org.lossmeter.controller.TrialContext;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.log.LogKey;
 import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.recording.observation.StepObservation;
-import org.lossmeter.settings.Action;
-import org.lossmeter.settings.ExpectedEffect;
 import org.lossmeter.settings.FaultStep;
-import org.lossmeter.settings.Signal;
 import org.lossmeter.settings.TargetBinding;
 
 /** One step of a fault: its injection, the life of its effect, and what was observed of it. */
 final class StepRun {
   private final TrialContext context;
-  private final StepInjector injector;
+
   private final TargetBinding binding;
   private final FaultStep step;
-  private final List<ApplyStall> activeStalls;
-  private List<ApplyStall> applyStalls = List.of();
+  private final StepOperations.FaultState fault;
 
   /** The targets on which the step's effect may still last. */
   private final Set<String> affectedTargets = new TreeSet<>();
 
-  private Map<String, ExternalStep.ProcessState> processesBefore = Map.of();
-  private Map<String, Long> lagBefore = Map.of();
-  private BoundStep bound;
+  private StepOperations operations;
   private boolean triggerFired = true;
-
-  /** The effects that no agent reports. */
-  private List<StepEffect> observedEffects = List.of();
 
   /** Null until the step begins. */
   private StepObservation.@Nullable Status status;
@@ -53,13 +44,14 @@ final class StepRun {
       String id,
       FaultStep step,
       TargetBinding binding,
-      List<ApplyStall> activeStalls) {
+      StepOperations.FaultState fault) {
     this.context = context;
-    this.injector = new StepInjector(context);
+
     this.binding = binding;
     this.step = step;
-    this.activeStalls = activeStalls;
-    this.bound = new BoundStep(id, step, List.of(), List.of());
+    this.fault = fault;
+    this.operations =
+        new StepOperations(context, fault, new BoundStep(id, step, List.of(), List.of()));
     bindTargets();
   }
 
@@ -69,18 +61,18 @@ final class StepRun {
   }
 
   private void setTargets(List<String> targets, List<String> peers) {
-    bound = new BoundStep(bound.id(), step, targets, peers);
+    operations =
+        new StepOperations(
+            context, fault, new BoundStep(getBoundStep().id(), step, targets, peers));
     binding.recordTargets(step, targets);
-    applyStalls =
-        step.action() == Action.APPLY_STALL
-            ? bound.targets().stream()
-                .map(node -> new ApplyStall(context, node, activeStalls))
-                .toList()
-            : List.of();
+  }
+
+  StepOperations getOperations() {
+    return operations;
   }
 
   BoundStep getBoundStep() {
-    return bound;
+    return operations.getBoundStep();
   }
 
   FaultStep getStep() {
@@ -111,7 +103,7 @@ final class StepRun {
 
   /** Returns whether the step is still to be applied, or its result is unknown. */
   boolean isPending() {
-    return status == null || status == StepObservation.Status.UNCONFIRMED;
+    return status != StepObservation.Status.APPLIED && status != StepObservation.Status.SKIPPED;
   }
 
   boolean isEffectActive() {
@@ -145,7 +137,7 @@ final class StepRun {
               startMillis = saved.startMillis();
               endMillis = saved.endMillis();
               if (wasInjected() && hasLastingEffect()) {
-                affectedTargets.addAll(bound.targets());
+                affectedTargets.addAll(getBoundStep().targets());
               }
             });
   }
@@ -154,9 +146,29 @@ final class StepRun {
     triggerFired = fired;
   }
 
-  void markStart() {
+  /** Injects the step and records the result. Returns whether it was confirmed. */
+  CompletableFuture<Boolean> injectStep() {
     startMillis = context.clock().getMillis();
-    context.progress().recordStep(bound);
+    context.progress().recordStep(getBoundStep());
+    if (hasLastingEffect()) {
+      affectedTargets.addAll(getBoundStep().targets());
+    }
+    return step.parameters()
+        .injectFault(operations)
+        .handle((unused, failure) -> recordOutcome(failure));
+  }
+
+  private boolean recordOutcome(@Nullable Throwable failure) {
+    if (failure == null) {
+      recordResult(StepObservation.Status.APPLIED, operations.getRemark());
+    } else {
+      recordResult(
+          operations.hasAgentFailed()
+              ? StepObservation.Status.FAILED
+              : StepObservation.Status.UNCONFIRMED,
+          Failures.describeFailure(failure));
+    }
+    return failure == null;
   }
 
   void skipStep() {
@@ -164,12 +176,13 @@ final class StepRun {
     recordResult(StepObservation.Status.SKIPPED, "");
   }
 
-  void recordResult(StepObservation.Status result, String resultDetail) {
+  private void recordResult(StepObservation.Status result, String resultDetail) {
     status = triggerFired ? result : StepObservation.Status.UNCONFIRMED;
     detail = triggerFired ? resultDetail : "its trigger did not fire within failover.deadline";
     Duration duration = step.duration();
     if (!isEffectActive()) {
       endMillis = context.clock().getMillis();
+      expiry = operations.awaitBurst().thenRun(() -> endMillis = context.clock().getMillis());
     } else if (duration != null) {
       expiry = new CompletableFuture<>();
       // If the end is not confirmed, the effect stays active until the fault is lifted.
@@ -182,86 +195,9 @@ final class StepRun {
     saveState("end");
   }
 
-  /** Applies a step that has targets. */
-  CompletableFuture<Void> applyStep() {
-    if (hasLastingEffect()) {
-      affectedTargets.addAll(bound.targets());
-    }
-    return switch (step.action()) {
-      case APPLY_STALL -> Futures.awaitAll(applyStalls.stream().map(ApplyStall::startStall));
-      case EXTERNAL ->
-          ExternalStep.observeProcesses(context, bound)
-              .thenAccept(states -> processesBefore = states)
-              .thenCompose(
-                  unused ->
-                      step.expect() == ExpectedEffect.LAG
-                          ? new LagProbe(context)
-                              .measureBaseline()
-                              .thenAccept(lags -> lagBefore = lags)
-                          : Futures.createCompleted())
-              .thenCompose(unused -> ExternalStep.runStep(context, bound));
-      case LOAD_BURST -> startBurst();
-      default -> injector.applyStep(bound);
-    };
-  }
-
-  /** The workers end a burst by themselves, also without a controller. */
-  private CompletableFuture<Void> startBurst() {
-    expiry =
-        context
-            .workers()
-            .runBurst(
-                Objects.requireNonNull(step.factor()), Objects.requireNonNull(step.duration()))
-            .thenAccept(
-                writeCount -> {
-                  observedEffects =
-                      List.of(StepEffect.ofProcess(StepEffect.CLIENTS, Math.max(0, writeCount)));
-                  endMillis = context.clock().getMillis();
-                });
-    return Futures.createCompleted();
-  }
-
-  /**
-   * Compares the targets of an external step with their state before it. Only the first call has an
-   * effect.
-   */
-  CompletableFuture<Void> observeExternalEffects() {
-    if (step.expect() == ExpectedEffect.LAG) {
-      Map<String, Long> baseline = lagBefore;
-      lagBefore = Map.of();
-      return baseline.isEmpty()
-          ? Futures.createCompleted()
-          : new LagProbe(context)
-              .listIncreases(baseline, bound.targets())
-              .thenAccept(effects -> observedEffects = effects);
-    }
-    Map<String, ExternalStep.ProcessState> before = processesBefore;
-    processesBefore = Map.of();
-    return before.isEmpty()
-        ? Futures.createCompleted()
-        : ExternalStep.observeProcesses(context, bound)
-            .thenAccept(
-                after ->
-                    observedEffects =
-                        after.entrySet().stream()
-                            .filter(state -> before.containsKey(state.getKey()))
-                            .map(
-                                state ->
-                                    StepEffect.ofProcess(
-                                        state.getKey(),
-                                        state.getValue().equals(before.get(state.getKey()))
-                                            ? 0
-                                            : 1))
-                            .toList());
-  }
-
   /** Ends the step's effect, and fails unless that is confirmed. */
   CompletableFuture<Void> liftEffect() {
-    CompletableFuture<Void> lifted =
-        step.action() == Action.APPLY_STALL
-            ? Futures.awaitAll(applyStalls.stream().map(ApplyStall::endStall))
-            : injector.revertStep(bound);
-    return lifted.thenRun(() -> recordEffectEnd(bound.targets()));
+    return operations.revertEffect().thenRun(() -> recordEffectEnd(getBoundStep().targets()));
   }
 
   void recordEffectEnd(List<String> targets) {
@@ -272,46 +208,12 @@ final class StepRun {
   }
 
   boolean hasLastingEffect() {
-    return switch (step.action()) {
-      case LINK_STALL,
-          LINK_DELAY,
-          LINK_LIMIT,
-          LINK_RESET,
-          DISK_STALL,
-          DISK_DELAY,
-          DISK_FULL,
-          APPLY_STALL,
-          CHANGE_SETTING ->
-          true;
-      case SIGNAL -> step.signal() == Signal.STOP;
-      case POWER_CUT,
-          RESTART,
-          SNAPSHOT,
-          WIPE,
-          PROMOTE,
-          REPOINT,
-          PURGE_RELAY_LOG,
-          LOAD_BURST,
-          SWITCHOVER,
-          WAIT,
-          HEAL,
-          EXTERNAL ->
-          false;
-    };
+    return step.parameters().hasLastingEffect();
   }
 
   /** Call it after the effect has ended, because some effects are measured at their end. */
   CompletableFuture<StepObservation> collectObservation() {
-    CompletableFuture<List<StepEffect>> effects =
-        switch (step.action()) {
-          case WAIT, HEAL, LOAD_BURST, SWITCHOVER, EXTERNAL ->
-              CompletableFuture.completedFuture(observedEffects);
-          case APPLY_STALL ->
-              CompletableFuture.completedFuture(
-                  applyStalls.stream().map(ApplyStall::getEffect).toList());
-          default -> injector.listEffects(bound);
-        };
-    return effects.thenApply(this::createObservation);
+    return operations.listEffects().thenApply(this::createObservation);
   }
 
   private CompletableFuture<?> saveState(String suffix) {
@@ -322,15 +224,15 @@ final class StepRun {
   }
 
   private LogKey<StepObservation> createKey(String suffix) {
-    return new LogKey<>(bound.id() + suffix, StepObservation.class);
+    return new LogKey<>(getBoundStep().id() + suffix, StepObservation.class);
   }
 
   private StepObservation createObservation(List<StepEffect> effects) {
     return new StepObservation(
         step.name(),
         step.action().getLabel(),
-        bound.targets(),
-        bound.peers(),
+        getBoundStep().targets(),
+        getBoundStep().peers(),
         startMillis,
         endMillis,
         Objects.requireNonNull(status),

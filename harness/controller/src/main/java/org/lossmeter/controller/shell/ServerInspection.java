@@ -16,11 +16,11 @@ import org.lossmeter.control.AgentClient;
 import org.lossmeter.recording.observation.ConfigurationObservation;
 import org.lossmeter.recording.observation.ReplicationObservation;
 import org.lossmeter.recording.observation.ServerObservation;
-import org.lossmeter.settings.Action;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.ReplicationSettings;
 import org.lossmeter.settings.UserSql;
+import org.lossmeter.settings.action.ServerActions;
 
 /** Adds to a server's own report what its machine says about the user's configuration. */
 final class ServerInspection {
@@ -52,10 +52,10 @@ final class ServerInspection {
       settings.putAll(configuration.summarizeConfiguration());
     }
     for (FaultStep step : plan.settings().fault().steps()) {
-      if (step.action() == Action.CHANGE_SETTING) {
+      if (step.parameters() instanceof ServerActions.ChangeSetting change) {
         settings.merge(
-            step.requireSetting(),
-            step.requireValue() + " during step " + step.name(),
+            change.setting(),
+            change.value() + " during step " + step.name(),
             (usual, changed) -> usual + ", but " + changed);
       }
     }

@@ -43,10 +43,10 @@ public final class Preflight {
 
   private static void checkHooks(TrialSettings settings, LocalConfiguration configuration) {
     for (FaultStep step : settings.fault().steps()) {
-      if (step.hook() != null && !configuration.hooks().containsKey(step.hook())) {
+      if (step.findHook() != null && !configuration.hooks().containsKey(step.findHook())) {
         throw new UsageException(
             "step %s runs the hook \"%s\", but the hooks in --local-config are %s"
-                .formatted(step.name(), step.hook(), configuration.hooks().keySet()));
+                .formatted(step.name(), step.findHook(), configuration.hooks().keySet()));
       }
     }
   }

@@ -86,7 +86,7 @@ final class RerunCommand {
         || settings.database().configuration() != null
         || settings.database().cluster() != null
         || settings.load().sql() != null
-        || settings.fault().steps().stream().anyMatch(step -> step.hook() != null)) {
+        || settings.fault().steps().stream().anyMatch(step -> step.findHook() != null)) {
       // The file was an agent's or is not recorded, so the user substitutes its name.
       command.add("--local-config FILE");
     }

@@ -1,17 +1,22 @@
 package org.lossmeter.simulation.trial;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.lossmeter.common.Json;
 import org.lossmeter.control.BoundStep;
 import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.settings.Action;
+import org.lossmeter.settings.Direction;
 import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.Role;
 import org.lossmeter.settings.Signal;
 import org.lossmeter.settings.WipeMode;
+import org.lossmeter.settings.action.DiskActions;
+import org.lossmeter.settings.action.ProcessActions;
 import org.lossmeter.simulation.database.SimulatedServer;
 import org.lossmeter.simulation.kernel.IoPath;
 import org.lossmeter.simulation.kernel.SimulatedProcess;
@@ -74,12 +79,11 @@ final class AppliedFault {
       case POWER_CUT -> killProcess(target);
       case SNAPSHOT -> getNode(name).takeSnapshot();
       case WIPE -> {
+        WipeMode mode = ((DiskActions.Wipe) step.parameters()).wipe();
         // Only a power cut tears the tail of a simulated log.
-        if (!target.getProcess().isAlive() && step.wipe() != WipeMode.TORN_TAIL) {
+        if (!target.getProcess().isAlive() && mode != WipeMode.TORN_TAIL) {
           Runnable wipe =
-              step.wipe() == WipeMode.SNAPSHOT
-                  ? getNode(name)::restoreSnapshot
-                  : getNode(name)::wipeDisk;
+              mode == WipeMode.SNAPSHOT ? getNode(name)::restoreSnapshot : getNode(name)::wipeDisk;
           wipe.run();
         }
       }
@@ -96,7 +100,8 @@ final class AppliedFault {
 
   private void sendSignal(SupervisedProcess target) {
     SimulatedProcess process = target.getProcess();
-    switch (step.signal()) {
+    ProcessActions.SendSignal send = (ProcessActions.SendSignal) step.parameters();
+    switch (send.signal()) {
       case KILL, TERM -> killProcess(target);
       case CONT -> process.removeSuspension(Signal.STOP);
       case STOP -> {
@@ -110,7 +115,7 @@ final class AppliedFault {
     if (target.getPlan().role() == Role.DATABASE) {
       getNode(target.getPlan().name()).killProcess(step.action() == Action.POWER_CUT);
     } else {
-      target.killProcess(step.autoRestart());
+      target.killProcess(readField("auto_restart", Boolean.class));
     }
   }
 
@@ -119,7 +124,7 @@ final class AppliedFault {
       IoPath outbound = environment.getPath(target, peer);
       IoPath inbound = environment.getPath(peer, target);
       List<IoPath> paths =
-          switch (step.direction()) {
+          switch (readField("direction", Direction.class)) {
             case OUTBOUND -> List.of(outbound);
             case INBOUND -> List.of(inbound);
             case BOTH -> List.of(outbound, inbound);
@@ -129,10 +134,11 @@ final class AppliedFault {
   }
 
   private void impairPaths(String target, String peer, IoPath.FaultKind kind, List<IoPath> paths) {
+    Duration delay = readField("delay", Duration.class);
     long delayNanos =
         step.action() == Action.LINK_LIMIT
             ? CONGESTION_DELAY_NANOS
-            : step.delay() == null ? 0 : step.delay().toNanos();
+            : delay == null ? 0 : delay.toNanos();
     List<IoPath.Fault> faults =
         paths.stream().map(path -> path.addFault(kind, delayNanos)).toList();
     reversals.add(() -> faults.forEach(IoPath.Fault::removeFault));
@@ -148,5 +154,11 @@ final class AppliedFault {
 
   private SimulatedServer getNode(String name) {
     return environment.cluster().getNode(name);
+  }
+
+  /** Reads a field that several actions have. */
+  private <T> T readField(String name, Class<T> type) {
+    return Json.getMapper()
+        .convertValue(Json.getMapper().valueToTree(step.parameters()).get(name), type);
   }
 }

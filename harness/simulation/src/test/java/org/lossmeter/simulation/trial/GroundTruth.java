@@ -17,7 +17,6 @@ import org.lossmeter.database.replication.DatabaseNode;
 import org.lossmeter.settings.Action;
 import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.Role;
-import org.lossmeter.settings.Signal;
 import org.lossmeter.simulation.database.SimulatedServer;
 import org.lossmeter.simulation.database.WriteIds;
 import org.lossmeter.simulation.kernel.Simulator;
@@ -149,8 +148,7 @@ final class GroundTruth {
         bound.targets().stream().anyMatch(target -> target.startsWith(Role.DATABASE.getLabel()));
     if ((targetsDatabase || faultSteps.contains(step))
         && step.action() != Action.SNAPSHOT
-        && step.action() != Action.RESTART
-        && step.signal() != Signal.CONT) {
+        && step.canCauseFailure()) {
       recordDisruption();
     }
   }

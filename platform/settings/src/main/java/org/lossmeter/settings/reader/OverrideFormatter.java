@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.lossmeter.common.Json;
-import org.lossmeter.settings.Action;
 import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.ReplicationResolver;
 import org.lossmeter.settings.TrialSettings;
@@ -85,8 +84,7 @@ public final class OverrideFormatter {
   }
 
   private static void removeStepDefaults(JsonNode steps) {
-    ObjectNode defaults = Json.getMapper().valueToTree(FaultStep.of(Action.HEAL));
-    defaults.remove("action");
+    ObjectNode defaults = FaultStep.DEFAULT_FIELDS.deepCopy();
     for (int index = 0; index < steps.size(); index++) {
       defaults.put("name", ScheduleReader.formatDefaultName(index));
       steps.get(index).properties().removeAll(defaults.properties());

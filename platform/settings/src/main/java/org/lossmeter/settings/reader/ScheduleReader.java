@@ -16,6 +16,7 @@ import org.lossmeter.recording.Marker;
 import org.lossmeter.settings.FaultSchedule;
 import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.TargetBinding;
+import org.lossmeter.settings.action.ControlActions;
 import org.lossmeter.settings.yaml.Section;
 import org.lossmeter.settings.yaml.Value;
 
@@ -175,7 +176,10 @@ final class ScheduleReader {
       throw value.createError("has two steps named " + step.name());
     }
     if (step.unless() != null
-        && steps.stream().noneMatch(earlier -> earlier.step().until() == step.unless())) {
+        && steps.stream()
+            .noneMatch(
+                earlier ->
+                    earlier.step().parameters().equals(new ControlActions.Wait(step.unless())))) {
       throw value.createError("has a step with unless, but no earlier wait until that condition");
     }
     for (String name : listReferences(step).toList()) {

@@ -1,0 +1,90 @@
+package org.lossmeter.settings.action;
+
+import java.io.IOException;
+import java.time.Duration;
+import org.lossmeter.recording.observation.ActionProperties;
+import org.lossmeter.recording.observation.ActionProperties.Evidence;
+import org.lossmeter.recording.observation.ActionProperties.Impact;
+import org.lossmeter.settings.Direction;
+
+/** The actions on the links between a step's targets and its peers. */
+public final class LinkActions {
+  private LinkActions() {}
+
+  private interface LinkAction extends FaultAction {
+    @Override
+    default boolean hasLastingEffect() {
+      return true;
+    }
+  }
+
+  /** Holds all bytes. */
+  public record Stall(Direction direction) implements LinkAction {
+    public Stall(StepFields fields) {
+      this(fields.getChoice("direction", Direction.BOTH));
+    }
+
+    @Override
+    public ActionProperties describeProperties() {
+      return new ActionProperties(Impact.LINK_OUTAGE, Evidence.HELD_BYTES);
+    }
+
+    @Override
+    public void applyOn(FaultHost host) throws IOException {
+      host.stallLinks(direction);
+    }
+  }
+
+  /** Resets every connection, also each new one. */
+  public record Reset(Direction direction) implements LinkAction {
+    public Reset(StepFields fields) {
+      this(fields.getChoice("direction", Direction.BOTH));
+    }
+
+    @Override
+    public ActionProperties describeProperties() {
+      return new ActionProperties(Impact.LINK_OUTAGE, Evidence.RESET_CONNECTIONS);
+    }
+
+    @Override
+    public void applyOn(FaultHost host) throws IOException {
+      host.resetLinks(direction);
+    }
+  }
+
+  /** Holds each byte for {@code delay}. */
+  public record Delay(Direction direction, Duration delay) implements LinkAction {
+    public Delay(StepFields fields) {
+      this(fields.getChoice("direction", Direction.BOTH), fields.requireDelay());
+    }
+
+    @Override
+    public ActionProperties describeProperties() {
+      return new ActionProperties(Impact.SLOWDOWN, Evidence.HELD_BYTES);
+    }
+
+    @Override
+    public void applyOn(FaultHost host) throws IOException {
+      host.delayLinks(direction, delay);
+    }
+  }
+
+  /** Limits each connection to {@code bandwidth} bytes per second. */
+  public record Limit(Direction direction, int bandwidth) implements LinkAction {
+    public Limit(StepFields fields) {
+      this(
+          fields.getChoice("direction", Direction.BOTH),
+          fields.requireValue("bandwidth").asInt(1, Integer.MAX_VALUE));
+    }
+
+    @Override
+    public ActionProperties describeProperties() {
+      return new ActionProperties(Impact.SLOWDOWN, Evidence.HELD_BYTES);
+    }
+
+    @Override
+    public void applyOn(FaultHost host) throws IOException {
+      host.limitLinks(direction, bandwidth);
+    }
+  }
+}

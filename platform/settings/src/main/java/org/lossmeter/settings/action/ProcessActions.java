@@ -1,0 +1,138 @@
+package org.lossmeter.settings.action;
+
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import org.lossmeter.recording.observation.ActionProperties;
+import org.lossmeter.recording.observation.ActionProperties.Evidence;
+import org.lossmeter.recording.observation.ActionProperties.Impact;
+import org.lossmeter.settings.FaultStep;
+import org.lossmeter.settings.Role;
+import org.lossmeter.settings.Signal;
+import org.lossmeter.settings.yaml.Value;
+
+/** The actions that stop, kill and start processes. */
+public final class ProcessActions {
+  private ProcessActions() {}
+
+  /** {@code autoRestart} applies to a killed process other than a database node. */
+  public record SendSignal(Signal signal, boolean autoRestart) implements FaultAction {
+    public SendSignal(StepFields fields) {
+      this(
+          fields.requireValue("signal").asChoice(Signal.values()),
+          fields.findChoice("signal", Signal.values()) == Signal.STOP || readAutoRestart(fields));
+    }
+
+    @Override
+    public ActionProperties describeProperties() {
+      Impact impact =
+          switch (signal) {
+            case KILL, TERM -> Impact.EXIT;
+            case STOP -> Impact.PAUSE;
+            case CONT -> Impact.RESUMPTION;
+          };
+      return new ActionProperties(impact, Evidence.PROCESSES);
+    }
+
+    @Override
+    public CompletableFuture<Void> injectFault(StepDriver driver) {
+      CompletableFuture<Void> sent = driver.applyOnAgents();
+      return signal == Signal.KILL ? sent.thenCompose(unused -> driver.discardHeldBytes()) : sent;
+    }
+
+    @Override
+    public void applyOn(FaultHost host) throws IOException {
+      host.sendSignal(signal, autoRestart);
+    }
+
+    @Override
+    public void validateStep(StepCheck check) {
+      checkController(check, autoRestart, "it needs auto_restart: true");
+      checkController(
+          check,
+          signal != Signal.STOP || check.step().duration() != null,
+          "stopping it needs a duration");
+    }
+
+    @Override
+    public boolean hasLastingEffect() {
+      return signal == Signal.STOP;
+    }
+
+    @Override
+    public boolean endsPause() {
+      return signal == Signal.CONT || signal == Signal.KILL;
+    }
+  }
+
+  /**
+   * Freezes every target before it kills any, so that no target outlives another. The links of a
+   * target that stays down are silent until its restart, as those of a machine without power are.
+   */
+  public record PowerCut(boolean autoRestart) implements FaultAction {
+    public PowerCut(StepFields fields) {
+      this(readAutoRestart(fields));
+    }
+
+    @Override
+    public ActionProperties describeProperties() {
+      return new ActionProperties(Impact.EXIT, Evidence.PROCESSES);
+    }
+
+    @Override
+    public CompletableFuture<Void> injectFault(StepDriver driver) {
+      return driver
+          .applyPart(FaultStep.of(new SendSignal(Signal.STOP, true)))
+          .thenCompose(unused -> driver.silenceLinks(autoRestart))
+          .thenCompose(unused -> driver.applyOnAgents())
+          .thenCompose(unused -> driver.discardHeldBytes());
+    }
+
+    @Override
+    public void applyOn(FaultHost host) throws IOException {
+      host.cutPower(autoRestart);
+    }
+
+    @Override
+    public boolean endsPause() {
+      return true;
+    }
+
+    @Override
+    public void validateStep(StepCheck check) {
+      checkController(check, autoRestart, "it needs auto_restart: true");
+    }
+  }
+
+  /** Starts the targets once they have shut down. */
+  public record Restart() implements FaultAction {
+    @Override
+    public ActionProperties describeProperties() {
+      return new ActionProperties(Impact.RESUMPTION, Evidence.PROCESSES);
+    }
+
+    @Override
+    public CompletableFuture<Void> injectFault(StepDriver driver) {
+      return driver.restoreLinks().thenCompose(unused -> driver.applyOnAgents());
+    }
+
+    @Override
+    public void applyOn(FaultHost host) throws IOException {
+      host.restartTargets();
+    }
+
+    @Override
+    public boolean mayBlock() {
+      return true;
+    }
+  }
+
+  private static boolean readAutoRestart(StepFields fields) {
+    return fields.findValue("auto_restart").map(Value::asBoolean).orElse(true);
+  }
+
+  private static void checkController(StepCheck check, boolean returns, String problem) {
+    check.requireThat(
+        returns || !check.listTargetRoles().contains(Role.CONTROLLER),
+        "the controller runs the steps, so " + problem);
+  }
+}

@@ -1,0 +1,47 @@
+package org.lossmeter.settings.action;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.settings.FaultStep;
+
+/** The controller's operations for one step. Each fails unless it is confirmed. */
+public interface StepDriver {
+  FaultStep getStep();
+
+  /** Adds {@code remark} to the step's observation. */
+  void setRemark(String remark);
+
+  /** Has the agents of the targets and peers run {@link FaultAction#applyOn}. */
+  CompletableFuture<Void> applyOnAgents();
+
+  /**
+   * Applies {@code part} to the targets other than the controller. Its effect ends with the step's.
+   */
+  CompletableFuture<Void> applyPart(FaultStep part);
+
+  /** Stalls the links of each target that stays down, until {@link #restoreLinks}. */
+  CompletableFuture<Void> silenceLinks(boolean autoRestart);
+
+  CompletableFuture<Void> restoreLinks();
+
+  /** Drops the bytes from the targets that link faults hold. */
+  CompletableFuture<Void> discardHeldBytes();
+
+  CompletableFuture<Void> stallAppliers();
+
+  CompletableFuture<Void> startBurst(int factor);
+
+  CompletableFuture<Void> requestSwitchover();
+
+  /** Runs {@code hook} or, if it is null, waits for an operator's confirmation. */
+  CompletableFuture<Void> runExternalStep(@Nullable String hook);
+
+  CompletableFuture<Void> awaitDelay(Duration delay);
+
+  /** Waits for the step's {@code duration} at most, and sets the result as the remark. */
+  CompletableFuture<Void> awaitPromotion();
+
+  /** Ends the effects of the earlier steps. */
+  CompletableFuture<Void> liftEffects();
+}
