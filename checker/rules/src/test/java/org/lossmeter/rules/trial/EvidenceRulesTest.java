@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -13,6 +14,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.common.Json;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.Outcome;
@@ -45,14 +48,14 @@ class EvidenceRulesTest {
   private final List<StepObservation> steps = new ArrayList<>();
   private final List<StepObservation> harnessSteps = new ArrayList<>();
   private final List<ServerObservation> servers = new ArrayList<>();
+  private final List<Marker> laterMarkers = new ArrayList<>();
   private long lastAckBeforeFault = 6_000;
   private long stalledCount;
   private long sentAtPromotion = 9_000;
   private long effectsEndMillis = 9_000;
   private RangeSet.Range acksAfterFault = new RangeSet.Range(9_001, 20_000);
   private String readNode = NEW;
-  private String manager = "builtin";
-  private long hookEndMillis = 6_050;
+
   private boolean intermediateAck;
   private boolean requiresFailover = true;
   private @Nullable LoadInterval externalWindow = createExternalWindow(500);
@@ -112,45 +115,62 @@ class EvidenceRulesTest {
     assertThat(findReasons()).containsOnlyKeys(Reason.UNDER_LOAD);
   }
 
-  @Test
-  void harnessFaultThatDisconnectsClientsJustBeforeTheFaultIsUnderLoad() {
+  @ParameterizedTest
+  @CsvSource({
+    "link-reset, database-1, 1001, true",
+    "link-reset, database-2, 8999, true",
+    "link-reset, database-1, 1000, false",
+    "link-reset, database-1, 9000, false",
+    "link-delay, database-1, 5000, false",
+    "link-reset, ledger-1, 5000, false"
+  })
+  void harnessFaultThatDisconnectsClientsAroundTheFaultIsUnderLoad(
+      String action, String peer, long millis, boolean expected) {
     harnessSteps.add(
         new StepObservation(
             "cut",
-            "link-reset",
+            action,
             List.of("worker-1"),
-            List.of(OLD),
-            5_800,
-            6_050L,
+            List.of(peer),
+            millis,
+            millis,
             StepObservation.Status.APPLIED,
             "",
             List.of()));
-    assertThat(findReasons()).containsOnlyKeys(Reason.UNDER_LOAD);
+
+    assertThat(findReasons().keySet()).isEqualTo(expected ? Set.of(Reason.UNDER_LOAD) : Set.of());
   }
 
-  @Test
-  void linkStepNeedsEveryPeerOfThePrimaryConnectedAndRunning() {
-    List<String> peers = List.of(NEW, OTHER, "ledger-1");
-    StepEffect held = new StepEffect(OLD, NEW, 500);
-    steps.set(
-        0, createStep("fault", "link-stall", 6_000, peers, held, new StepEffect(OLD, OTHER, 0)));
-    assertThat(findReasons()).isEmpty();
-
-    steps.set(0, createStep("fault", "link-stall", 6_000, peers, held));
-    assertThat(findReasons().get(Reason.FAULT_MISSED))
-        .contains("between database-1 and database-3");
-
+  /** The earlier step's marker follows write 6,001, and the fault begins at 6,050 ms. */
+  @ParameterizedTest
+  @CsvSource({
+    "link-reset, 6051, 6002, 6002, true",
+    "link-reset, 6050, 6002, 6002, false",
+    "link-reset, 6050, 6001, 6002, true",
+    "link-reset, 6050, 6002, 6001, true",
+    "link-delay, 9000, 6002, 6002, false",
+    "link-delay, 9000, 6001, 6002, true"
+  })
+  void earlierStepMustLeaveThePrimaryAClient(
+      String action, long endMillis, long lastAck, long lastSent, boolean expected) {
+    List<StepEffect> effects = List.of(new StepEffect(OLD, "worker-1", 1));
     steps.set(
         0,
-        createStep(
-            "fault",
-            "link-stall",
+        new StepObservation(
+            "cut",
+            action,
+            List.of(OLD),
+            List.of("worker-1"),
             6_000,
-            peers,
-            held,
-            new StepEffect(OLD, OTHER, 1),
-            StepEffect.ofProcess(OTHER, 0)));
-    assertThat(findReasons()).containsOnlyKeys(Reason.FAULT_MISSED);
+            endMillis,
+            StepObservation.Status.APPLIED,
+            "",
+            effects));
+    steps.add(createStep("fault", "signal", 6_050, List.of(), StepEffect.ofProcess(OLD, 1)));
+    laterMarkers.add(new Marker(1, "fault", lastSent, lastSent));
+    lastAckBeforeFault = lastAck;
+
+    assertThat(findReasons().keySet()).isEqualTo(expected ? Set.of(Reason.UNDER_LOAD) : Set.of());
   }
 
   @Test
@@ -159,74 +179,6 @@ class EvidenceRulesTest {
     assertThat(findReasons()).containsOnlyKeys(Reason.FAULT_MISSED, Reason.UNDER_LOAD);
     steps.remove(1);
     assertThat(findReasons()).isEmpty();
-  }
-
-  @Test
-  void hookIsNotCreditedWithTheEffectOfAnEarlierStep() {
-    addHook(OLD);
-    assertThat(findReasons()).containsOnlyKeys(Reason.FAULT_MISSED);
-    observeRole(10_000, OLD, NodeRole.REPLICA, 2);
-    assertThat(findReasons()).isEmpty();
-  }
-
-  @Test
-  void hookIsNotCreditedWithARepointByTheFailoverTool() {
-    addHook(OTHER);
-    observeRole(9_100, OTHER, NodeRole.REPLICA, 2);
-    assertThat(findReasons()).containsOnlyKeys(Reason.FAULT_MISSED);
-    observeRole(10_000, OTHER, NodeRole.UNREACHABLE, 0);
-    assertThat(findReasons()).isEmpty();
-  }
-
-  @Test
-  void hookThatReturnedLongBeforeAnExternalToolsPromotionHadNoEffect() {
-    manager = "external";
-    for (String target : List.of(OLD, NEW, OTHER)) {
-      addHook(target);
-      assertThat(findReasons()).as(target).containsOnlyKeys(Reason.FAULT_MISSED);
-      steps.remove(1);
-    }
-  }
-
-  @Test
-  void hookAfterThePromotionIsNotCreditedWithAnExternalToolsRepoint() {
-    manager = "external";
-    steps.add(
-        new StepObservation(
-            "hook",
-            "external",
-            List.of(OTHER),
-            List.of(),
-            9_050,
-            9_060L,
-            StepObservation.Status.APPLIED,
-            "",
-            List.of()));
-    observeRole(12_000, OTHER, NodeRole.REPLICA, 2);
-    assertThat(findReasons()).containsOnlyKeys(Reason.FAULT_MISSED);
-  }
-
-  @Test
-  void hookIsCreditedWithAPromotionOnlyUnderAnExternalManager() {
-    hookEndMillis = 8_900;
-    addHook(NEW);
-    assertThat(findReasons()).containsOnlyKeys(Reason.FAULT_MISSED);
-    manager = "external";
-    assertThat(findReasons()).isEmpty();
-  }
-
-  private void addHook(String target) {
-    steps.add(
-        new StepObservation(
-            "hook",
-            "external",
-            List.of(target),
-            List.of(),
-            6_050,
-            hookEndMillis,
-            StepObservation.Status.APPLIED,
-            "",
-            List.of()));
   }
 
   @Test
@@ -384,7 +336,7 @@ class EvidenceRulesTest {
             .valueToTree(
                 Map.of(
                     "failover",
-                    Map.of("settle_time", "4s", "manager", manager, "detection_timeout", "30s"),
+                    Map.of("settle_time", "4s"),
                     "fault",
                     Map.of("requires_failover", requiresFailover)));
     TrialRecord trial =
@@ -420,10 +372,9 @@ class EvidenceRulesTest {
     }
     outcomes.add(1, 1, lastAckBeforeFault, Outcome.ACKNOWLEDGED, OLD);
     outcomes.add(1, acksAfterFault.first(), acksAfterFault.last(), Outcome.ACKNOWLEDGED, readNode);
-    List<Marker> markers =
-        List.of(
-            new Marker(1, Marker.WINDOW_STEP, 1_000, 1_000),
-            new Marker(1, steps.get(0).name(), 6_000, 6_001));
+    List<Marker> markers = new ArrayList<>(laterMarkers);
+    markers.add(new Marker(1, Marker.WINDOW_STEP, 1_000, 1_000));
+    markers.add(new Marker(1, steps.get(0).name(), 6_000, 6_001));
     TrialResult result =
         Reconciler.reconcile(
             new Recording(
