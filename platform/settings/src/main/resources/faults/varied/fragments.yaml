@@ -108,7 +108,9 @@
         - {action: link-stall, target: primary, peers: replicas}
         - {action: wait, duration: "${past_commit}..1200ms"}
         - {action: switchover}
-        - {<<: *slow-link, target: current-primary, trigger: promotion}
+        - {<<: *slow-link, target: current-primary, trigger: promotion} # if ${acks_await_replica}
+        # Otherwise the first ack precedes the replica's connection, so a slow link would hold nothing.
+        - {action: wait, duration: 1ms, trigger: promotion} # if ${acks_await_no_replica}
     - name: former-primary-rejoining
       steps:
         - {action: link-stall, target: primary, peers: replicas, duration: 1200ms}

@@ -73,6 +73,18 @@ class RoundDrawTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"async, false", "semi-sync, true"})
+  void firstAckOfATermFollowsALinkFaultOnlyIfItNeedsThatLink(String mode, boolean expected) {
+    assertThat(drawRounds(loadOverrides("fault.count=120", "seed=1", "replication.mode=" + mode)))
+        .filteredOn(draw -> draw.variants().contains("first-ack-of-term"))
+        .extracting(
+            draw ->
+                draw.steps().stream()
+                    .anyMatch(step -> step.name().startsWith("link-delay-current-primary")))
+        .containsOnly(expected);
+  }
+
   @Test
   void twoNodesWithoutAQuorumAreRefused() {
     assertThatThrownBy(() -> loadOverrides("database.nodes=2", "fault.type=pause"))

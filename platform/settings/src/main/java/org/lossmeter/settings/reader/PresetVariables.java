@@ -59,6 +59,11 @@ final class PresetVariables {
     addFallbackValues(replication.fallbackTimeout());
     addLoadValues(database, load);
     addReturnValues(database, replication);
+    values.put(
+        replication.mode() == ReplicationMode.ASYNC
+            ? "acks_await_no_replica"
+            : "acks_await_replica",
+        "");
     timeouts.put("shortest_timeout", ObjectUtils.min(failover.detectionTimeout(), load.timeout()));
   }
 
