@@ -34,6 +34,27 @@ class FaultTimingTest {
   }
 
   @Test
+  void faultOnAPrimaryThatAnEarlierStepLeftWithoutClientsIsInconclusive() throws IOException {
+    try (RunningTrial trial =
+        startTrial(
+            "replication.mode=async",
+            "conditions.link_latency=200ms",
+            "fault.at=5s",
+            "load.duration=5s",
+            formatSteps(
+                "{action: link-reset, target: primary, peers: clients}",
+                "{action: wait, duration: 3s}",
+                "{name: fault, action: power-cut, target: primary}"))) {
+      assertThat(
+              trial
+                  .awaitResult(VerdictExitCode.of(Verdict.INCONCLUSIVE))
+                  .get("reason_details")
+                  .toString())
+          .contains("no client was seen to reach database-1");
+    }
+  }
+
+  @Test
   void secondPromotionAfterTheLastStepIsAwaited() throws IOException {
     assertLossOfAtLeast(
         200,

@@ -30,15 +30,18 @@ class UnplannedSignalTest {
   }
 
   @Test
-  void pausingAReplicaIsAnUnplannedDatabaseFault() throws Exception {
-    try (RunningTrial trial = new RunningTrial(directory)) {
+  void pausingAReplicaIsAnUnplannedFaultOfOneRound() throws Exception {
+    try (RunningTrial trial =
+        new RunningTrial(directory, "fault.count=2", "fault.varied=false", "fault.at=7s")) {
       ProcessHandle replica = trial.awaitLoad().get("database-3");
       sendSignal("STOP", replica);
       Thread.sleep(3_000);
       sendSignal("CONT", replica);
 
-      assertThat(trial.awaitResult(5).get("reason_details").toString())
+      JsonNode result = trial.awaitResult(5);
+      assertThat(result.at("/rounds/0/reason_details").toString())
           .contains("database-3 was stopped without a fault step");
+      assertThat(result.at("/rounds/1/verdict").asText()).isEqualTo("zero_loss");
     }
   }
 
