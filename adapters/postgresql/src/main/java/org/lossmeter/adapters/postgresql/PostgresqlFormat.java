@@ -1,11 +1,8 @@
 package org.lossmeter.adapters.postgresql;
 
-import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import org.lossmeter.adapters.configuration.ConfigurationFormat;
-import org.lossmeter.adapters.configuration.Directive;
-import org.lossmeter.adapters.configuration.SourceLine;
 
 /**
  * The server parameters that could reach outside a trial, or that set a node's identity or role.
@@ -21,11 +18,6 @@ final class PostgresqlFormat extends ConfigurationFormat {
               + "|(include|lc_|ssl|unix_socket|bonjour|syslog|krb_|gss_|primary_|recovery_target(?!_timeline)|allow_).*");
 
   private PostgresqlFormat() {}
-
-  @Override
-  protected List<Directive> parseLines(List<SourceLine> lines) {
-    throw new UnsupportedOperationException("ParameterFiles resolves the files");
-  }
 
   @Override
   public String normalizeName(String name) {

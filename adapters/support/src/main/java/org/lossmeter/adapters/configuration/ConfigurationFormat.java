@@ -1,44 +1,24 @@
 package org.lossmeter.adapters.configuration;
 
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
-import org.lossmeter.adapters.server.ServerPrograms;
 import org.lossmeter.common.UsageException;
-import org.lossmeter.settings.ConfigurationFiles;
-import org.lossmeter.settings.LocalConfiguration;
-import org.lossmeter.settings.ProcessConfiguration;
-import org.lossmeter.settings.Role;
 import org.lossmeter.settings.TrialSettings;
 import org.lossmeter.settings.action.ServerActions;
 
-/**
- * The syntax of one database's configuration files, and the settings that lossmeter keeps from its
- * servers.
- */
+/** Decides which of a database's settings lossmeter passes to its servers. */
 public abstract class ConfigurationFormat {
-  private static final String UNSUPPORTED =
-      "has a value that started servers cannot run; attach such a cluster with database.cluster";
+
   private static final Pattern SECRET_NAME =
       Pattern.compile("pass|pwd|secret|auth|credential|token$");
 
   /** Finds an absolute path, a parent directory, a URL or a password in any value. */
   private static final Pattern EXTERNAL_VALUE =
       Pattern.compile("(?i)(^|[\\s,;:=\"'~])/\\S|\\.\\.|password");
-
-  /** Returns the directives of one file in order, with those of its included files. */
-  protected List<Directive> parseLines(List<SourceLine> lines) {
-    return List.of();
-  }
-
-  /** Returns the directives of the failover tool's {@code files}, which override the server's. */
-  protected List<Directive> parseToolFiles(List<String> files) {
-    return List.of();
-  }
 
   /** Returns the canonical spelling of {@code name}. */
   public abstract String normalizeName(String name);
@@ -48,14 +28,6 @@ public abstract class ConfigurationFormat {
    * to run.
    */
   protected abstract boolean isReserved(String name);
-
-  /**
-   * Returns whether lossmeter cannot measure a server with this setting, and must not override it
-   * either.
-   */
-  protected boolean isUnsupported(String name, String value) {
-    return false;
-  }
 
   /**
    * Returns the characters besides letters, digits and underscores that a value from the network
@@ -77,7 +49,7 @@ public abstract class ConfigurationFormat {
               + getValuePunctuation()
               + "\", up to 500 characters");
     }
-    return isUnsupported(normalizeName(name), value) ? Optional.of(UNSUPPORTED) : Optional.empty();
+    return Optional.empty();
   }
 
   /**
@@ -108,54 +80,6 @@ public abstract class ConfigurationFormat {
         .map(change -> normalizeName(change.setting()))
         .distinct()
         .toList();
-  }
-
-  /**
-   * Reads the server files of {@code node}. Without {@code database.configuration}, there are none.
-   */
-  public final ServerFiles readFiles(ProcessConfiguration node) {
-    return readFiles(node.plan().settings(), ServerPrograms.loadConfiguration(node), node.name());
-  }
-
-  /** Returns the files of each node, or nothing without {@code database.configuration}. */
-  public final List<ServerFiles> readAllFiles(TrialSettings settings, LocalConfiguration machine) {
-    return settings.describeTopology().listNames(Role.DATABASE).stream()
-        .map(node -> readFiles(settings, machine, node))
-        .filter(ServerFiles::configured)
-        .toList();
-  }
-
-  private ServerFiles readFiles(TrialSettings settings, LocalConfiguration machine, String node) {
-    SortedMap<String, String> overrides = normalizeSettings(settings);
-    List<Directive> applied = new ArrayList<>();
-    List<Directive> overridden = new ArrayList<>();
-    ConfigurationFiles paths = machine.findFiles(settings, node);
-    List<Directive> directives = new ArrayList<>();
-    paths
-        .server()
-        .forEach(file -> directives.addAll(parseLines(SourceLine.readLines(Path.of(file), 0))));
-    directives.addAll(parseToolFiles(paths.failoverTool()));
-    for (Directive directive : directives) {
-      boolean replaced =
-          overrides.containsKey(directive.name())
-              || isOverridden(directive.name(), directive.value());
-      (replaced ? overridden : applied).add(directive);
-    }
-    ServerFiles files =
-        new ServerFiles(
-            settings.database().configuration() != null, applied, overridden, overrides);
-    UsageException.throwIfAny(
-        files.indexDirectives().values().stream()
-            .filter(directive -> isUnsupported(directive.name(), directive.value()))
-            .map(
-                directive ->
-                    directive.source().formatLocation()
-                        + ": "
-                        + directive.name()
-                        + " "
-                        + UNSUPPORTED)
-            .toList());
-    return files;
   }
 
   /** Returns whether a setting with the canonical {@code name} could reach outside the trial. */

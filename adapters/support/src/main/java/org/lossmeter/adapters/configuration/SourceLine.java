@@ -5,8 +5,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.lossmeter.common.UsageException;
@@ -40,11 +38,6 @@ public record SourceLine(Path file, int number, String text, int depth) {
     }
   }
 
-  /** Resolves {@code path} against the directory of this line's file. */
-  public Path resolvePath(String path) {
-    return file.resolveSibling(path);
-  }
-
   public List<SourceLine> readIncludedFile(Path included) {
     if (depth == MAX_DEPTH) {
       throw createError("includes are nested more than " + MAX_DEPTH + " deep");
@@ -57,7 +50,7 @@ public record SourceLine(Path file, int number, String text, int depth) {
    * name.
    */
   public List<Path> listIncludedFiles(String directory, String suffix) {
-    try (Stream<Path> files = Files.list(resolvePath(directory))) {
+    try (Stream<Path> files = Files.list(file.resolveSibling(directory))) {
       return files
           .filter(path -> path.toString().endsWith(suffix) && !path.toFile().isHidden())
           .sorted()
@@ -65,17 +58,6 @@ public record SourceLine(Path file, int number, String text, int depth) {
     } catch (IOException e) {
       throw new UsageException(formatLocation() + ": cannot list the directory: " + e, e);
     }
-  }
-
-  /**
-   * Returns the match of the whole line, or throws an error that names the {@code expected} form.
-   */
-  public Matcher matchSyntax(Pattern syntax, String expected) {
-    Matcher matcher = syntax.matcher(text);
-    if (!matcher.matches()) {
-      throw createError("expected " + expected + ", in UTF-8");
-    }
-    return matcher;
   }
 
   public String formatLocation() {
