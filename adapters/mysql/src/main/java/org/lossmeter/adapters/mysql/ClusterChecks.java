@@ -5,6 +5,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.lossmeter.adapter.AdapterContext;
@@ -92,7 +93,19 @@ final class ClusterChecks implements AutoCloseable {
   }
 
   ServerObservation describeServer(String node) throws IOException {
-    return queryVariables(node).describeServer(node, flavor, !isAttached());
+    ServerVariables variables = queryVariables(node);
+    SettingsOptions options = new SettingsOptions(plan.settings(), flavor);
+    if (!isAttached() && options.usesReplicaSet()) {
+      // These follow each term's replica set, which is no change of the configuration.
+      for (String name : List.of(ServerVariables.REPLICA_ENABLED, ServerVariables.WAIT_COUNT)) {
+        Optional<String> configured =
+            ServerOption.findLast(options.listReplicationOptions(), name).map(ServerOption::value);
+        if (configured.isPresent()) {
+          variables = variables.withValue(name, configured.get());
+        }
+      }
+    }
+    return variables.describeServer(node, flavor, !isAttached());
   }
 
   /** Waits for a running applier, but never starts a stopped one on the failover tool's behalf. */

@@ -79,9 +79,13 @@ final class MysqlClusterAdmin implements ClusterAdmin {
           NodeSession server = new NodeSession(node, session, flavor);
           NodeControl control = NodeControl.queryControl(session);
           TermRecord role = control.role().adoptTerm(term);
-          // In this order, a node that still accepts writes never reports the new term.
-          server.stopAcknowledging();
+          // A node that accepts writes must not report the new term. A replica reports it first,
+          // so that a restarted manager sees the election even if this fence is interrupted.
+          if (!control.readOnly()) {
+            server.stopAcknowledging();
+          }
           control.storeRole(session, role, control.history());
+          server.stopAcknowledging();
           fencedProcessIdentities.put(node, control.processIdentity());
           return server.queryStatus();
         });

@@ -54,6 +54,9 @@ class MysqlReplicationTest {
     }
     checkIncompleteLogReadFails();
     checkDemotionNeverAcknowledgesWaitingCommit();
+    assertThat(cluster.getAdmin().describeServer(NODE_3).settings())
+        .as("outside the replica set")
+        .isEqualTo(asReplica.settings());
     checkRestartAfterFencePreventsPromotion();
     checkReadNeedsNoReplica();
     checkPurgedLogIsReported(directory.resolve(NODE_2 + "-data/server/data/binlog.000001"));
