@@ -34,10 +34,10 @@ final class OptionIsolation {
     List<ServerOption> replaced = options.stream().map(this::replaceValue).toList();
     List<ServerOption> isolated = new ArrayList<>();
     for (ServerOption option : replaced) {
-      // OptionResolver overrides the read-only flags, and lists both values.
+      // OptionResolver overrides these role flags, and lists both values.
       if (isPluginList(option)
           || isBinaryLog(option)
-          || option.getVariableName().matches("(super_)?read_only")
+          || option.getVariableName().matches("(super_)?read_only|replica_start")
           || !isReserved(option)) {
         isolated.add(option);
       }
