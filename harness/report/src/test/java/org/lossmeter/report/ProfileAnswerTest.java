@@ -160,7 +160,7 @@ class ProfileAnswerTest {
                 .lines()
                 .filter(line -> line.matches("\\S.*")))
         .containsExactly(
-            "Under the fault kill-9, safe lost 13,500 acknowledged writes in 1 failover.",
+            "Under the fault kill-9, safe lost 13,500 acknowledged writes in 1 of 1 failover.",
             "Can we promise zero loss?",
             "Lost writes by fault",
             "Verdict: loss");

@@ -25,11 +25,11 @@ final class MysqlLossCauses {
           "ON",
           ServerVariables.REPLICA_ENABLED,
           "ON",
-          "rpl_semi_sync_source_timeout",
+          ServerVariables.TIMEOUT,
           Long.toString(ServerOptions.MAX_FALLBACK_MILLIS),
           "rpl_semi_sync_source_wait_point",
           "AFTER_SYNC",
-          "sync_relay_log",
+          ServerVariables.SYNC_RELAY_LOG,
           "1");
 
   private MysqlLossCauses() {}
@@ -95,9 +95,11 @@ final class MysqlLossCauses {
     Map<String, String> safeValues = new TreeMap<>();
     SAFE_VALUES.forEach(
         (name, value) -> {
-          String legacyName = name.replace("source", "master").replace("replica", "slave");
           String serverName =
-              reported.containsKey(legacyName) ? legacyName : flavor.translateName(name);
+              reported.keySet().stream()
+                  .filter(candidate -> ServerVariables.normalizeName(candidate).equals(name))
+                  .findFirst()
+                  .orElse(flavor.translateName(name));
           if (!value.equals(reported.get(serverName))) {
             safeValues.put(serverName, value);
           }

@@ -32,8 +32,8 @@ record AnswerText(ProfileView view) {
     };
   }
 
-  /** Returns the profile's clause of the report's first sentence. */
-  String summarizeResult() {
+  /** Returns the profile's clause of the report's first sentence, which counts in {@code unit}. */
+  String summarizeResult(String unit) {
     CampaignTotals totals = view.getProfile().totals();
     if (totals.countConclusive() == 0 && view.sumLossBounds().upper() == 0) {
       return view.formatLabel() + " has no conclusive round";
@@ -51,10 +51,8 @@ record AnswerText(ProfileView view) {
     return "%s lost %s%s%s"
         .formatted(
             view.formatLabel(),
-            Phrases.formatBounds(view.sumLossBounds(), "acknowledged write"),
-            totals.countConclusive() == 0
-                ? ""
-                : " in " + Phrases.describeSamples(totals.failovers(), totals.recoveries()),
+            Phrases.formatBounds(view.sumLossBounds(), unit),
+            totals.countConclusive() == 0 ? "" : " in " + Phrases.describeRounds(totals),
             remarks);
   }
 
@@ -103,7 +101,7 @@ record AnswerText(ProfileView view) {
 
   private String describeSample() {
     CampaignTotals totals = view.getProfile().totals();
-    long upperBound = view.sumLossBounds().upper();
+
     return Phrases.joinSentences(
         totals.countConclusive() == 0
             ? "It has no conclusive round."
@@ -112,10 +110,8 @@ record AnswerText(ProfileView view) {
                 + ".",
         totals.countAssumedLosses() == 0
             ? ""
-            : "A loss%s cannot be ruled out in %s, which the risk counts as lost."
-                .formatted(
-                    upperBound == 0 ? "" : " of up to " + formatCount(upperBound, "write"),
-                    formatCount(totals.countAssumedLosses(), "other round")));
+            : formatCount(totals.countAssumedLosses(), "other round")
+                + " may have lost writes, which the risk assumes.");
   }
 
   private String describeBound() {
@@ -165,7 +161,7 @@ record AnswerText(ProfileView view) {
     ProfileSummary profile = view.getProfile();
     AnswerRules rules = view.getForecast().rules();
     if (!rules.canReachYes(profile)) {
-      return "A loss cannot be ruled out, and further nights do not change that; see the findings.";
+      return "The findings rule out a yes, and further nights do not change that.";
     }
     return Phrases.joinSentences(
         rules.listObjections(profile).isEmpty()

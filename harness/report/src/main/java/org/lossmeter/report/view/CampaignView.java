@@ -42,7 +42,10 @@ public record CampaignView(CampaignReport report, List<ProfileView> profiles) {
     List<String> faults =
         report.result().rows().stream().map(CampaignRow::fault).distinct().toList();
     return profiles.stream()
-        .map(view -> new AnswerText(view).summarizeResult())
+        .map(
+            view ->
+                new AnswerText(view)
+                    .summarizeResult(view.equals(profiles.get(0)) ? "acknowledged write" : "write"))
         .collect(Collectors.joining("; ", "Under " + Phrases.describeFaults(faults) + ", ", "."));
   }
 
@@ -128,7 +131,14 @@ public record CampaignView(CampaignReport report, List<ProfileView> profiles) {
         "findings",
         "Verdict: " + result.verdict().getLabel(),
         List.of(
-            Block.ofLines("", List.of(describeTotals(), describeCalibration())),
+            Block.ofLines(
+                "",
+                List.of(
+                    result.verdict() == Verdict.ZERO_LOSS
+                        ? "No profile under test lost a write. A promise also needs the answer yes."
+                        : "",
+                    describeTotals(),
+                    describeCalibration())),
             Block.ofLines(
                 "Findings",
                 result.findings().stream()

@@ -59,11 +59,16 @@ public final class Phrases {
     if (totals.lossBounds() == null) {
       return NO_EVIDENCE + unresolved;
     }
-    return formatBounds(totals.lossBounds())
-        + " lost in "
-        + (totals.countWithLoss() > 0 ? Numbers.formatCount(totals.countWithLoss()) + " of " : "")
-        + describeSamples(totals.failovers(), totals.recoveries())
-        + unresolved;
+    return formatBounds(totals.lossBounds()) + " lost in " + describeRounds(totals) + unresolved;
+  }
+
+  /**
+   * Returns, for example, {@code 2 of 25 failovers} if two lost writes, or else {@code 25
+   * failovers}.
+   */
+  static String describeRounds(CampaignTotals totals) {
+    return (totals.countWithLoss() > 0 ? Numbers.formatCount(totals.countWithLoss()) + " of " : "")
+        + describeSamples(totals.failovers(), totals.recoveries());
   }
 
   /** Returns one number if the bounds are equal, else {@code LOWER to UPPER}. */

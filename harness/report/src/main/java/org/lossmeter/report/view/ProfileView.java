@@ -99,7 +99,9 @@ public final class ProfileView {
 
   /** Returns the name, and the purpose of a profile that is not under test. */
   public String formatLabel() {
-    return answer == null ? getName() + " (" + formatAnswer() + ")" : getName();
+    return answer == null && !getName().equals(formatAnswer())
+        ? getName() + " (" + formatAnswer() + ")"
+        : getName();
   }
 
   /** Returns the name, the answer and its explanation on one line. */
