@@ -56,5 +56,8 @@ public final class EventKinds {
   /** The node's machine takes programs or adapter jars from its local configuration. */
   public static final String LOCAL_PROGRAMS = "local_programs";
 
+  /** A read after the first round returned every row, so it took longer. Details: read. */
+  public static final String COMPLETE_READ = "complete_read";
+
   private EventKinds() {}
 }

@@ -95,4 +95,8 @@ public final class ProgressReporter {
         metrics,
         round);
   }
+
+  public void recordCompleteRead(String node, String readName) {
+    output.recordEvent(EventKinds.COMPLETE_READ, node, Map.of("read", readName));
+  }
 }

@@ -93,9 +93,12 @@ final class RoundReader {
               Scan scan = Objects.requireNonNull(result.value());
               previousCursor = cursor;
               cursor = scan.nextCursor();
+              RoundRead read = scan.createRead(Objects.requireNonNull(result.read()));
               cursorStale = scan.complete() && scan.since() != null;
-              return CompletableFuture.completedFuture(
-                  scan.createRead(Objects.requireNonNull(result.read())));
+              if (cursorStale) {
+                context.progress().recordCompleteRead(read.observation().node(), read.getName());
+              }
+              return CompletableFuture.completedFuture(read);
             });
   }
 
