@@ -58,26 +58,30 @@ public record AttemptInfo(
   public void writeInvalidRecording(
       Path attemptDirectory, Invalidity invalidity, List<Event> events) throws IOException {
     TrialRecord trial =
-        new TrialRecord(
-            TrialRecord.FORMAT_VERSION,
-            BuildInfo.getVersion(),
-            attemptId,
-            labels,
-            settings.fault().type(),
-            settings.seed(),
-            Json.fromBytes(Json.toBytes(settings), JsonNode.class),
-            placement,
-            PublishedFindings.addFindings(attemptDirectory, invalidity),
-            /* seal= */ null,
-            /* faultEvidence= */ null,
-            /* failover= */ null,
-            /* load= */ null,
-            /* logReadable= */ false,
-            null,
-            null);
+        createInvalidRecord(PublishedFindings.addFindings(attemptDirectory, invalidity));
     Path directory = attemptDirectory.resolve(TrialFiles.RECORDING);
     FileUtils.deleteDirectory(directory.toFile());
     RecordingWriter.commit(
         directory, RecordingWriter.writeFiles(Recording.createInvalid(trial, events), directory));
+  }
+
+  public TrialRecord createInvalidRecord(Invalidity invalidity) {
+    return new TrialRecord(
+        TrialRecord.FORMAT_VERSION,
+        BuildInfo.getVersion(),
+        attemptId,
+        labels,
+        settings.fault().type(),
+        settings.seed(),
+        Json.fromBytes(Json.toBytes(settings), JsonNode.class),
+        placement,
+        invalidity,
+        /* seal= */ null,
+        /* faultEvidence= */ null,
+        /* failover= */ null,
+        /* load= */ null,
+        /* logReadable= */ false,
+        null,
+        null);
   }
 }

@@ -15,7 +15,6 @@ import org.lossmeter.control.AttemptProgress;
 import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.control.ProcessFailure;
 import org.lossmeter.coordinator.fleet.Replies;
-import org.lossmeter.coordinator.placement.Placer;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.rpc.RpcException;
 import org.lossmeter.rules.trial.InvalidityRules;
@@ -28,7 +27,6 @@ import org.lossmeter.settings.AttemptPlan;
 final class AttemptMonitor {
 
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
-  private static final Duration CONTROLLER_TIMEOUT = Duration.ofSeconds(15);
 
   private final AttemptContext context;
   private final AttemptAgents agents;
@@ -37,10 +35,9 @@ final class AttemptMonitor {
 
   private final Set<Endpoint> agentsWithOldPlan = new HashSet<>();
   private final Set<String> reportedProcesses = new HashSet<>();
-  private AttemptPlan plan;
+  private final AttemptSupervisor supervisor;
   private long changeCount;
   private boolean stopRequested;
-  private @Nullable Long controllerMissingSinceMillis;
   private @Nullable String announcedStep;
 
   AttemptMonitor(
@@ -53,7 +50,7 @@ final class AttemptMonitor {
     this.agents = agents;
     this.state = state;
     this.directory = directory;
-    this.plan = plan;
+    this.supervisor = new AttemptSupervisor(plan);
 
     if (plan.controllerGeneration() > 0) {
       agentsWithOldPlan.addAll(plan.getAgents());
@@ -67,40 +64,24 @@ final class AttemptMonitor {
    */
   Invalidity awaitEnd(Invalidity stopped, Consumer<AttemptProgress> listener)
       throws IOException, InterruptedException {
-    AttemptDeadline deadline = new AttemptDeadline(plan.settings());
     while (true) {
       AttemptPoll poll = pollStatuses();
       reportFailures(poll);
       AttemptProgress progress = state.getProgress();
       if (progress != null) {
         listener.accept(progress);
-        deadline.recordProgress(progress.sent(), Duration.ofMillis(state.getElapsedMillis()));
-        deadline.recordRound(progress.round(), Duration.ofMillis(state.getElapsedMillis()));
-        if (progress.abort() != null) {
-          return poll.attributeError(progress.abort());
-        }
       }
-      Optional<Invalidity> completion = poll.findCompletion().or(poll::findFailedMachine);
-      if (completion.isPresent()) {
-        return completion.get();
-      }
-      Optional<ProcessFailure> failure = poll.findFatalFailure();
-      if (failure.isPresent()) {
-        context.fleet().recordFailure(plan.getProcess(failure.get().name()).agent());
-        return poll.attributeError(
-            InvalidityRules.describeHarnessError(failure.get().description()));
-      }
-      List<Endpoint> activeAgents = poll.listActiveAgents();
-      if (activeAgents.isEmpty() && !poll.statuses().isEmpty()) {
-        return stopped;
-      }
-      Duration timeout = deadline.computeTimeout();
-      if (state.getElapsedMillis() > timeout.toMillis()) {
-        return poll.explainMissedDeadline(timeout);
+      Duration elapsed = Duration.ofMillis(state.getElapsedMillis());
+      Optional<Invalidity> end = supervisor.findEnd(poll, progress, elapsed, stopped);
+      if (end.isPresent()) {
+        poll.findFatalFailure()
+            .map(failure -> poll.plan().getProcess(failure.name()).agent())
+            .ifPresent(context.fleet()::recordFailure);
+        return end.get();
       }
       forwardConfirmation();
-      superviseController(activeAgents, poll.lostAgents());
-      distributePlan(activeAgents);
+      superviseController(poll, elapsed);
+      distributePlan(poll.listActiveAgents());
       if (context.cancellation().isCancelled() && !requestStop(poll)) {
         return InvalidityRules.describeInterruption(context.cancellation().getCause());
       }
@@ -119,7 +100,7 @@ final class AttemptMonitor {
     Replies<AttemptStatus> replies = agents.pollStatuses();
     context.fleet().requireControl();
     state.findings.copyNewVersions(replies.values(), agents::listRoundFindings);
-    state.recordStatuses(replies.values(), AttemptPlans.getControllerAgent(plan));
+    state.recordStatuses(replies.values(), getControllerAgent());
     Set<Endpoint> lostAgents = new LinkedHashSet<>();
     replies
         .values()
@@ -138,11 +119,11 @@ final class AttemptMonitor {
                 lostAgents.add(agent);
               }
             });
-    return new AttemptPoll(plan, state.getPhase(), replies.values(), lostAgents);
+    return new AttemptPoll(supervisor.getPlan(), state.getPhase(), replies.values(), lostAgents);
   }
 
   boolean hasControllerMoved() {
-    return plan.controllerGeneration() > 0;
+    return supervisor.getPlan().controllerGeneration() > 0;
   }
 
   /** A fatal failure appears in the attempt's result instead. */
@@ -168,15 +149,15 @@ final class AttemptMonitor {
           .log()
           .accept("Finishing the current round, for at most " + gracePeriod.toSeconds() + " s.");
     }
-    agents.requestStop(AttemptPlans.getControllerAgent(plan));
+    agents.requestStop(getControllerAgent());
     return true;
   }
 
   /** A change on the controller's agent ends the wait early. */
   private void awaitNextPoll() throws InterruptedException {
     Long newCount =
-        controllerMissingSinceMillis == null
-            ? agents.awaitChange(AttemptPlans.getControllerAgent(plan), changeCount)
+        !supervisor.isControllerMissing()
+            ? agents.awaitChange(getControllerAgent(), changeCount)
             : null;
     if (newCount == null) {
       Thread.sleep(POLL_INTERVAL.toMillis());
@@ -203,29 +184,24 @@ final class AttemptMonitor {
     }
   }
 
-  /** If no agent answers, the coordinator itself is probably cut off, and the trial runs on. */
-  private void superviseController(List<Endpoint> activeAgents, Set<Endpoint> lostAgents) {
-    Endpoint oldAgent = AttemptPlans.getControllerAgent(plan);
-    long nowMillis = state.getElapsedMillis();
-    if (activeAgents.isEmpty() || activeAgents.contains(oldAgent)) {
-      controllerMissingSinceMillis = null;
-    } else if (controllerMissingSinceMillis == null) {
-      controllerMissingSinceMillis = nowMillis;
-    } else if (nowMillis - controllerMissingSinceMillis > CONTROLLER_TIMEOUT.toMillis()
-        && lostAgents.contains(oldAgent)) {
-      Endpoint newAgent =
-          Placer.chooseControllerAgent(AttemptPlans.recoverPlacement(plan), activeAgents)
-              .orElseThrow();
-      context.log().accept("Moving the controller from " + oldAgent + " to " + newAgent + ".");
-      plan = AttemptPlans.moveController(plan, newAgent);
-      agentsWithOldPlan.addAll(plan.getAgents());
+  private void superviseController(AttemptPoll poll, Duration elapsed) {
+    Endpoint oldAgent = getControllerAgent();
+    if (supervisor.moveLostController(poll, elapsed)) {
+      context
+          .log()
+          .accept("Moving the controller from " + oldAgent + " to " + getControllerAgent() + ".");
+      agentsWithOldPlan.addAll(supervisor.getPlan().getAgents());
       agentsWithOldPlan.add(oldAgent);
-      controllerMissingSinceMillis = null;
     }
+  }
+
+  private Endpoint getControllerAgent() {
+    return AttemptPlans.getControllerAgent(supervisor.getPlan());
   }
 
   private void distributePlan(List<Endpoint> activeAgents) {
     List<Endpoint> recipients = activeAgents.stream().filter(agentsWithOldPlan::contains).toList();
-    agentsWithOldPlan.removeAll(agents.sendPlan(recipients, plan).values().keySet());
+    agentsWithOldPlan.removeAll(
+        agents.sendPlan(recipients, supervisor.getPlan()).values().keySet());
   }
 }

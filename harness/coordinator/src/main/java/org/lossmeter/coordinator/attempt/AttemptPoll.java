@@ -28,7 +28,7 @@ import org.lossmeter.settings.ProcessPlan;
  * @param lostAgents the agents that missed their heartbeats or no longer run the attempt; a poll
  *     that timed out is not enough
  */
-record AttemptPoll(
+public record AttemptPoll(
     AttemptPlan plan,
     Phase phase,
     Map<Endpoint, AttemptStatus> statuses,
@@ -41,7 +41,7 @@ record AttemptPoll(
         .toList();
   }
 
-  boolean hasFaultBegun() {
+  public boolean hasFaultBegun() {
     return statuses.values().stream().anyMatch(AttemptStatus::faultBegan);
   }
 

@@ -1,0 +1,95 @@
+package org.lossmeter.coordinator.attempt;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.Endpoint;
+import org.lossmeter.control.AttemptProgress;
+import org.lossmeter.coordinator.placement.Placer;
+import org.lossmeter.recording.Invalidity;
+import org.lossmeter.rules.trial.InvalidityRules;
+import org.lossmeter.settings.AttemptPlan;
+
+/**
+ * Decides from successive polls when an attempt ends, and where its controller runs. Performs no
+ * I/O and reads no clock: {@code elapsed} is the attempt's age. Not thread-safe.
+ */
+public final class AttemptSupervisor {
+  private static final Duration CONTROLLER_TIMEOUT = Duration.ofSeconds(15);
+
+  private final AttemptDeadline deadline;
+  private AttemptPlan plan;
+  private @Nullable Duration controllerMissingSince;
+
+  public AttemptSupervisor(AttemptPlan plan) {
+    this.plan = plan;
+    this.deadline = new AttemptDeadline(plan.settings());
+  }
+
+  /** Returns the plan with the controller's current agent. */
+  public AttemptPlan getPlan() {
+    return plan;
+  }
+
+  /**
+   * Returns, once the attempt has ended, why it is invalid if no recording can be fetched.
+   *
+   * @param stopped the result if the attempt is found stopped on its agents
+   */
+  public Optional<Invalidity> findEnd(
+      AttemptPoll poll, @Nullable AttemptProgress progress, Duration elapsed, Invalidity stopped) {
+    if (progress != null) {
+      deadline.recordProgress(progress.sent(), elapsed);
+      deadline.recordRound(progress.round(), elapsed);
+      if (progress.abort() != null) {
+        return Optional.of(poll.attributeError(progress.abort()));
+      }
+    }
+    Optional<Invalidity> end =
+        poll.findCompletion().or(poll::findFailedMachine).or(() -> describeFatalFailure(poll));
+    if (end.isPresent()) {
+      return end;
+    }
+    if (poll.listActiveAgents().isEmpty() && !poll.statuses().isEmpty()) {
+      return Optional.of(stopped);
+    }
+    Duration timeout = deadline.computeTimeout();
+    return elapsed.compareTo(timeout) > 0
+        ? Optional.of(poll.explainMissedDeadline(timeout))
+        : Optional.empty();
+  }
+
+  /**
+   * Returns whether the plan has changed. If no agent answers, the coordinator itself is probably
+   * cut off, and the trial runs on.
+   */
+  public boolean moveLostController(AttemptPoll poll, Duration elapsed) {
+    Endpoint oldAgent = AttemptPlans.getControllerAgent(plan);
+    List<Endpoint> activeAgents = poll.listActiveAgents();
+    if (activeAgents.isEmpty() || activeAgents.contains(oldAgent)) {
+      controllerMissingSince = null;
+    } else if (controllerMissingSince == null) {
+      controllerMissingSince = elapsed;
+    } else if (elapsed.minus(controllerMissingSince).compareTo(CONTROLLER_TIMEOUT) > 0
+        && poll.lostAgents().contains(oldAgent)) {
+      Endpoint newAgent =
+          Placer.chooseControllerAgent(AttemptPlans.recoverPlacement(plan), activeAgents)
+              .orElseThrow();
+      plan = AttemptPlans.moveController(plan, newAgent);
+      controllerMissingSince = null;
+      return true;
+    }
+    return false;
+  }
+
+  boolean isControllerMissing() {
+    return controllerMissingSince != null;
+  }
+
+  private static Optional<Invalidity> describeFatalFailure(AttemptPoll poll) {
+    return poll.findFatalFailure()
+        .map(failure -> InvalidityRules.describeHarnessError(failure.description()))
+        .map(poll::attributeError);
+  }
+}
