@@ -9,12 +9,17 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>lossmeter-simulation</artifactId>
-  <description>Seeded simulations of the ledger, the built-in database and whole trials. Tests only.</description>
+  <description>Seeded simulations of the ledger, the built-in database, trials and campaigns. Tests only.</description>
 
   <dependencies>
     <dependency>
       <groupId>org.lossmeter</groupId>
       <artifactId>lossmeter-controller</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.lossmeter</groupId>
+      <artifactId>lossmeter-coordinator</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>

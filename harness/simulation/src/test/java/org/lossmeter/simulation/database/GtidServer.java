@@ -205,6 +205,11 @@ public final class GtidServer extends SimulatedServer {
   }
 
   @Override
+  public Set<Integer> readInheritedIds() {
+    return readStateIds();
+  }
+
+  @Override
   Runnable copyDisk() {
     List<Transaction> transactions = List.copyOf(executed);
     long snapshotTerm = term;

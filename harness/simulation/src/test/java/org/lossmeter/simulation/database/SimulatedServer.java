@@ -1,6 +1,7 @@
 package org.lossmeter.simulation.database;
 
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.lossmeter.adapter.NodeStatus;
@@ -114,6 +115,11 @@ public abstract class SimulatedServer {
   public abstract Set<Integer> readStateIds();
 
   public abstract List<Integer> readLogIds();
+
+  /** Returns the rows that a server which has just become writable will give to queries. */
+  public Set<Integer> readInheritedIds() {
+    return new HashSet<>(readLogIds());
+  }
 
   public abstract void wipeDisk();
 

@@ -15,8 +15,12 @@ public final class SimulatedProcess {
   private boolean alive = true;
 
   public SimulatedProcess(Simulator simulator) {
+    this(simulator, simulator.getRandom().nextLong() / 4);
+  }
+
+  public SimulatedProcess(Simulator simulator, long clockOriginNanos) {
     this.simulator = simulator;
-    clockOriginNanos = simulator.getRandom().nextLong() / 4;
+    this.clockOriginNanos = clockOriginNanos;
   }
 
   public long readClockNanos() {
@@ -25,6 +29,10 @@ public final class SimulatedProcess {
 
   public boolean isAlive() {
     return alive;
+  }
+
+  public boolean isRunnable() {
+    return alive && suspensionCauses.isEmpty();
   }
 
   public void kill() {
@@ -67,7 +75,7 @@ public final class SimulatedProcess {
   }
 
   private void runQueuedTasks() {
-    while (alive && suspensionCauses.isEmpty() && !runnableTasks.isEmpty()) {
+    while (isRunnable() && !runnableTasks.isEmpty()) {
       runnableTasks.remove().run();
     }
   }

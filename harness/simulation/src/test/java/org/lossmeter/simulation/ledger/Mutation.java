@@ -1,11 +1,6 @@
 package org.lossmeter.simulation.ledger;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import javax.tools.ToolProvider;
+import org.lossmeter.simulation.kernel.SourceMutant;
 
 /** Deliberate bugs. Each replaces one piece of text in one production source file. */
 enum Mutation {
@@ -35,20 +30,13 @@ enum Mutation {
   private final String original;
   private final String replacement;
 
-  Mutation(String relativeClassName, String original, String replacement) {
-    this.className = "org.lossmeter.ledger." + relativeClassName;
+  Mutation(String className, String original, String replacement) {
+    this.className = className;
     this.original = original;
     this.replacement = replacement;
   }
 
-  /** Compiles the mutated class into {@code outputDirectory}. */
-  void compileMutant(Path outputDirectory) throws IOException {
-    Path sourceFile = Path.of("../ledger/src/main/java", className.replace('.', '/') + ".java");
-    String source = Files.readString(sourceFile);
-    assertThat(source).containsOnlyOnce(original);
-    Path mutantFile = outputDirectory.resolve(sourceFile.getFileName());
-    Files.writeString(mutantFile, source.replace(original, replacement));
-    String[] arguments = {"-proc:none", "-d", outputDirectory.toString(), mutantFile.toString()};
-    assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments)).isZero();
+  SourceMutant createMutant() {
+    return new SourceMutant("harness/ledger", "ledger." + className, original, replacement);
   }
 }

@@ -3,7 +3,6 @@ package org.lossmeter.simulation.trial;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.lossmeter.common.Json;
@@ -32,7 +31,7 @@ final class AppliedFault {
   private final List<Supplier<StepEffect>> effects = new ArrayList<>();
   private final List<Runnable> reversals = new ArrayList<>();
 
-  AppliedFault(TrialEnvironment environment, BoundStep bound, Map<String, ?> snapshots) {
+  AppliedFault(TrialEnvironment environment, BoundStep bound) {
     this.environment = environment;
     this.bound = bound;
     this.step = bound.step();

@@ -1,6 +1,5 @@
 package org.lossmeter.simulation.trial;
 
-import java.io.IOException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.util.HashMap;
@@ -8,6 +7,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.lossmeter.simulation.kernel.SimulatedProcess;
 
@@ -19,15 +19,24 @@ final class ControllerLinks {
 
   private final TrialEnvironment environment;
   private final SimulatedProcess controller;
+  private final Consumer<Method> requestListener;
   private final Map<String, Channels> channelsByHost = new HashMap<>();
 
-  ControllerLinks(TrialEnvironment environment, SimulatedProcess controller) {
+  ControllerLinks(
+      TrialEnvironment environment, SimulatedProcess controller, Consumer<Method> requestListener) {
     this.environment = environment;
     this.controller = controller;
+    this.requestListener = requestListener;
   }
 
-  /** Runs {@code operation} on {@code host}. A host that is no process of the plan never fails. */
-  <T> CompletableFuture<T> callHost(String host, Supplier<CompletableFuture<T>> operation) {
+  /** Runs {@code operation} in the trial's process {@code name}. */
+  <T> CompletableFuture<T> callHost(String name, Supplier<CompletableFuture<T>> operation) {
+    return callHost(name, environment.processes().get(name), operation);
+  }
+
+  /** {@code host} names the network paths to {@code target}. */
+  private <T> CompletableFuture<T> callHost(
+      String host, Host target, Supplier<CompletableFuture<T>> operation) {
     Channels channels =
         channelsByHost.computeIfAbsent(
             host,
@@ -46,26 +55,15 @@ final class ControllerLinks {
                             failure == null
                                 ? () -> result.complete(value)
                                 : () -> result.completeExceptionally(failure)));
-    Runnable service = () -> operation.get().whenComplete(sendReply);
-    SupervisedProcess supervised = environment.processes().get(host);
-    SimulatedProcess receiver = supervised == null ? null : supervised.getProcess();
+    SimulatedProcess receiver = target.getProcess();
     channels
         .requests()
-        .execute(
-            () -> {
-              if (receiver == null) {
-                service.run();
-              } else if (receiver.isAlive()) {
-                receiver.runTask(service);
-              } else {
-                sendReply.accept(null, new IOException(host + " refused the connection"));
-              }
-            });
+        .execute(() -> target.serveCall(receiver, operation).whenComplete(sendReply));
     return result;
   }
 
   /** Returns a client of {@code server}, whose methods must all return futures. */
-  <T> T createClient(Class<T> type, String host, Supplier<T> server) {
+  <T> T createClient(Class<T> type, String host, Host target, Supplier<T> server) {
 
     return type.cast(
         Proxy.newProxyInstance(
@@ -75,12 +73,15 @@ final class ControllerLinks {
                 switch (method.getName()) {
                   case "equals" -> proxy == arguments[0];
                   case "hashCode" -> host.hashCode();
-                  default ->
-                      callHost(
-                          host,
-                          () ->
-                              ((CompletableFuture<?>) invokeMethod(server.get(), method, arguments))
-                                  .thenApply(Object.class::cast));
+                  default -> {
+                    requestListener.accept(method);
+                    yield callHost(
+                        host,
+                        target,
+                        () ->
+                            ((CompletableFuture<?>) invokeMethod(server.get(), method, arguments))
+                                .thenApply(Object.class::cast));
+                  }
                 }));
   }
 

@@ -1,7 +1,5 @@
 package org.lossmeter.simulation.trial;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -13,12 +11,10 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.lossmeter.control.BoundStep;
-import org.lossmeter.database.replication.DatabaseNode;
 import org.lossmeter.settings.Action;
 import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.Role;
 import org.lossmeter.simulation.database.SimulatedServer;
-import org.lossmeter.simulation.database.WriteIds;
 import org.lossmeter.simulation.kernel.Simulator;
 
 /**
@@ -26,8 +22,8 @@ import org.lossmeter.simulation.kernel.Simulator;
  * agents, and uses nothing that the controller or the ledger observed.
  */
 final class GroundTruth {
-  /** A node became writable at {@code startNanos}, with {@code loggedWriteIds} in its log. */
-  record Promotion(String node, long term, long startNanos, Set<Integer> loggedWriteIds) {
+  /** A node became writable at {@code startNanos}, with {@code inheritedWriteIds}. */
+  record Promotion(String node, long term, long startNanos, Set<Integer> inheritedWriteIds) {
     @Override
     public String toString() {
       return node + " in term " + term + " at " + startNanos / Simulator.MILLISECOND + " ms";
@@ -53,7 +49,7 @@ final class GroundTruth {
   private final List<RoundEnd> roundEnds = new ArrayList<>();
   private final TreeSet<Long> restoreNanos = new TreeSet<>();
   private final Map<String, Set<Integer>> stateByRead = new TreeMap<>();
-  private Set<Integer> missingAtFinalRead = Set.of();
+  private RoundEnd finalRead;
   private boolean roundOpen;
   private long loadStartNanos = Long.MAX_VALUE;
 
@@ -71,7 +67,7 @@ final class GroundTruth {
               node.getName(),
               node.getStatus().term(),
               simulator.getNowNanos(),
-              new HashSet<>(node.readLogIds())));
+              node.readInheritedIds()));
     }
   }
 
@@ -106,25 +102,21 @@ final class GroundTruth {
    * A primary that resumed an old term may be fenced after the trial, and leave no primary at all.
    */
   void recordFinalRead(List<? extends SimulatedServer> primaries) {
-    missingAtFinalRead = observeEnd(primaries).missingWriteIds();
+    finalRead = observeEnd(primaries);
   }
 
   /** Keeps the writes that were in the node's state at every attempt of the read {@code name}. */
-  void recordRead(String name, DatabaseNode database) {
-    try {
-      Set<Integer> state = WriteIds.readStateIds(database);
-      stateByRead.computeIfAbsent(name, unused -> new HashSet<>(state)).retainAll(state);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+  void recordRead(String name, SimulatedServer node) {
+    Set<Integer> state = node.readStateIds();
+    stateByRead.computeIfAbsent(name, unused -> new HashSet<>(state)).retainAll(state);
   }
 
   Set<Integer> getStateAtRead(String name) {
     return stateByRead.get(name);
   }
 
-  Set<Integer> getMissingAtFinalRead() {
-    return missingAtFinalRead;
+  RoundEnd getFinalRead() {
+    return finalRead;
   }
 
   List<RoundEnd> getRoundEnds() {
@@ -198,7 +190,7 @@ final class GroundTruth {
     return acks.stream()
         .filter(ack -> ack.sendNanos() > afterNanos && ack.primary().term() < promotion.term())
         .map(Ack::writeId)
-        .filter(id -> !promotion.loggedWriteIds().contains(id))
+        .filter(id -> !promotion.inheritedWriteIds().contains(id))
         .toList();
   }
 

@@ -33,10 +33,12 @@ class NightSimulationTest {
         preset,
         Collections.frequency(verdicts, Verdict.ZERO_LOSS),
         verdicts.size(),
-        trials.stream().mapToLong(TrialSimulation.Summary::loadMillis).sum()
+        trials.stream()
+                .mapToLong(trial -> trial.result().trial().observations().totalLoad().millis())
+                .sum()
             / 1e3
             / verdicts.size(),
-        trials.stream().flatMap(trial -> trial.reasons().stream()).distinct().toList());
+        trials.stream().flatMap(trial -> trial.result().reasons().stream()).distinct().toList());
 
     assertThat(verdicts)
         .hasSize((int) SEED_COUNT * ROUND_COUNT)

@@ -69,6 +69,19 @@ final class ScenarioGenerator {
         preset && !varied && unsafeSettings.isEmpty());
   }
 
+  /** Draws several rounds of a preset that must end in zero loss. */
+  Scenario drawSafePreset() {
+    int count = random.nextInt(2, 5);
+    List<String> overrides = new ArrayList<>(drawTimings());
+    overrides.add("seed=" + random.nextInt(1_000));
+    overrides.add("replication.mode=semi-sync");
+    overrides.add("fault.type=" + simulator.drawElement(PRESETS));
+    overrides.add("fault.varied=false");
+    overrides.add("fault.count=" + count);
+    overrides.add("load.duration=" + count * faultMillis + "ms");
+    return new Scenario(overrides, Scenario.loadSettings(overrides), List.of(), true);
+  }
+
   private List<String> drawTimings() {
     return List.of(
         "load.workers=2",

@@ -2,55 +2,76 @@ package org.lossmeter.simulation.trial;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Event;
 import org.lossmeter.control.AttemptProgress;
 import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.control.BoundStep;
+import org.lossmeter.control.Phase;
 import org.lossmeter.control.ProcessStatus;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.port.AgentPort;
 import org.lossmeter.controller.port.ProgressPort;
+import org.lossmeter.ledger.MajorityLostException;
+import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.recording.observation.StepEffect;
+import org.lossmeter.rpc.RpcException;
 import org.lossmeter.settings.Role;
+import org.lossmeter.simulation.database.GtidServer;
 import org.lossmeter.simulation.database.SimulatedCluster;
-import org.lossmeter.storage.MemoryStorage;
+import org.lossmeter.simulation.database.SimulatedServer;
 
 /** The agent of one machine. */
 final class SimulatedAgent implements AgentPort, ProgressPort {
   private final TrialEnvironment environment;
-  private final List<SupervisedProcess> processes;
+  private final SimulatedMachine machine;
   private final List<AppliedFault> faults = new ArrayList<>();
-  private final Map<String, MemoryStorage> snapshots = new HashMap<>();
+  private final List<RestoreObservation> restoreObservations = new ArrayList<>();
   private final List<Event> events = new ArrayList<>();
   private AttemptProgress progress;
   private boolean faultBegan;
+  private Recording committed;
   final List<RoundFindings> roundFindings = new ArrayList<>();
 
-  SimulatedAgent(TrialEnvironment environment, Endpoint endpoint) {
+  SimulatedAgent(TrialEnvironment environment, SimulatedMachine machine) {
     this.environment = environment;
-    processes =
-        environment.processes().values().stream()
-            .filter(process -> process.getPlan().agent().equals(endpoint))
-            .toList();
+    this.machine = machine;
+  }
+
+  /** Returns null until a recording is committed here. */
+  Recording getCommitted() {
+    return committed;
+  }
+
+  void commitRecording(Recording recording) {
+    committed = recording;
+  }
+
+  void clearProgress() {
+    progress = null;
+  }
+
+  /** An agent's link rules and disk faults end with its processes. */
+  void dropFaults() {
+    revertFaults("");
+    faults.clear();
   }
 
   @Override
   public CompletableFuture<AttemptStatus> getAttempt() {
-    List<ProcessStatus> statuses = processes.stream().map(SupervisedProcess::getStatus).toList();
+    List<ProcessStatus> statuses =
+        machine.listProcesses().stream().map(SupervisedProcess::getStatus).toList();
     return CompletableFuture.completedFuture(
         new AttemptStatus(
-            true,
+            machine.isAttemptActive(),
             progress,
             statuses,
-            null,
+            committed == null ? null : "digest",
             Set.of(),
             0,
             0,
@@ -61,21 +82,25 @@ final class SimulatedAgent implements AgentPort, ProgressPort {
 
   @Override
   public CompletableFuture<Void> recordFaultStart() {
-    faultBegan = true;
-    environment.truth().recordRoundStart();
-    return CompletableFuture.completedFuture(null);
+    return machine
+        .writeFile()
+        .thenRun(
+            () -> {
+              faultBegan = true;
+              environment.truth().recordRoundStart();
+            });
   }
 
   @Override
   public CompletableFuture<Void> applyFault(BoundStep bound) {
-    AppliedFault fault = new AppliedFault(environment, bound, snapshots);
+    AppliedFault fault = new AppliedFault(environment, bound);
     faults.add(fault);
     if (bound.step().duration() != null) {
       environment
           .getSimulator()
           .scheduleTask(bound.step().duration().toNanos(), fault::revertEffects);
     }
-    return Futures.awaitAll(processes.stream().map(fault::applyTo));
+    return Futures.awaitAll(machine.listProcesses().stream().map(fault::applyTo));
   }
 
   @Override
@@ -115,12 +140,12 @@ final class SimulatedAgent implements AgentPort, ProgressPort {
   @Override
   public CompletableFuture<Void> recordRoundFindings(RoundFindings findings) {
     roundFindings.add(findings);
-    return CompletableFuture.completedFuture(null);
+    return machine.writeFile();
   }
 
   @Override
   public CompletableFuture<List<RestoreObservation>> listRestoreObservations() {
-    return CompletableFuture.completedFuture(List.of());
+    return CompletableFuture.completedFuture(List.copyOf(restoreObservations));
   }
 
   @Override
@@ -136,12 +161,23 @@ final class SimulatedAgent implements AgentPort, ProgressPort {
         && environment.plan().settings().failover().restartAsPrimary()) {
       cluster.getNode(node).clearRole();
     }
-    return process.restartProcess();
+    return process.restartProcess().thenRun(() -> repairRows(round, cluster.getNode(node)));
+  }
+
+  private void repairRows(int round, SimulatedServer node) {
+    int rowCount = node instanceof GtidServer server ? server.repairRows() : 0;
+    if (rowCount > 0) {
+      environment.failures().recordRepair(round);
+      for (RestoreObservation.Kind kind :
+          List.of(RestoreObservation.Kind.MISSING_ROWS, RestoreObservation.Kind.ROWS_CORRECTED)) {
+        restoreObservations.add(new RestoreObservation(round, node.getName(), kind, rowCount, ""));
+      }
+    }
   }
 
   @Override
   public CompletableFuture<Void> finishWorkers() {
-    processes.stream()
+    machine.listProcesses().stream()
         .filter(process -> process.getPlan().role() == Role.WORKER)
         .forEach(worker -> worker.killProcess(false));
     return CompletableFuture.completedFuture(null);
@@ -154,7 +190,12 @@ final class SimulatedAgent implements AgentPort, ProgressPort {
 
   @Override
   public void publishProgress(AttemptProgress newProgress) {
-    progress = newProgress;
+    if (progress == null
+        || (progress.phase() != Phase.DONE
+            && progress.phase() != Phase.ABORTED
+            && newProgress.phase().compareTo(progress.phase()) >= 0)) {
+      progress = newProgress;
+    }
   }
 
   @Override
@@ -165,6 +206,13 @@ final class SimulatedAgent implements AgentPort, ProgressPort {
   /** Throws in an event of its own, because the controller's future would swallow the error. */
   @Override
   public void reportFailure(Throwable failure) {
+    boolean defect =
+        failure instanceof Error
+            || (failure instanceof RuntimeException
+                && !(failure instanceof MajorityLostException || failure instanceof RpcException));
+    if (!defect && !environment.failures().getMachineFailures().isEmpty()) {
+      return;
+    }
     environment
         .getSimulator()
         .scheduleTask(

@@ -1,21 +1,27 @@
 package org.lossmeter.simulation.trial;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.lossmeter.controller.port.LedgerPort;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Outcomes;
 import org.lossmeter.recording.SealEvidence;
+import org.lossmeter.simulation.kernel.SimulatedProcess;
+import org.lossmeter.simulation.kernel.Simulator;
 
-/** A ledger that keeps its majority. The ledger simulation checks the protocol behind it. */
-final class SimulatedLedger implements LedgerPort {
+/** A ledger whose nodes act as one process. The ledger simulation checks the protocol behind it. */
+final class SimulatedLedger implements LedgerPort, Host {
   /** The host whose links carry the ledger's traffic. */
   static final String HOST = "ledger-1";
+
+  private static final long LOSS_DETECTION_NANOS = 15_000 * Simulator.MILLISECOND;
 
   private record Entry(Outcome outcome, String node) {}
 
@@ -23,10 +29,83 @@ final class SimulatedLedger implements LedgerPort {
   private final Map<Integer, Entry> entryByWriteId = new TreeMap<>();
   private final List<Marker> markers = new ArrayList<>();
   private final List<Integer> issueOrder = new ArrayList<>();
+  private final CompletableFuture<String> majorityLoss = new CompletableFuture<>();
+  private final Simulator simulator;
+  private final SimulatedProcess majority;
+  private final long quorumTimeoutNanos;
+  private long lastContactNanos;
   private boolean sealed;
 
-  /** Returns false after the seal, when the write must not be sent. */
+  SimulatedLedger(Simulator simulator, Duration quorumTimeout) {
+    this.simulator = simulator;
+    majority = new SimulatedProcess(simulator, 0);
+    quorumTimeoutNanos = quorumTimeout.toNanos();
+  }
+
+  @Override
+  public SimulatedProcess getProcess() {
+    return majority;
+  }
+
+  /** A session retries without end, so a lost majority leaves its calls unanswered. */
+  @Override
+  public boolean hasPower() {
+    return false;
+  }
+
+  /** Must run often. Each argument states what holds for a majority of the nodes. */
+  void updateMajority(boolean alive, boolean inContact, boolean writable) {
+    if (inContact) {
+      lastContactNanos = simulator.getNowNanos();
+    }
+    if (!alive || simulator.getNowNanos() - lastContactNanos > quorumTimeoutNanos) {
+      majority.kill();
+      simulator.scheduleTask(
+          LOSS_DETECTION_NANOS, () -> majorityLoss.complete("the ledger has no majority"));
+    } else if (writable) {
+      majority.removeSuspension(this);
+    } else {
+      majority.addSuspension(this);
+    }
+  }
+
+  /**
+   * Returns {@code client} with the report of a majority loss, which needs no reply of the
+   * majority.
+   */
+  LedgerPort createSession(LedgerPort client, SimulatedProcess controller) {
+    return new LedgerPort() {
+      @Override
+      public CompletableFuture<Map<String, byte[]>> recoverDecisions() {
+        return client.recoverDecisions();
+      }
+
+      @Override
+      public CompletableFuture<byte[]> decideValue(String key, byte[] proposal) {
+        return client.decideValue(key, proposal);
+      }
+
+      @Override
+      public CompletableFuture<SealEvidence> sealStreams() {
+        return client.sealStreams();
+      }
+
+      @Override
+      public CompletableFuture<String> awaitMajorityLoss() {
+        return majorityLoss.thenApplyAsync(Function.identity(), controller::runTask);
+      }
+    };
+  }
+
+  boolean isAcknowledged(int writeId) {
+    return entryByWriteId.get(writeId).outcome() == Outcome.ACKNOWLEDGED;
+  }
+
+  /** Returns false after the seal or without a majority, when the write must not be sent. */
   boolean reserveWrite(int writeId) {
+    if (!majority.isRunnable()) {
+      return false;
+    }
     recordOutcome(writeId, Outcome.UNCOVERED, "");
     issueOrder.add(writeId);
     return !sealed;

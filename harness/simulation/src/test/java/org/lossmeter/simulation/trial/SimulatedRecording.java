@@ -1,7 +1,6 @@
 package org.lossmeter.simulation.trial;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -10,6 +9,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -18,7 +19,6 @@ import org.lossmeter.controller.port.NewRows;
 import org.lossmeter.controller.port.ReadRequest;
 import org.lossmeter.controller.port.RecordingPort;
 import org.lossmeter.controller.port.StoredRows;
-import org.lossmeter.database.replication.DatabaseNode;
 import org.lossmeter.load.Checkpoint;
 import org.lossmeter.load.CommittedWrites;
 import org.lossmeter.recording.IdentitySet;
@@ -30,13 +30,16 @@ import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RowScan;
 import org.lossmeter.recording.SealEvidence;
 import org.lossmeter.recording.TrialRecord;
-import org.lossmeter.simulation.database.WriteIds;
+import org.lossmeter.settings.Role;
+import org.lossmeter.simulation.database.SimulatedServer;
 import org.lossmeter.simulation.kernel.Simulator;
 
 /** Keeps the recording in memory, and reads the rows directly from a node. */
 final class SimulatedRecording implements RecordingPort, CommittedWrites {
   private static final long MAX_READ_MILLIS = 500;
   private static final long POLL_INTERVAL_NANOS = 100 * Simulator.MILLISECOND;
+  private static final long EXPORT_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(3);
+  private static final long STORAGE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(2);
 
   private final TrialEnvironment environment;
   private final List<Recording> stagedRecordings = new ArrayList<>();
@@ -48,15 +51,9 @@ final class SimulatedRecording implements RecordingPort, CommittedWrites {
   private final Set<Integer> seenIds = new HashSet<>();
 
   private ReadRows finalRows;
-  private Recording committed;
 
   SimulatedRecording(TrialEnvironment environment) {
     this.environment = environment;
-  }
-
-  /** Returns null until a recording is committed. */
-  Recording getCommitted() {
-    return committed;
   }
 
   @Override
@@ -69,13 +66,12 @@ final class SimulatedRecording implements RecordingPort, CommittedWrites {
   @Override
   public CompletableFuture<Boolean> readRows(String node) {
     environment.truth().recordFinalRead(environment.cluster().listPrimaries());
-    return scanNode(
-        node,
-        Set.of(),
-        rows -> {
-          finalRows = rows.rows();
-          return true;
-        });
+    return readThroughAgent(node, () -> scanNode(environment.cluster().getNode(node), Set.of()))
+        .thenApply(
+            rows -> {
+              finalRows = rows.rows();
+              return true;
+            });
   }
 
   /**
@@ -83,42 +79,45 @@ final class SimulatedRecording implements RecordingPort, CommittedWrites {
    */
   @Override
   public CompletableFuture<NewRows> readNewRows(ReadRequest request) {
-    DatabaseNode database = environment.cluster().getNode(request.node()).getDatabase();
-    if (database == null || database.getPrimaryRole() == null) {
+    return readThroughAgent(request.node(), () -> scanNewRows(request));
+  }
+
+  private CompletableFuture<NewRows> scanNewRows(ReadRequest request) {
+    SimulatedServer node = environment.cluster().getNode(request.node());
+    if (!node.isPrimary()) {
       return CompletableFuture.failedFuture(
           new IOException(request.node() + " is not the primary"));
     }
-    if (!database.createReport().backlogApplied()) {
-      CompletableFuture<Void> delay = new CompletableFuture<>();
-      environment.getSimulator().scheduleTask(POLL_INTERVAL_NANOS, () -> delay.complete(null));
-      return delay.thenCompose(unused -> readNewRows(request));
+    if (!node.isBacklogApplied()) {
+      return awaitDelay(POLL_INTERVAL_NANOS).thenCompose(unused -> scanNewRows(request));
     }
-    environment.truth().recordRead(request.name(), database);
+    environment.truth().recordRead(request.name(), node);
     boolean complete = request.cursor().isEmpty() || environment.getSimulator().drawBoolean(0.1);
     int skippedCount = complete ? 0 : Integer.parseInt(request.cursor());
     return scanNode(
-        request.node(),
+        node,
         environment.ledger().getIssueOrder().subList(0, skippedCount).stream()
             .filter(seenIds::contains)
-            .collect(Collectors.toSet()),
-        Function.identity());
+            .collect(Collectors.toSet()));
   }
 
   @Override
   public CompletableFuture<StoredRows> storeRows(ReadRows rows) {
-    storedRows.add(rows);
-    return CompletableFuture.completedFuture(
-        new StoredRows("rows", storedRows.size() - 1, storedRows.size()));
+    return callLedger(
+        () -> {
+          storedRows.add(rows);
+          return new StoredRows("rows", storedRows.size() - 1, storedRows.size());
+        });
   }
 
   @Override
   public CompletableFuture<ReadRows> loadRows(StoredRows stored) {
-    return CompletableFuture.completedFuture(storedRows.get((int) stored.firstIndex()));
+    return callLedger(() -> storedRows.get((int) stored.firstIndex()));
   }
 
   @Override
   public CompletableFuture<CommittedWrites> replayCommitted(List<Checkpoint> checkpoints) {
-    return CompletableFuture.completedFuture(this);
+    return callLedger(() -> this);
   }
 
   @Override
@@ -138,29 +137,66 @@ final class SimulatedRecording implements RecordingPort, CommittedWrites {
     return CompletableFuture.completedFuture(computation.get());
   }
 
-  private <T> CompletableFuture<T> scanNode(
-      String node, Set<Integer> skippedIds, Function<NewRows, T> consumer) {
-    DatabaseNode database = environment.cluster().getNode(node).getDatabase();
-    if (database == null) {
-      return CompletableFuture.failedFuture(new IOException(node + " is not running"));
+  private CompletableFuture<NewRows> scanNode(SimulatedServer node, Set<Integer> skippedIds) {
+    if (!node.isRunning()) {
+      return CompletableFuture.failedFuture(new IOException(node.getName() + " is not running"));
     }
     Function<Collection<Integer>, RowScan> scanner =
         ids -> Identities.createScan(ids.stream().filter(id -> !skippedIds.contains(id)).toList());
-    try {
-      Collection<Integer> stateIds = WriteIds.readStateIds(database);
-      seenIds.addAll(stateIds);
-      T value =
-          consumer.apply(
-              new NewRows(
-                  new ReadRows(scanner.apply(stateIds), scanner.apply(WriteIds.readLog(database))),
-                  stateIds.stream().filter(skippedIds::contains).count()));
-      CompletableFuture<T> reply = new CompletableFuture<>();
-      Simulator simulator = environment.getSimulator();
-      simulator.scheduleTask(simulator.drawNanos(MAX_READ_MILLIS), () -> reply.complete(value));
-      return reply;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    Set<Integer> stateIds = node.readStateIds();
+    seenIds.addAll(stateIds);
+    NewRows rows =
+        new NewRows(
+            new ReadRows(scanner.apply(stateIds), scanner.apply(node.readLogIds())),
+            stateIds.stream().filter(skippedIds::contains).count());
+    return awaitDelay(environment.getSimulator().drawNanos(MAX_READ_MILLIS))
+        .thenApply(unused -> rows);
+  }
+
+  /** The node's agent reads the rows into a file. */
+  private CompletableFuture<NewRows> readThroughAgent(
+      String node, Supplier<CompletableFuture<NewRows>> read) {
+    SimulatedMachine machine = environment.getMachine(node);
+    return addTimeout(
+        EXPORT_TIMEOUT_NANOS,
+        machine.serveCall(() -> machine.writeFile().thenCompose(unused -> read.get())));
+  }
+
+  /** Returns the ledger machines that can store the recording, once they are a majority. */
+  private CompletableFuture<List<SimulatedMachine>> awaitLedgerMachines(long remainingNanos) {
+    List<SimulatedMachine> machines =
+        environment.plan().getProcesses(Role.LEDGER).stream()
+            .map(node -> environment.getMachine(node.name()))
+            .distinct()
+            .toList();
+    List<SimulatedMachine> writable =
+        machines.stream().filter(SimulatedMachine::canWriteFiles).toList();
+    if (2 * writable.size() > machines.size()) {
+      return CompletableFuture.completedFuture(writable);
     }
+    return remainingNanos < 0
+        ? CompletableFuture.failedFuture(
+            new IOException("no majority of the ledger machines stored the recording"))
+        : awaitDelay(POLL_INTERVAL_NANOS)
+            .thenCompose(unused -> awaitLedgerMachines(remainingNanos - POLL_INTERVAL_NANOS));
+  }
+
+  private <T> CompletableFuture<T> callLedger(Supplier<T> operation) {
+    return environment.ledger().serveCall(() -> CompletableFuture.completedFuture(operation.get()));
+  }
+
+  private <T> CompletableFuture<T> addTimeout(long timeoutNanos, CompletableFuture<T> reply) {
+    environment
+        .getSimulator()
+        .scheduleTask(
+            timeoutNanos, () -> reply.completeExceptionally(new TimeoutException("no progress")));
+    return reply;
+  }
+
+  private CompletableFuture<Void> awaitDelay(long delayNanos) {
+    CompletableFuture<Void> delay = new CompletableFuture<>();
+    environment.getSimulator().scheduleTask(delayNanos, () -> delay.complete(null));
+    return delay;
   }
 
   @Override
@@ -174,12 +210,15 @@ final class SimulatedRecording implements RecordingPort, CommittedWrites {
     reads.forEach(
         (name, stored) -> rowsByRead.put(name, storedRows.get((int) stored.firstIndex())));
     stagedRecordings.add(recording.withReads(rowsByRead));
-    return CompletableFuture.completedFuture(Integer.toString(stagedRecordings.size() - 1));
+    String checksums = Integer.toString(stagedRecordings.size() - 1);
+    return awaitLedgerMachines(STORAGE_TIMEOUT_NANOS).thenApply(machines -> checksums);
   }
 
   @Override
   public CompletableFuture<Void> commitRecording(String checksums) {
-    committed = stagedRecordings.get(Integer.parseInt(checksums));
-    return CompletableFuture.completedFuture(null);
+    Recording recording = stagedRecordings.get(Integer.parseInt(checksums));
+    return awaitLedgerMachines(STORAGE_TIMEOUT_NANOS)
+        .thenAccept(
+            machines -> machines.forEach(machine -> machine.getAgent().commitRecording(recording)));
   }
 }

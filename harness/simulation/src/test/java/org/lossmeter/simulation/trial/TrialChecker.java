@@ -1,12 +1,10 @@
 package org.lossmeter.simulation.trial;
 
-import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Recording;
@@ -35,7 +33,7 @@ final class TrialChecker {
    * {@code cutNanos} on.
    */
   interface Replay {
-    GroundTruth runWithoutController(long cutNanos, long untilNanos) throws IOException;
+    GroundTruth runWithoutController(long cutNanos, long untilNanos);
   }
 
   TrialChecker(
@@ -51,12 +49,11 @@ final class TrialChecker {
   }
 
   void checkResult(
-      TrialResult result, Recording recording, Function<TrialResult.Round, Verdict> verdictRule)
-      throws IOException {
+      TrialResult result,
+      Recording recording,
+      List<GroundTruth.RoundEnd> ends,
+      Function<TrialResult.Round, Verdict> verdictRule) {
     if (result.verdict() != Verdict.INVALID) {
-      GroundTruth.RoundEnd trialEnd = truth.observeEnd(primaries);
-      List<GroundTruth.RoundEnd> ends =
-          Stream.concat(truth.getRoundEnds().stream(), Stream.of(trialEnd)).toList();
       Classification classes = new Classification(new Rounds(recording));
       Set<Integer> missingIds = new HashSet<>();
       ends.forEach(end -> missingIds.addAll(end.missingWriteIds()));
@@ -72,7 +69,7 @@ final class TrialChecker {
         previous = end;
       }
     }
-    if (!Objects.equals(settings.fault().varied(), true)) {
+    if (!Objects.equals(settings.fault().varied(), true) && scenario.machineFailures().isEmpty()) {
       checkOpenEffects();
     }
     TrialInvariant.SAFE_PRESET_REACHES_ZERO_LOSS.check(
@@ -120,14 +117,14 @@ final class TrialChecker {
         .listElections()
         .forEach(promotion -> missingIds.addAll(truth.listMissingIds(promotion, 0)));
     if (primaries.isEmpty()) {
-      missingIds.addAll(truth.getMissingAtFinalRead());
+      missingIds.addAll(truth.getFinalRead().missingWriteIds());
     }
     IdentitySet invented =
         classes.getIdentities(WriteClass.LOST).subtract(Identities.createScan(missingIds).valid());
     TrialInvariant.LOST_WRITE_WAS_MISSING.check(invented.isEmpty(), invented);
   }
 
-  private void checkOpenEffects() throws IOException {
+  private void checkOpenEffects() {
     List<FaultStep> steps = settings.fault().steps();
     for (int index = steps.size() - 1;
         index >= 0 && steps.get(index).action() != Action.HEAL;
@@ -142,7 +139,7 @@ final class TrialChecker {
     }
   }
 
-  private boolean hasPrecededReaction(long endNanos) throws IOException {
+  private boolean hasPrecededReaction(long endNanos) {
     long stepNanos =
         truth.getDisruptionNanos().stream()
             .filter(nanos -> nanos <= endNanos)

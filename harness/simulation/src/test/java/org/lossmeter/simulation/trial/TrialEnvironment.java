@@ -1,19 +1,25 @@
 package org.lossmeter.simulation.trial;
 
 import java.util.Map;
+import org.lossmeter.common.Endpoint;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.simulation.database.SimulatedCluster;
-import org.lossmeter.simulation.database.SimulatedNode;
 import org.lossmeter.simulation.kernel.IoPath;
 import org.lossmeter.simulation.kernel.Simulator;
 
 /** What the simulated harness processes of one trial share. */
 record TrialEnvironment(
     AttemptPlan plan,
-    SimulatedCluster<SimulatedNode> cluster,
+    SimulatedCluster<?> cluster,
     Map<String, SupervisedProcess> processes,
+    Map<Endpoint, SimulatedMachine> machines,
     SimulatedLedger ledger,
-    GroundTruth truth) {
+    GroundTruth truth,
+    FailureHistory failures) {
+  SimulatedMachine getMachine(String process) {
+    return machines.get(processes.get(process).getPlan().agent());
+  }
+
   Simulator getSimulator() {
     return cluster.getSimulator();
   }

@@ -29,7 +29,26 @@ enum TrialInvariant {
   /** No promoted node lacked an ack of an earlier term, even if a successor has it. */
   ZERO_LOSS_HOLDS_ON_EVERY_PRIMARY,
   /** A preset under safe settings, with no fault in the harness, ends in zero loss. */
-  SAFE_PRESET_REACHES_ZERO_LOSS;
+  SAFE_PRESET_REACHES_ZERO_LOSS,
+  /** The upper bound covers every {@link RoundLoss}. */
+  TRUE_LOSS_IS_WITHIN_BOUNDS,
+  /**
+   * No round with a {@link RoundLoss} is clean, or leaves the sample unless a failed machine
+   * prevented its read.
+   */
+  TRUE_LOSS_STAYS_IN_SAMPLE,
+  /** A round counts against its profile if its restore copied back rows that a crash destroyed. */
+  RESTORE_HIDES_NO_DAMAGE,
+  /** A rerun replaces an attempt with a fault only if a machine failed, and was not only slow. */
+  EXCUSE_NEEDS_MACHINE_FAILURE,
+  /** A lost, restarted or full machine leaves no round of a safe preset unresolved. */
+  LOST_MACHINE_COSTS_ONLY_A_RERUN,
+  /** Every round has the verdict that it has without the failure of one ledger machine. */
+  LEDGER_MINORITY_CHANGES_NO_VERDICT,
+  /** A failure is no unplanned fault of the rounds that ended before it. */
+  FAILURE_KEEPS_EARLIER_VERDICTS,
+  /** Writing a recording to files and reading it back changes no round's result. */
+  STORED_RECORDING_GIVES_SAME_ROUNDS;
 
   void check(boolean condition, Object evidence) {
     if (!condition) {

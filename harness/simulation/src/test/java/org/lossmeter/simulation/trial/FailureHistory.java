@@ -1,0 +1,94 @@
+package org.lossmeter.simulation.trial;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.lossmeter.common.Lists;
+import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.Role;
+import org.lossmeter.simulation.kernel.Simulator;
+
+/** The machine failures and the repairs that really happened in an attempt. */
+final class FailureHistory {
+  private final Simulator simulator;
+  private final AttemptPlan plan;
+  private final List<MachineFailure> machineFailures = new ArrayList<>();
+  private final Set<Integer> repairedRounds = new TreeSet<>();
+  private long firstFailureNanos = Long.MAX_VALUE;
+  private boolean attemptEnded;
+
+  FailureHistory(Simulator simulator, AttemptPlan plan) {
+    this.simulator = simulator;
+    this.plan = plan;
+  }
+
+  void recordMachineFailure(MachineFailure failure) {
+    machineFailures.add(failure);
+    firstFailureNanos = Math.min(firstFailureNanos, simulator.getNowNanos());
+  }
+
+  /** The restore after {@code round} copied back rows that a crash had destroyed. */
+  void recordRepair(int round) {
+    repairedRounds.add(round);
+  }
+
+  void recordAttemptEnd() {
+    attemptEnded = true;
+  }
+
+  boolean hasAttemptEnded() {
+    return attemptEnded;
+  }
+
+  List<MachineFailure> getMachineFailures() {
+    return machineFailures;
+  }
+
+  boolean hasRepairedDamage(int round) {
+    return repairedRounds.contains(round);
+  }
+
+  boolean precedesMachineFailures(long nanos) {
+    return !machineFailures.isEmpty() && nanos < firstFailureNanos;
+  }
+
+  boolean hasOnlyLostLedgerMinority() {
+    return machineFailures.stream().map(MachineFailure::process).distinct().count() == 1
+        && machineFailures.stream().allMatch(this::hitsLedger);
+  }
+
+  /** A pause excuses nothing, unless it costs the ledger its majority. */
+  boolean mayExcuseAttempt() {
+    return machineFailures.stream().anyMatch(failure -> !failure.isPause() && !hitsLedger(failure))
+        || machineFailures.stream()
+                .filter(this::hitsLedger)
+                .map(MachineFailure::process)
+                .distinct()
+                .count()
+            > 1;
+  }
+
+  /**
+   * Counts the rounds with a loss, except the last one if a failed machine may have prevented its
+   * read.
+   */
+  int countUnexcusedRounds(List<RoundLoss> losses) {
+    return Lists.countMatches(
+        losses.subList(0, losses.size() - (mayExcuseAttempt() ? 1 : 0)),
+        loss -> !loss.writeIds().isEmpty());
+  }
+
+  private boolean hitsLedger(MachineFailure failure) {
+    return plan.getProcess(failure.process()).role() == Role.LEDGER;
+  }
+
+  @Override
+  public String toString() {
+    return "repairs after rounds "
+        + repairedRounds
+        + (machineFailures.isEmpty()
+            ? ""
+            : "; from " + firstFailureNanos / Simulator.MILLISECOND + " ms: " + machineFailures);
+  }
+}

@@ -1,0 +1,57 @@
+package org.lossmeter.simulation.trial;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.lossmeter.simulation.kernel.Simulator;
+
+/**
+ * The true loss of one round: the acks that a new primary lacked for the first time. A primary
+ * counts if it ends the round, or if the ledger holds one of its acks.
+ */
+record RoundLoss(long endNanos, Set<Integer> writeIds) {
+  /** Returns one element for each of {@code ends}. */
+  static List<RoundLoss> listLosses(
+      GroundTruth truth, SimulatedLedger ledger, List<GroundTruth.RoundEnd> ends) {
+    List<RoundLoss> losses = new ArrayList<>();
+    Set<Integer> earlierIds = new HashSet<>();
+    long startNanos = truth.getLoadStartNanos();
+    for (GroundTruth.RoundEnd end : ends) {
+      Set<Integer> writeIds = new HashSet<>(end.missingWriteIds());
+      for (GroundTruth.Promotion promotion : truth.listPromotions()) {
+        if (promotion.startNanos() > startNanos && promotion.startNanos() <= end.nanos()) {
+          writeIds.addAll(listLackedIds(truth.getAcks(), ledger, promotion));
+        }
+      }
+      writeIds.removeAll(earlierIds);
+      earlierIds.addAll(writeIds);
+      losses.add(new RoundLoss(end.nanos(), writeIds));
+      startNanos = end.nanos();
+    }
+    return losses;
+  }
+
+  /**
+   * Returns the acks of earlier primaries that {@code promotion} lacked while it served clients.
+   */
+  private static List<Integer> listLackedIds(
+      List<GroundTruth.Ack> acks, SimulatedLedger ledger, GroundTruth.Promotion promotion) {
+    int lastOwnIndex =
+        IntStream.range(0, acks.size())
+            .filter(index -> acks.get(index).primary().startNanos() == promotion.startNanos())
+            .filter(index -> ledger.isAcknowledged(acks.get(index).writeId()))
+            .reduce(0, Math::max);
+    return acks.subList(0, lastOwnIndex).stream()
+        .filter(ack -> ack.primary().startNanos() < promotion.startNanos())
+        .map(GroundTruth.Ack::writeId)
+        .filter(id -> !promotion.inheritedWriteIds().contains(id))
+        .toList();
+  }
+
+  @Override
+  public String toString() {
+    return writeIds.size() + " lost acks by " + endNanos / Simulator.MILLISECOND + " ms";
+  }
+}

@@ -1,0 +1,115 @@
+package org.lossmeter.simulation.trial;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Supplier;
+import org.lossmeter.recording.Reason;
+import org.lossmeter.result.AttemptEvidence;
+import org.lossmeter.result.RoundTally;
+import org.lossmeter.result.TrialResult;
+import org.lossmeter.result.Verdict;
+import org.lossmeter.rules.campaign.AttemptRules;
+import org.lossmeter.rules.campaign.RoundClass;
+import org.lossmeter.rules.campaign.SampleRules;
+
+/** Checks what a campaign takes from one attempt against its true loss and machine failures. */
+final class SampleChecker {
+  private final Scenario scenario;
+  private final FailureHistory failures;
+  private final TrialResult result;
+  private final AttemptEvidence evidence;
+  private final List<RoundLoss> losses;
+  private final Supplier<TrialResult> reference;
+
+  /** {@code reference} repeats the trial without its machine failures. */
+  SampleChecker(
+      Scenario scenario,
+      FailureHistory failures,
+      List<RoundLoss> losses,
+      TrialResult result,
+      Supplier<TrialResult> reference) {
+    this.scenario = scenario;
+    this.failures = failures;
+    this.result = result;
+    this.reference = reference;
+    evidence = AttemptRules.assessAttempt(result, null);
+    this.losses = losses;
+  }
+
+  void checkSample() {
+    if (result.verdict() != Verdict.INVALID) {
+      long lostCount = losses.stream().mapToLong(loss -> loss.writeIds().size()).sum();
+      TrialInvariant.TRUE_LOSS_IS_WITHIN_BOUNDS.check(
+          lostCount <= result.lossBounds().upper(), losses);
+      result.rounds().forEach(this::checkRound);
+    }
+    TrialInvariant.TRUE_LOSS_STAYS_IN_SAMPLE.check(
+        countRoundsAgainstProfile() >= failures.countUnexcusedRounds(losses),
+        evidence.rounds() + " for " + losses);
+    TrialInvariant.EXCUSE_NEEDS_MACHINE_FAILURE.check(
+        !evidence.stoppedByHarness() || failures.mayExcuseAttempt() || !evidence.faultBegan(),
+        result.reasonDetails());
+    if (failures.hasOnlyLostLedgerMinority()) {
+      checkLedgerMinority();
+    } else if (scenario.isSafeExceptForMachines()
+        && failures.getMachineFailures().stream().noneMatch(MachineFailure::isPause)) {
+      TrialInvariant.LOST_MACHINE_COSTS_ONLY_A_RERUN.check(
+          countRoundsAgainstProfile() == evidence.rounds().uncovered(), evidence.rounds());
+    }
+  }
+
+  /** An invalid attempt's last round also counts, unless the harness stopped it. */
+  private int countRoundsAgainstProfile() {
+    RoundTally rounds = evidence.rounds();
+    boolean unexcused =
+        result.verdict() == Verdict.INVALID
+            && evidence.faultBegan()
+            && !evidence.stoppedByHarness();
+    return rounds.withLoss() + rounds.unresolved() + rounds.uncovered() + (unexcused ? 1 : 0);
+  }
+
+  private void checkRound(TrialResult.Round round) {
+    RoundLoss loss = losses.get(round.number() - 1);
+    RoundClass roundClass = SampleRules.classifyRound(result, round);
+    boolean counted = roundClass != RoundClass.CLEAN && roundClass != RoundClass.EXCLUDED;
+    String description = "round " + round.number() + " is " + roundClass + " with " + loss;
+    TrialInvariant.TRUE_LOSS_STAYS_IN_SAMPLE.check(
+        counted || loss.writeIds().isEmpty(), description);
+    TrialInvariant.RESTORE_HIDES_NO_DAMAGE.check(
+        counted || !failures.hasRepairedDamage(round.number()), description);
+    if (failures.precedesMachineFailures(loss.endNanos()) && hasUnplannedFault(round)) {
+      List<TrialResult.Round> expected = reference.get().rounds();
+      TrialInvariant.FAILURE_KEEPS_EARLIER_VERDICTS.check(
+          expected.get(0).verdict() == Verdict.INVALID
+              || hasUnplannedFault(expected.get(round.number() - 1)),
+          round);
+    }
+  }
+
+  /**
+   * A machine that fails its calls takes as long as one that answers them, so the whole trial must
+   * repeat. A silent one shifts the timing, and then only a safe preset's verdicts are determined.
+   */
+  private void checkLedgerMinority() {
+    TrialInvariant.LEDGER_MINORITY_CHANGES_NO_VERDICT.check(
+        Collections.disjoint(
+            result.reasons(),
+            List.of(Reason.HARNESS_FAILED, Reason.DEADLINE_MISSED, Reason.LEDGER_MAJORITY_LOST)),
+        result.reasonDetails());
+    if (scenario.isSafeExceptForMachines()
+        || failures.getMachineFailures().stream()
+            .noneMatch(MachineFailure::leavesCallsUnanswered)) {
+      List<Verdict> expected = listVerdicts(reference.get());
+      TrialInvariant.LEDGER_MINORITY_CHANGES_NO_VERDICT.check(
+          listVerdicts(result).equals(expected), listVerdicts(result) + " instead of " + expected);
+    }
+  }
+
+  static List<Verdict> listVerdicts(TrialResult trial) {
+    return trial.rounds().stream().map(TrialResult.Round::verdict).toList();
+  }
+
+  private static boolean hasUnplannedFault(TrialResult.Round round) {
+    return round.reasons().contains(Reason.UNPLANNED_DATABASE_FAULT);
+  }
+}

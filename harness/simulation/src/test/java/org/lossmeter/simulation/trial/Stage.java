@@ -1,0 +1,36 @@
+package org.lossmeter.simulation.trial;
+
+import java.lang.reflect.Method;
+
+/** The stages of an attempt. Each begins with a request of the controller. */
+enum Stage {
+  SETUP("recoverDecisions"),
+  LOAD_START("startLoad"),
+  MARKER("markBefore"),
+  FAULT_START("recordFaultStart"),
+  STEP("applyFault"),
+  SETTLE("listFaultEffects"),
+  CHECKPOINT("takeCheckpoint"),
+  READ("readNewRows"),
+  ROW_STORAGE("storeRows"),
+  RESTORE("restoreNode"),
+  LOAD_END("stopLoad"),
+  SEAL("sealStreams"),
+  FINAL_READ("readRows"),
+  STAGING("stageRecording"),
+  COMMIT("commitRecording");
+
+  private final String requestName;
+
+  Stage(String requestName) {
+    this.requestName = requestName;
+  }
+
+  boolean beginsWith(Method request) {
+    return request.getName().equals(requestName);
+  }
+
+  boolean isPartOfRound() {
+    return compareTo(MARKER) >= 0 && compareTo(RESTORE) <= 0;
+  }
+}
