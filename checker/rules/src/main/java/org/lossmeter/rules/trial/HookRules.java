@@ -68,11 +68,16 @@ record HookRules(StepRules rules, StepObservation hook) {
     return streamEarlierCauses()
         .filter(
             step ->
-                (step.hasImpact(Impact.EXIT, Impact.PAUSE, Impact.RESUMPTION)
-                        && step.targets().contains(target))
+                controlsProcess(step, target)
                     || controllers.stream()
                         .anyMatch(controller -> step.affectsLink(target, controller)))
         .reduce((earlier, later) -> later);
+  }
+
+  private static boolean controlsProcess(StepObservation step, String process) {
+    return step.hasImpact(Impact.EXIT, Impact.PAUSE, Impact.RESUMPTION, Impact.UNKNOWN)
+        && !step.resolveProperties().external()
+        && step.targets().contains(process);
   }
 
   /** The target's role, term or upstream changed, and no election explains that. */

@@ -74,6 +74,7 @@ class HookRulesTest {
   @CsvSource({
     "EXIT, 1000, false",
     "PAUSE, 2001, false",
+    "UNKNOWN, 2001, false",
     "PAUSE, 2000, true",
     "RESUMPTION, 1000, true",
     "DISRUPTION, 9000, true"

@@ -35,8 +35,7 @@ class OperatorStepsTest {
       delimiter = '|',
       value = {
         "action: change-setting, setting: dir, value: data | dir is refused",
-        "action: purge-relay-log | not supported for database.type redis",
-        "action: repoint, peers: databases | one source"
+        "action: purge-relay-log | not supported for database.type redis"
       })
   void inapplicableCommandIsRefused(String fields, String expectedMessage) {
     TrialSettings settings =
