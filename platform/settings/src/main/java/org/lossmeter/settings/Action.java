@@ -17,6 +17,7 @@ import org.lossmeter.settings.action.StepFields;
 public enum Action implements Labeled {
   SIGNAL(ProcessActions.SendSignal.class, ProcessActions.SendSignal::new),
   POWER_CUT(ProcessActions.PowerCut.class, ProcessActions.PowerCut::new),
+  PERIODIC_PAUSE(ProcessActions.PeriodicPause.class, ProcessActions.PeriodicPause::new),
   RESTART(ProcessActions.Restart.class, fields -> new ProcessActions.Restart()),
   SNAPSHOT(DiskActions.Snapshot.class, fields -> new DiskActions.Snapshot()),
   WIPE(DiskActions.Wipe.class, DiskActions.Wipe::new),

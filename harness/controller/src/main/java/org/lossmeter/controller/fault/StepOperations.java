@@ -3,6 +3,7 @@ package org.lossmeter.controller.fault;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
@@ -34,6 +35,12 @@ final class StepOperations implements StepDriver {
   private CompletableFuture<Void> burst = Futures.createCompleted();
   private String remark = "";
   private boolean agentFailed;
+  private boolean lifted;
+
+  /** The last part, if no {@link #applyOnAgents} followed it. Its effects are then the step's. */
+  private @Nullable BoundStep finalPart;
+
+  private boolean partFailed;
   private boolean promotionSeen;
 
   /** What the steps of one fault share. {@code heal} ends all their effects. */
@@ -83,6 +90,7 @@ final class StepOperations implements StepDriver {
   }
 
   CompletableFuture<Void> revertEffect() {
+    lifted = true;
     return stallsAppliers()
         ? Futures.awaitAll(applyStalls.stream().map(ApplyStall::endStall))
         : injector.revertStep(bound);
@@ -102,9 +110,11 @@ final class StepOperations implements StepDriver {
       return CompletableFuture.completedFuture(
           applyStalls.stream().map(ApplyStall::getEffect).toList());
     }
-    return getStep().describeAction().external() || !getStep().parameters().hasTargets()
+    return getStep().describeAction().external()
+            || !getStep().parameters().hasTargets()
+            || partFailed
         ? CompletableFuture.completedFuture(observedEffects)
-        : injector.listEffects(bound);
+        : injector.listEffects(Objects.requireNonNullElse(finalPart, bound));
   }
 
   @Override
@@ -119,6 +129,7 @@ final class StepOperations implements StepDriver {
 
   @Override
   public CompletableFuture<Void> applyOnAgents() {
+    finalPart = null;
     return injector
         .sendStep(bound)
         .whenComplete(
@@ -131,9 +142,15 @@ final class StepOperations implements StepDriver {
 
   @Override
   public CompletableFuture<Void> applyPart(FaultStep part) {
-    return injector.sendStep(
+    if (lifted) {
+      return CompletableFuture.failedFuture(new CancellationException("the step was lifted"));
+    }
+    finalPart =
         new BoundStep(
-            bound.id() + "part", part, selectTargets(role -> role != Role.CONTROLLER), List.of()));
+            bound.id() + "part", part, selectTargets(role -> role != Role.CONTROLLER), List.of());
+    return injector
+        .sendStep(finalPart)
+        .whenComplete((unused, failure) -> partFailed |= failure != null);
   }
 
   @Override

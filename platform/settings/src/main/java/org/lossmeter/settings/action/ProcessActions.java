@@ -1,6 +1,7 @@
 package org.lossmeter.settings.action;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.lossmeter.recording.observation.ActionProperties;
 import org.lossmeter.recording.observation.ActionProperties.Evidence;
@@ -100,6 +101,47 @@ public final class ProcessActions {
     @Override
     public void validateStep(StepCheck check) {
       checkController(check, autoRestart, "it needs auto_restart: true");
+    }
+  }
+
+  /**
+   * Stops the targets for {@code delay} after each {@code interval} of running, as CPU throttling
+   * does.
+   */
+  public record PeriodicPause(Duration interval, Duration delay) implements FaultAction {
+    public PeriodicPause(StepFields fields) {
+      this(
+          fields.requireValue("interval").asDuration(Duration.ofMillis(50), Duration.ofHours(1)),
+          fields.requireDelay());
+    }
+
+    @Override
+    public ActionProperties describeProperties() {
+      return new ActionProperties(Impact.UNKNOWN, Evidence.PROCESSES);
+    }
+
+    /** Repeats until a pause is refused, as each is once the step's effect has been lifted. */
+    @Override
+    public CompletableFuture<Void> injectFault(StepDriver driver) {
+      CompletableFuture<Void> paused =
+          driver.applyPart(FaultStep.of(new SendSignal(Signal.STOP, true), delay));
+      paused
+          .thenCompose(unused -> driver.awaitDelay(delay.plus(interval)))
+          .thenRun(() -> injectFault(driver));
+      return paused;
+    }
+
+    @Override
+    public void validateStep(StepCheck check) {
+      checkController(check, /* returns= */ false, "it cannot pause itself repeatedly");
+      check.requireThat(
+          !check.harnessStep() || check.step().duration() != null,
+          "in harness_faults it needs a duration");
+    }
+
+    @Override
+    public boolean hasLastingEffect() {
+      return true;
     }
   }
 
