@@ -128,9 +128,7 @@ record HookRules(StepRules rules, StepObservation hook) {
   }
 
   private Stream<StepObservation> streamEarlierCauses() {
-    return rules.steps().stream()
-        .limit(rules.steps().indexOf(hook))
-        .filter(StepObservation::mayCauseElection);
+    return rules.listEarlierSteps(hook).stream().filter(StepObservation::mayCauseElection);
   }
 
   private RoleIndex getRoles() {

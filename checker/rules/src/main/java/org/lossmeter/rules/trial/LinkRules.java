@@ -2,13 +2,14 @@ package org.lossmeter.rules.trial;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.lossmeter.recording.observation.ActionProperties;
 import org.lossmeter.recording.observation.ProcessKind;
 import org.lossmeter.recording.observation.StepObservation;
 
 /**
  * Decides whether a link step affected every link that carries traffic in the recorded topology.
  */
-record LinkRules(TrialFacts facts, StepObservation step) {
+record LinkRules(TrialFacts facts, StepObservation step, List<StepObservation> earlierSteps) {
   /** Describes each target and link that the step missed. */
   List<String> listMisses() {
     return step.targets().stream().flatMap(this::listMisses).toList();
@@ -22,7 +23,11 @@ record LinkRules(TrialFacts facts, StepObservation step) {
       return Stream.of(target);
     }
     return peers.stream()
-        .filter(peer -> step.wasDown(target) || step.wasDown(peer) || !wasConnected(target, peer))
+        .filter(
+            peer ->
+                step.wasDown(target)
+                    || step.wasDown(peer)
+                    || !(wasConnected(target, peer) || remainsDisconnected(target, peer)))
         .map(peer -> "the link between " + target + " and " + peer);
   }
 
@@ -62,5 +67,20 @@ record LinkRules(TrialFacts facts, StepObservation step) {
     List<String> members = facts.topology().listProcesses(ProcessKind.STORE_MEMBER);
     return (members.contains(peer) ? members : List.of(peer))
         .stream().anyMatch(server -> step.hasConnection(target, server));
+  }
+
+  /**
+   * A server may take a minute to reconnect after a reset, so a later outage only prolongs that
+   * one.
+   */
+  private boolean remainsDisconnected(String target, String peer) {
+    return step.hasImpact(ActionProperties.Impact.LINK_OUTAGE)
+        && earlierSteps.stream()
+            .filter(
+                earlier ->
+                    earlier.resolveProperties().evidence()
+                        == ActionProperties.Evidence.RESET_CONNECTIONS)
+            .anyMatch(
+                reset -> reset.hasConnection(target, peer) || reset.hasConnection(peer, target));
   }
 }

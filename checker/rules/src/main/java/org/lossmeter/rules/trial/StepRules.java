@@ -30,7 +30,7 @@ public record StepRules(TrialFacts facts, List<StepObservation> steps, long endM
           assessCount(
               step,
               step.targets().stream().mapToLong(step::countTraffic).sum(),
-              new LinkRules(facts, step).listMisses());
+              new LinkRules(facts, step, listEarlierSteps(step)).listMisses());
       case PROMOTIONS ->
           step.resolveProperties().external()
               ? hook.explainMiss(assessCount(step, hook.countOwnPromotions(), List.of()))
@@ -57,5 +57,9 @@ public record StepRules(TrialFacts facts, List<StepObservation> steps, long endM
 
   long findNextStart(StepObservation step) {
     return step.findNextInjectionMillis(steps).orElse(endMillis);
+  }
+
+  List<StepObservation> listEarlierSteps(StepObservation step) {
+    return steps.subList(0, steps.indexOf(step));
   }
 }

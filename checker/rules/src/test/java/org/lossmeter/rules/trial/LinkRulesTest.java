@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.recording.observation.ActionProperties;
 import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.recording.observation.StepObservation;
 
@@ -85,7 +86,37 @@ class LinkRulesTest {
         .containsExactly("the link between primary and worker-1");
   }
 
-  private static List<String> listMisses(StepObservation step) {
-    return new LinkRules(new StepFixture().createFacts(), step).listMisses();
+  @Test
+  void outageNeedsNoConnectionOnALinkThatAnEarlierStepReset() {
+    StepEffect cut = new StepEffect(OTHER, PRIMARY, 1);
+    StepObservation reset =
+        StepFixture.createStep(
+            new ActionProperties(
+                ActionProperties.Impact.LINK_OUTAGE, ActionProperties.Evidence.RESET_CONNECTIONS),
+            List.of(OTHER),
+            List.of(PRIMARY),
+            0,
+            0L,
+            cut);
+    StepObservation outage = createLinkStep(PRIMARY, List.of(REPLICA, OTHER), HELD);
+    StepObservation delay =
+        StepFixture.createStep(
+            new ActionProperties(
+                ActionProperties.Impact.SLOWDOWN, ActionProperties.Evidence.HELD_BYTES),
+            List.of(PRIMARY),
+            outage.peers(),
+            1_000,
+            null,
+            HELD);
+
+    assertThat(listMisses(outage, reset)).isEmpty();
+    assertThat(listMisses(delay, reset)).hasSize(1);
+    assertThat(listMisses(outage, createLinkStep(OTHER, List.of(PRIMARY), cut))).hasSize(1);
+    assertThat(listMisses(createLinkStep(PRIMARY, List.of(REPLICA, "monitor"), HELD), reset))
+        .hasSize(1);
+  }
+
+  private static List<String> listMisses(StepObservation step, StepObservation... earlierSteps) {
+    return new LinkRules(new StepFixture().createFacts(), step, List.of(earlierSteps)).listMisses();
   }
 }
