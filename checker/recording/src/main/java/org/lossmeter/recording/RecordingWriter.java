@@ -66,15 +66,17 @@ public final class RecordingWriter {
 
   private static SortedMap<String, StreamedContent> encodeFiles(Recording recording) {
     SortedMap<String, StreamedContent> files = new TreeMap<>();
-    files.put(Manifest.TRIAL, output -> Json.writeIndented(recording.trial(), output));
+
     files.put(Manifest.EVENTS, RecordingTables.encodeEvents(recording.events()));
     files.put(Manifest.OUTCOMES, RecordingTables.encodeOutcomes(recording.outcomes()));
     files.put(Manifest.STATE, RecordingTables.encodeIdentities(recording.state().valid()));
     files.put(Manifest.LOG, RecordingTables.encodeIdentities(recording.log().valid()));
     files.put(Manifest.ANOMALIES, AnomalyTable.encode(recording));
     if (PackedTable.isNeededFor(recording)) {
-      files.put(Manifest.PACKED, PackedTable.encode(recording));
+      files.put(Manifest.TRIAL, output -> output.write(Json.toBytes(recording.trial())));
+      files.put(Manifest.PACKED, PackedTable.encode(recording.markers(), recording.reads()));
     } else {
+      files.put(Manifest.TRIAL, output -> Json.writeIndented(recording.trial(), output));
       files.put(Manifest.MARKERS, RecordingTables.encodeMarkers(recording.markers()));
       if (!recording.reads().isEmpty()) {
         files.put(Manifest.READS, ReadTable.encode(recording.reads()));

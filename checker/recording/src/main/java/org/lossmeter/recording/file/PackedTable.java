@@ -20,6 +20,7 @@ import org.lossmeter.recording.IdentityRange;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.Markers;
+import org.lossmeter.recording.ReadRows;
 import org.lossmeter.recording.Recording;
 
 /**
@@ -53,17 +54,17 @@ public final class PackedTable {
     return recording.markers().countMarkers() + rangeCount > MAX_PLAIN_LINE_COUNT;
   }
 
-  public static StreamedContent encode(Recording recording) {
+  public static StreamedContent encode(Markers markers, Map<String, ReadRows> reads) {
     return output -> {
       PackedTable table = new PackedTable();
       Stream<List<?>> markerLines =
-          recording.markers().listSteps().stream()
+          markers.listSteps().stream()
               .mapMulti(
                   (step, lines) ->
                       table.encodeRanges(
                           step,
                           MARKER,
-                          new TreeMap<>(recording.markers().decodeStep(step))
+                          new TreeMap<>(markers.decodeStep(step))
                               .values().stream()
                                   .map(
                                       marker ->
@@ -72,7 +73,7 @@ public final class PackedTable {
                                   .iterator(),
                           lines));
       Stream<List<?>> readLines =
-          recording.reads().entrySet().stream()
+          reads.entrySet().stream()
               .mapMulti(
                   (read, lines) ->
                       ReadTable.listSources(read.getValue())
