@@ -42,7 +42,8 @@ public final class DetectionSimulation {
   /** A bug can crash a node or violate an invariant. That trial then has no verdicts. */
   private static List<Verdict> runTrial(int seed, int roundCount) {
     try {
-      return NightSimulationTest.runTrial(PRESETS.get(seed % PRESETS.size()), seed, roundCount)
+      return NightSimulationTest.runTrial(
+              PRESETS.get(seed % PRESETS.size()), seed, roundCount, List.of())
           .roundVerdicts();
     } catch (AssertionError failure) {
       System.err.println(failure.getMessage().lines().findFirst().orElseThrow());

@@ -5,26 +5,39 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.lossmeter.result.Verdict;
+import org.lossmeter.rules.campaign.RoundClass;
+import org.lossmeter.rules.campaign.SampleRules;
 
 /**
  * Runs each preset's varied rounds back to back under the night's settings, for {@code
- * -Dnight.seeds} seeds and {@code -Dnight.nodes} database nodes.
+ * -Dnight.seeds} seeds and {@code -Dnight.nodes} database nodes. Odd seeds lose a ledger machine.
  */
+@Tag("extended")
 class NightSimulationTest {
-  private static final long SEED_COUNT = Long.getLong("night.seeds", 1);
+  private static final long SEED_COUNT = Long.getLong("night.seeds", 2);
   private static final int NODE_COUNT = Integer.getInteger("night.nodes", 3);
   private static final int ROUND_COUNT = 20;
+  private static final double MIN_CONCLUSIVE_SHARE = 0.999;
+  private static final MachineFailure LEDGER_LOSS =
+      new MachineFailure(MachineFailure.Kind.LOST, "ledger-2", 3, Stage.STEP, 0, 0);
 
   @ParameterizedTest
   @MethodSource("listPresets")
-  void safeSettingsFinishEveryRoundWithoutLoss(String preset) {
+  void safeRoundsAreConclusiveAndNeverUnresolved(String preset) {
     List<TrialSimulation.Summary> trials =
         LongStream.range(0, SEED_COUNT)
             .parallel()
-            .mapToObj(seed -> runTrial(preset, seed, ROUND_COUNT))
+            .mapToObj(
+                seed ->
+                    runTrial(
+                        preset,
+                        seed,
+                        ROUND_COUNT,
+                        seed % 2 == 0 ? List.of() : List.of(LEDGER_LOSS)))
             .toList();
     List<Verdict> verdicts =
         trials.stream().flatMap(trial -> trial.roundVerdicts().stream()).toList();
@@ -40,17 +53,27 @@ class NightSimulationTest {
             / verdicts.size(),
         trials.stream().flatMap(trial -> trial.result().reasons().stream()).distinct().toList());
 
-    assertThat(verdicts)
-        .hasSize((int) SEED_COUNT * ROUND_COUNT)
-        .contains(Verdict.ZERO_LOSS)
-        .doesNotContain(Verdict.LOSS);
+    assertThat(verdicts).hasSize((int) SEED_COUNT * ROUND_COUNT);
+    for (TrialSimulation.Summary trial : trials) {
+      assertThat(trial.result().rounds())
+          .allSatisfy(
+              round ->
+                  assertThat(SampleRules.classifyRound(round))
+                      .isIn(RoundClass.CLEAN, RoundClass.EXCLUDED));
+    }
+    assertThat((double) Collections.frequency(verdicts, Verdict.ZERO_LOSS))
+        .as(
+            "conclusive rounds, with %s",
+            trials.stream().flatMap(trial -> trial.result().reasonDetails().stream()).toList())
+        .isGreaterThanOrEqualTo(MIN_CONCLUSIVE_SHARE * verdicts.size());
   }
 
   static List<String> listPresets() {
     return ScenarioGenerator.PRESETS;
   }
 
-  static TrialSimulation.Summary runTrial(String preset, long seed, int roundCount) {
+  static TrialSimulation.Summary runTrial(
+      String preset, long seed, int roundCount, List<MachineFailure> failures) {
     List<String> overrides =
         List.of(
             "seed=" + seed,
@@ -62,7 +85,9 @@ class NightSimulationTest {
             "load.duration=" + 5 * roundCount + "s",
             "fault.type=" + preset,
             "fault.count=" + roundCount);
-    Scenario scenario = new Scenario(overrides, Scenario.loadSettings(overrides), List.of(), false);
+    Scenario scenario =
+        new Scenario(overrides, Scenario.loadSettings(overrides), List.of(), false)
+            .withMachines(Layout.COMPACT, failures);
     return TrialSimulation.runSeed(seed, simulator -> scenario, TrialMutation.NONE);
   }
 }

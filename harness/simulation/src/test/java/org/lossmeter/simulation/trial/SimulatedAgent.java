@@ -152,7 +152,7 @@ final class SimulatedAgent implements AgentPort, ProgressPort {
   public CompletableFuture<Void> restoreNode(
       int round, String node, String primary, String cursor) {
     SimulatedCluster cluster = environment.cluster();
-    environment.truth().recordRestore(cluster.listPrimaries());
+    environment.truth().recordRestore(environment.listPrimaries());
     if (!cluster.getNode(primary).isPrimary() || cluster.getNode(node).isPrimary()) {
       return CompletableFuture.failedFuture(new IOException(primary + " is not the only primary"));
     }

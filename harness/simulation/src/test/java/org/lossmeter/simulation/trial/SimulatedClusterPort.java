@@ -21,11 +21,13 @@ import org.lossmeter.simulation.kernel.Simulator;
 final class SimulatedClusterPort implements ClusterPort {
   private static final long POLL_INTERVAL_NANOS = 50 * Simulator.MILLISECOND;
 
+  private final TrialEnvironment environment;
   private final SimulatedCluster<?> cluster;
   private final GroundTruth truth;
   private final ControllerLinks links;
 
   SimulatedClusterPort(TrialEnvironment environment, ControllerLinks links) {
+    this.environment = environment;
     this.cluster = environment.cluster();
     this.truth = environment.truth();
     this.links = links;
@@ -45,7 +47,7 @@ final class SimulatedClusterPort implements ClusterPort {
 
   @Override
   public CompletableFuture<Void> restoreReplication(String primary) {
-    truth.recordRestore(cluster.listPrimaries());
+    truth.recordRestore(environment.listPrimaries());
     List<String> replicas =
         cluster.getNodeNames().stream().filter(node -> !node.equals(primary)).toList();
     return getStatus(primary)

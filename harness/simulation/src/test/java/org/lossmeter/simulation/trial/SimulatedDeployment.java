@@ -56,7 +56,7 @@ final class SimulatedDeployment {
             new SimulatedLedger(simulator, settings.ledger().quorumTimeout()),
             new GroundTruth(simulator, scenario.settings().fault().steps()),
             new FailureHistory(simulator, plan));
-    recording = new SimulatedRecording(environment);
+    recording = new SimulatedRecording(environment, mutation);
     injector = new FailureInjector(environment, scenario);
     plan.processes().forEach(process -> addProcess(plan, process));
     plan.getAgents()

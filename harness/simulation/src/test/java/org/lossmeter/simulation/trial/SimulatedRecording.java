@@ -42,6 +42,7 @@ final class SimulatedRecording implements RecordingPort, CommittedWrites {
   private static final long STORAGE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(2);
 
   private final TrialEnvironment environment;
+  private final TrialMutation mutation;
   private final List<Recording> stagedRecordings = new ArrayList<>();
   private Outcomes outcomes;
   private List<Marker> markers;
@@ -52,7 +53,8 @@ final class SimulatedRecording implements RecordingPort, CommittedWrites {
 
   private ReadRows finalRows;
 
-  SimulatedRecording(TrialEnvironment environment) {
+  SimulatedRecording(TrialEnvironment environment, TrialMutation mutation) {
+    this.mutation = mutation;
     this.environment = environment;
   }
 
@@ -65,8 +67,8 @@ final class SimulatedRecording implements RecordingPort, CommittedWrites {
 
   @Override
   public CompletableFuture<Boolean> readRows(String node) {
-    environment.truth().recordFinalRead(environment.cluster().listPrimaries());
-    return readThroughAgent(node, () -> scanNode(environment.cluster().getNode(node), Set.of()))
+    environment.truth().recordFinalRead(environment.listPrimaries());
+    return readThroughAgent(node, () -> scanNode(environment.cluster().getNode(node), 0))
         .thenApply(
             rows -> {
               finalRows = rows.rows();
@@ -93,12 +95,7 @@ final class SimulatedRecording implements RecordingPort, CommittedWrites {
     }
     environment.truth().recordRead(request.name(), node);
     boolean complete = request.cursor().isEmpty() || environment.getSimulator().drawBoolean(0.1);
-    int skippedCount = complete ? 0 : Integer.parseInt(request.cursor());
-    return scanNode(
-        node,
-        environment.ledger().getIssueOrder().subList(0, skippedCount).stream()
-            .filter(seenIds::contains)
-            .collect(Collectors.toSet()));
+    return scanNode(node, complete ? 0 : Integer.parseInt(request.cursor()));
   }
 
   @Override
@@ -137,12 +134,24 @@ final class SimulatedRecording implements RecordingPort, CommittedWrites {
     return CompletableFuture.completedFuture(computation.get());
   }
 
-  private CompletableFuture<NewRows> scanNode(SimulatedServer node, Set<Integer> skippedIds) {
+  private CompletableFuture<NewRows> scanNode(SimulatedServer node, int cursor) {
     if (!node.isRunning()) {
       return CompletableFuture.failedFuture(new IOException(node.getName() + " is not running"));
     }
+    List<Integer> issued = environment.ledger().getIssueOrder();
+    Set<Integer> skippedIds =
+        issued.stream().limit(cursor).filter(seenIds::contains).collect(Collectors.toSet());
+    List<Integer> omittedIds =
+        issued.stream()
+            .skip(cursor)
+            .limit(cursor == 0 ? 0 : mutation.countOmittedWrites())
+            .toList();
     Function<Collection<Integer>, RowScan> scanner =
-        ids -> Identities.createScan(ids.stream().filter(id -> !skippedIds.contains(id)).toList());
+        ids ->
+            Identities.createScan(
+                ids.stream()
+                    .filter(id -> !skippedIds.contains(id) && !omittedIds.contains(id))
+                    .toList());
     Set<Integer> stateIds = node.readStateIds();
     seenIds.addAll(stateIds);
     NewRows rows =

@@ -68,9 +68,14 @@ enum TrialMutation {
     return Scenario.loadSettings(overrides);
   }
 
+  /** Returns how many writes after its cursor a read neither returns nor counts. */
+  int countOmittedWrites() {
+    return this == TAKE_CURSOR_LATE ? 10 : 0;
+  }
+
   /** Returns a server for the controller's requests to {@code agent}. */
   AgentPort alterAgent(AgentPort agent) {
-    if (this != READ_BEFORE_REACTION && this != TAKE_CURSOR_LATE) {
+    if (this != READ_BEFORE_REACTION) {
       return agent;
     }
     return (AgentPort)
@@ -78,11 +83,6 @@ enum TrialMutation {
             AgentPort.class.getClassLoader(),
             new Class<?>[] {AgentPort.class},
             (proxy, method, arguments) -> {
-              if (this == TAKE_CURSOR_LATE && method.getName().equals("takeCursor")) {
-                return agent
-                    .takeCursor("", "")
-                    .thenApply(cursor -> Integer.toString(Integer.parseInt(cursor) + 10));
-              }
               return this == READ_BEFORE_REACTION
                       && method.getName().equals("revertFaults")
                       && arguments[0].toString().startsWith("fault/")
