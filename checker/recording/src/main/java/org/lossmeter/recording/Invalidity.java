@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param beforeFault true only if it is known that no fault step began
  * @param roundLoss in format 2, the loss that the controller had published for finished rounds
  * @param roundFindings what the controller had published, if it committed no recording
+ * @param firstDisturbedRound the first round that was read after a machine failed, if known
  */
 public record Invalidity(
     Reason reason,
@@ -25,7 +26,8 @@ public record Invalidity(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean beforeFault,
     @Nullable LossBounds roundLoss,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<RoundFindings> roundFindings) {
+        List<RoundFindings> roundFindings,
+    @Nullable Integer firstDisturbedRound) {
   /** An observed event in the harness that ended an attempt, whatever the database did. */
   public enum Cause {
     /** The coordinator was cancelled or exited. */
@@ -50,7 +52,7 @@ public record Invalidity(
   }
 
   public Invalidity(Reason reason, String detail) {
-    this(reason, detail, null, false, null, List.of());
+    this(reason, detail, null, false, null, List.of(), null);
   }
 
   /** Describes a seal that is missing, or whose quorum gap is too long. */
@@ -67,18 +69,26 @@ public record Invalidity(
   }
 
   public Invalidity withCause(Cause newCause) {
-    return new Invalidity(reason, detail, newCause, beforeFault, roundLoss, roundFindings);
+    return new Invalidity(
+        reason, detail, newCause, beforeFault, roundLoss, roundFindings, firstDisturbedRound);
+  }
+
+  public Invalidity withFirstDisturbedRound(int number) {
+    return new Invalidity(reason, detail, cause, beforeFault, roundLoss, roundFindings, number);
   }
 
   public Invalidity markBeforeFault() {
-    return new Invalidity(reason, detail, cause, true, roundLoss, roundFindings);
+    return new Invalidity(
+        reason, detail, cause, true, roundLoss, roundFindings, firstDisturbedRound);
   }
 
   public Invalidity withRoundLoss(LossBounds newRoundLoss) {
-    return new Invalidity(reason, detail, cause, beforeFault, newRoundLoss, roundFindings);
+    return new Invalidity(
+        reason, detail, cause, beforeFault, newRoundLoss, roundFindings, firstDisturbedRound);
   }
 
   public Invalidity withRoundFindings(List<RoundFindings> newFindings) {
-    return new Invalidity(reason, detail, cause, beforeFault, roundLoss, newFindings);
+    return new Invalidity(
+        reason, detail, cause, beforeFault, roundLoss, newFindings, firstDisturbedRound);
   }
 }

@@ -15,6 +15,7 @@ import org.lossmeter.controller.port.RecordingPort;
 import org.lossmeter.controller.round.RoundReport;
 import org.lossmeter.controller.round.RoundSequence;
 import org.lossmeter.recording.observation.LoadObservation;
+import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.recording.observation.UnplannedFault;
 import org.lossmeter.settings.LoadSettings;
@@ -66,6 +67,10 @@ final class LoadPhase {
             fault ->
                 running && !rounds.hadMissedFailover(Objects.requireNonNull(fault.startMillis())))
         .toList();
+  }
+
+  List<RoundObservation> listFinishedRounds() {
+    return rounds.listFinishedRounds();
   }
 
   boolean hasFaultBegun() {

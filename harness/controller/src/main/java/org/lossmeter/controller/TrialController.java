@@ -1,6 +1,7 @@
 package org.lossmeter.controller;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -88,7 +89,8 @@ public final class TrialController {
   private void checkProcesses(ProcessReport processes) {
     processes.findMajorityLoss().ifPresent(this::reportMajorityLoss);
     if (loadPhase != null && !context.plan().settings().mayFailMachines()) {
-      new HarnessFailureRules(topology, loadPhase.listInterruptingFaults())
+      new HarnessFailureRules(
+              topology, loadPhase.listInterruptingFaults(), loadPhase.listFinishedRounds())
           .findFatalFailure()
           .ifPresent(machineFailure::complete);
     }
@@ -96,7 +98,10 @@ public final class TrialController {
 
   private HarnessFailureRules createFailureRules() {
     return HarnessFailureRules.ofRunningAttempt(
-        topology, context.processWatch().listFaults(), context.plan().settings().mayFailMachines());
+        topology,
+        context.processWatch().listFaults(),
+        loadPhase == null ? List.of() : loadPhase.listFinishedRounds(),
+        context.plan().settings().mayFailMachines());
   }
 
   /** Returns the load's position in the local agent's progress, which may be a predecessor's. */

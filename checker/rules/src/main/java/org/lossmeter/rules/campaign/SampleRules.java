@@ -6,11 +6,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Lists;
+import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.RoundFindings;
@@ -97,21 +99,31 @@ public final class SampleRules {
   }
 
   /** Classifies a round of a running or invalid attempt, which is never clean. */
-  public static RoundClass classifyRound(RoundFindings round, boolean harnessFailed) {
+  private static RoundClass classifyRound(
+      RoundFindings round, boolean harnessFailed, boolean machineFailed) {
     return round.lossBounds().lower() > 0
         ? RoundClass.LOSS
         : new Evidence(round.reasons(), round.lossBounds(), round.uncoveredAbsent())
-            .classifyRound(harnessFailed, /* machineFailed= */ false);
+            .classifyRound(harnessFailed, machineFailed);
   }
 
   public static boolean mayHaveLostWrites(RoundFindings round) {
-    return classifyRound(round, /* harnessFailed= */ false) != RoundClass.EXCLUDED;
+    return classifyRound(round, /* harnessFailed= */ false, /* machineFailed= */ false)
+        != RoundClass.EXCLUDED;
   }
 
   /** Counts the rounds that an invalid attempt leaves in the sample. */
   static RoundTally tallyFindings(int plannedCount, TrialResult result, boolean harnessFailed) {
+    int firstDisturbedRound =
+        Optional.ofNullable(result.trial())
+            .map(TrialRecord::invalidity)
+            .map(Invalidity::firstDisturbedRound)
+            .orElse(Integer.MAX_VALUE);
     List<RoundClass> classes =
-        result.roundFindings().stream().map(round -> classifyRound(round, harnessFailed)).toList();
+        result.roundFindings().stream()
+            .map(
+                round -> classifyRound(round, harnessFailed, round.number() >= firstDisturbedRound))
+            .toList();
     if (classes.isEmpty() && result.roundLoss() != null) {
       // Format 2 published only the sum of the rounds' bounds.
       classes = List.of(result.roundLoss().lower() > 0 ? RoundClass.LOSS : RoundClass.UNRESOLVED);
@@ -155,8 +167,7 @@ public final class SampleRules {
 
   private static boolean wasDisturbedByMachine(TrialResult result, Round round) {
     TrialRecord trial = Objects.requireNonNull(result.trial());
-    return trial.observations() != null
-        && HarnessFailureRules.of(trial).hasFailedInRound(trial.observations(), round.number());
+    return HarnessFailureRules.of(trial).hasFailedInRound(round.number());
   }
 
   private static boolean isRecovery(Round round) {

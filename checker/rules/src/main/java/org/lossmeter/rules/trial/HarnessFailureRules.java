@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.lossmeter.common.Lists;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.TrialRecord;
@@ -13,6 +14,7 @@ import org.lossmeter.recording.observation.Observations;
 import org.lossmeter.recording.observation.ProcessGraph;
 import org.lossmeter.recording.observation.ProcessKind;
 import org.lossmeter.recording.observation.RoundObservation;
+import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.recording.observation.UnplannedFault;
 
 /**
@@ -20,12 +22,16 @@ import org.lossmeter.recording.observation.UnplannedFault;
  * replaces it. A slow agent is no such failure, and neither is the loss of a ledger minority.
  *
  * @param faults the failures that no external step can have caused
+ * @param rounds the rounds so far; empty if {@code faults} have no times
  */
-public record HarnessFailureRules(ProcessGraph topology, List<UnplannedFault> faults) {
+public record HarnessFailureRules(
+    ProcessGraph topology, List<UnplannedFault> faults, List<RoundObservation> rounds) {
   /**
    * An agent stops an attempt that it was not asked about for this long, even if it is only slow.
    */
   public static final Duration AGENT_LEASE = Duration.ofSeconds(60);
+
+  private static final int MAX_FAILED_ROUND_COUNT = 3;
 
   private static final ProcessKind[] HARNESS_KINDS = {
     ProcessKind.LEDGER, ProcessKind.CONTROLLER, ProcessKind.WORKER
@@ -46,14 +52,18 @@ public record HarnessFailureRules(ProcessGraph topology, List<UnplannedFault> fa
         Objects.requireNonNullElse(observed.topology(), new ProcessGraph(Map.of(), Map.of())),
         observed.unplannedFaults().stream()
             .filter(fault -> !mayFollowExternalStep(trial, observed, fault))
-            .toList());
+            .toList(),
+        observed.rounds());
   }
 
   /**
    * {@code externalSteps} is whether such a step may have hit a machine of the system under test.
    */
   public static HarnessFailureRules ofRunningAttempt(
-      ProcessGraph topology, List<UnplannedFault> faults, boolean externalSteps) {
+      ProcessGraph topology,
+      List<UnplannedFault> faults,
+      List<RoundObservation> rounds,
+      boolean externalSteps) {
     return new HarnessFailureRules(
         topology,
         faults.stream()
@@ -62,7 +72,8 @@ public record HarnessFailureRules(ProcessGraph topology, List<UnplannedFault> fa
                     !externalSteps
                         || Stream.of(HARNESS_KINDS)
                             .anyMatch(kind -> topology.hasKind(fault.process(), kind)))
-            .toList());
+            .toList(),
+        rounds);
   }
 
   /**
@@ -106,7 +117,7 @@ public record HarnessFailureRules(ProcessGraph topology, List<UnplannedFault> fa
     RoleHistory history = new RoleHistory(observed.roles());
     RoundObservation lastRound = observed.getRound(observed.rounds().size());
     long deadlineMillis = trial.findMillis("/failover/deadline").orElse(0L);
-    return attributeTo(
+    return rules.attributeTo(
         candidates.filter(
             fault ->
                 !hadMissedFailover(
@@ -114,17 +125,24 @@ public record HarnessFailureRules(ProcessGraph topology, List<UnplannedFault> fa
                     lastRound,
                     deadlineMillis,
                     Objects.requireNonNull(fault.startMillis()))),
-        failure);
+        attributeToStep(lastRound, failure));
+  }
+
+  /**
+   * Returns whether steps have failed in so many consecutive {@code rounds} that more are futile.
+   */
+  public static boolean keepsFailingSteps(List<RoundObservation> rounds) {
+    return rounds.size() >= MAX_FAILED_ROUND_COUNT
+        && rounds.subList(rounds.size() - MAX_FAILED_ROUND_COUNT, rounds.size()).stream()
+            .allMatch(round -> findFailedStep(round).isPresent());
   }
 
   /** Returns whether a machine that round {@code number} needed failed between its reads. */
-  public boolean hasFailedInRound(Observations observed, int number) {
-    long startMillis = number == 1 ? Long.MIN_VALUE : observed.getRound(number - 1).findEndMillis();
+  public boolean hasFailedInRound(int number) {
+    long startMillis = number == 1 ? Long.MIN_VALUE : rounds.get(number - 2).findEndMillis();
     // The last round also has the writes after its read.
     long endMillis =
-        number >= observed.rounds().size()
-            ? Long.MAX_VALUE
-            : observed.getRound(number).findEndMillis();
+        number >= rounds.size() ? Long.MAX_VALUE : rounds.get(number - 1).findEndMillis();
     return streamFailures(ProcessKind.LEDGER)
         .anyMatch(fault -> fault.overlaps(startMillis, endMillis));
   }
@@ -169,7 +187,7 @@ public record HarnessFailureRules(ProcessGraph topology, List<UnplannedFault> fa
                 Stream.of(ignoredKinds).noneMatch(kind -> topology.hasKind(fault.process(), kind)));
   }
 
-  private static Invalidity attributeTo(Stream<UnplannedFault> evidence, Invalidity failure) {
+  private Invalidity attributeTo(Stream<UnplannedFault> evidence, Invalidity failure) {
     Invalidity attributed =
         evidence
             .findFirst()
@@ -178,8 +196,33 @@ public record HarnessFailureRules(ProcessGraph topology, List<UnplannedFault> fa
     return failure.beforeFault() ? attributed.markBeforeFault() : attributed;
   }
 
-  private static Invalidity describeFailure(UnplannedFault fault, String consequence) {
-    return InvalidityRules.describeHarnessError(fault.describeFault() + consequence)
-        .withCause(Objects.requireNonNull(CAUSES.get(fault.kind())));
+  private Invalidity describeFailure(UnplannedFault fault, String consequence) {
+    Invalidity failure =
+        InvalidityRules.describeHarnessError(fault.describeFault() + consequence)
+            .withCause(Objects.requireNonNull(CAUSES.get(fault.kind())));
+    Long startMillis = fault.startMillis();
+    return startMillis == null
+        ? failure
+        : failure.withFirstDisturbedRound(
+            1 + Lists.countMatches(rounds, round -> round.findEndMillis() <= startMillis));
+  }
+
+  /** A failed step explains a cluster without a single primary, but no failed read of one. */
+  private static Invalidity attributeToStep(RoundObservation round, Invalidity failure) {
+    return findFailedStep(round)
+        .filter(step -> failure.reason() != Reason.FINAL_READ_FAILED)
+        .map(
+            step ->
+                InvalidityRules.describeHarnessError(
+                        "step '%s' failed (%s), and %s"
+                            .formatted(step.name(), step.detail(), failure.detail()))
+                    .withCause(Invalidity.Cause.STEP_FAILED))
+        .orElse(failure);
+  }
+
+  private static Optional<StepObservation> findFailedStep(RoundObservation round) {
+    return round.steps().stream()
+        .filter(step -> step.status() == StepObservation.Status.FAILED)
+        .findFirst();
   }
 }

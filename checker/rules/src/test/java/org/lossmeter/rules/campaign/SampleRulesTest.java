@@ -147,6 +147,20 @@ class SampleRulesTest {
     assertThat(evidence.roundLogOnlyAcks()).isEqualTo(2);
   }
 
+  @ParameterizedTest
+  @CsvSource({"2,0", "3,1"})
+  void unsettledRoundOfInvalidAttemptIsUnresolvedUnlessTheMachineHadFailed(
+      int firstDisturbedRound, int expectedCount) {
+    builder.invalidity =
+        InvalidityRules.describeLostAgents("")
+            .withFirstDisturbedRound(firstDisturbedRound)
+            .withRoundFindings(
+                List.of(createRound(2, 0, 0, Reason.NOT_SETTLED).toFindings(List.of())));
+
+    assertThat(AttemptRules.assessAttempt(builder.reconcile(), null).rounds().unresolved())
+        .isEqualTo(expectedCount);
+  }
+
   @Test
   void possibleLossThatFormat2PublishedIsUnresolved() {
     builder.invalidity = InvalidityRules.COORDINATOR_EXIT.withRoundLoss(new LossBounds(0, 1));

@@ -2,6 +2,7 @@ package org.lossmeter.rules.trial;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -13,6 +14,8 @@ import org.lossmeter.recording.Invalidity.Cause;
 import org.lossmeter.recording.ReadRows;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.Recording;
+import org.lossmeter.recording.TrialRecord;
+import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.recording.observation.UnplannedFault;
 import org.lossmeter.recording.observation.UnplannedFault.Kind;
 
@@ -150,11 +153,57 @@ class HarnessFailureRulesTest {
         .isEqualTo(expectedReason);
   }
 
+  @Test
+  void failedStepExcusesAMissingPrimaryButNoFailedRead() {
+    Recording recording = createFailedStep();
+
+    assertThat(attributeFailure(recording, NO_PRIMARY).cause()).isEqualTo(Cause.STEP_FAILED);
+    assertThat(attributeFailure(recording, InvalidityRules.describeFailedRead("")).cause())
+        .isNull();
+  }
+
+  @Test
+  void threeConsecutiveRoundsWithFailedStepsEndTheTrial() {
+    RoundObservation failed = createFailedStep().trial().observations().getRound(1);
+
+    assertThat(HarnessFailureRules.keepsFailingSteps(List.of(failed, failed))).isFalse();
+    assertThat(
+            HarnessFailureRules.keepsFailingSteps(
+                List.of(failed, RoundObservation.NONE, failed, failed)))
+        .isFalse();
+    assertThat(HarnessFailureRules.keepsFailingSteps(List.of(failed, failed, failed))).isTrue();
+  }
+
+  @Test
+  void namesTheFirstRoundThatWasReadAfterTheFailure() {
+    Recording recording = new RoundsBuilder(3, 1).addCleanRounds(3).build(ReadRows.empty());
+    long millis = recording.trial().observations().getRound(1).findEndMillis();
+    TrialRecord trial =
+        MachineFaults.addFault(recording, Kind.DISK_FULL, "database-1", millis).trial();
+
+    assertThat(
+            HarnessFailureRules.of(trial).findFatalFailure().map(Invalidity::firstDisturbedRound))
+        .contains(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"59999,false", "60000,true"})
+  void agentIsLostAfterItsLease(long silenceMillis, boolean expected) {
+    assertThat(HarnessFailureRules.isLost(Duration.ofMillis(silenceMillis))).isEqualTo(expected);
+  }
+
+  private static Recording createFailedStep() {
+    return MachineFaults.editTrial(
+        createRecording(Kind.EXITED, "ledger-1", 0),
+        trial -> trial.withObject("/observations/rounds/0/steps/0").put("status", "failed"));
+  }
+
   private static HarnessFailureRules createRules(
       Kind kind, boolean externalSteps, String... processes) {
     return HarnessFailureRules.ofRunningAttempt(
         MachineFaults.TOPOLOGY,
         Stream.of(processes).map(process -> new UnplannedFault(kind, process, "")).toList(),
+        List.of(),
         externalSteps);
   }
 

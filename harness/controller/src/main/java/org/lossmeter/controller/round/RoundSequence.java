@@ -87,6 +87,10 @@ public final class RoundSequence {
         millis);
   }
 
+  public List<RoundObservation> listFinishedRounds() {
+    return finishedRounds.stream().map(RoundReport::observation).toList();
+  }
+
   public List<RoundReport> listRounds(End end) {
     List<RoundReport> rounds = new ArrayList<>();
     for (RoundReport round : finishedRounds) {
@@ -219,6 +223,10 @@ public final class RoundSequence {
     int number = finishedRounds.size();
     if (isStopRequested()) {
       return CompletableFuture.completedFuture(Optional.of(End.ofStopRequest(null)));
+    }
+    if (HarnessFailureRules.keepsFailingSteps(listFinishedRounds())) {
+      return CompletableFuture.completedFuture(
+          Optional.of(new End(null, "steps kept failing until round " + number)));
     }
     if (context.log().isNearlyFull()) {
       return CompletableFuture.completedFuture(

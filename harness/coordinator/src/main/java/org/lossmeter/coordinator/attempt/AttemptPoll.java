@@ -113,7 +113,7 @@ public record AttemptPoll(
       }
     }
     return HarnessFailureRules.ofRunningAttempt(
-        plan.settings().createProcessGraph(), faults, plan.settings().mayFailMachines());
+        plan.settings().createProcessGraph(), faults, List.of(), plan.settings().mayFailMachines());
   }
 
   /**
