@@ -31,7 +31,7 @@ record BinlogReader(AdapterContext context, SqlConnector connector) {
    */
   String formatFirstFiles(List<String> nodes) throws IOException {
     StringJoiner comment = new StringJoiner(" ");
-    try (SqlSessionPool pool = new SqlSessionPool(connector)) {
+    try (SqlSessionPool pool = new SqlSessionPool(connector, MysqlErrors::isPermanent)) {
       for (String node : nodes) {
         List<BinlogCursor.LogEnd> files =
             pool.runQuery(node, LIST_TIMEOUT, session -> queryFiles(session, ""));

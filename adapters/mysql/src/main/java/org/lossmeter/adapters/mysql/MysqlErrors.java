@@ -13,6 +13,7 @@ final class MysqlErrors {
           1129, // The host is blocked.
           1130, // The host has no account.
           1251, // The authentication method is not supported.
+          1381, // The server has no binary log.
           1524, // The authentication plug-in is not loaded.
           1820, // The password must be changed.
           1862, // The password has expired.

@@ -159,8 +159,13 @@ final class OptionResolver {
 
   private void setOwnOption(String name, String value, ServerVariables configured) {
     String configuredValue = configured.getText(ServerVariables.normalizeName(name));
-    if (!configuredValue.equalsIgnoreCase(value)) {
-      replaceOption(new ServerOption(name, value, OWN_ORIGIN));
+    ServerOption option = new ServerOption(name, value, OWN_ORIGIN);
+    if (configuredValue.equalsIgnoreCase(value)) {
+      // The value may follow from an option that is replaced, as read_only does from
+      // super_read_only.
+      options.add(option);
+    } else {
+      replaceOption(option);
       changes.add(SettingChange.createRequired(name, configuredValue, value));
     }
   }

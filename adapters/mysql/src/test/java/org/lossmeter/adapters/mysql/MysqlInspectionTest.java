@@ -2,6 +2,7 @@ package org.lossmeter.adapters.mysql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.lossmeter.adapters.testkit.ServerCluster.NODE_1;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,12 +16,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.adapter.Adapters;
 import org.lossmeter.adapter.ConfigurationInspection;
+import org.lossmeter.adapters.server.ServerPrograms;
 import org.lossmeter.adapters.testkit.ServerCluster;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.recording.observation.ConfigurationObservation;
 import org.lossmeter.recording.observation.SettingChange;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.ReplicationSettings;
+import org.lossmeter.settings.TrialSettings;
 
 @Tag("extended")
 class MysqlInspectionTest {
@@ -151,6 +154,30 @@ class MysqlInspectionTest {
             SettingChange.createRequired("log_slave_updates", "OFF", "ON"));
   }
 
+  @Test
+  void serverStartsReadOnlyIfOnlyAReplacedOptionImpliedThat() throws IOException {
+    LocalConfiguration machine = writeConfiguration("super_read_only=ON");
+    TrialSettings settings =
+        ServerCluster.resolveSettings(machine, "mysql", "database.configuration=team");
+    ServerProgram server =
+        new ServerProgram(
+            ServerPrograms.findProgram("mysql", machine, "mysqld"), new MysqlFlavor());
+
+    ServerOptions options =
+        OptionResolver.resolveOptions(settings, server, machine.findFiles(settings, NODE_1));
+
+    assertThat(options.variables().values())
+        .containsEntry("read_only", "ON")
+        .containsEntry("super_read_only", "OFF");
+  }
+
+  private LocalConfiguration writeConfiguration(String lines) throws IOException {
+    Files.writeString(directory.resolve("my.cnf"), "[mysqld]\n" + lines.replace('|', '\n') + "\n");
+    return LocalConfiguration.load(
+        Files.writeString(
+            directory.resolve("local.yaml"), "configurations: {team: {server: my.cnf}}"));
+  }
+
   private static String formatReplication(ConfigurationInspection inspection) {
     ReplicationSettings replication = inspection.replication();
     return replication.countAwaitedReplicas(5)
@@ -162,11 +189,7 @@ class MysqlInspectionTest {
 
   private ConfigurationInspection inspectFile(String type, String lines, String... overrides)
       throws IOException {
-    Files.writeString(directory.resolve("my.cnf"), "[mysqld]\n" + lines.replace('|', '\n') + "\n");
-    LocalConfiguration machine =
-        LocalConfiguration.load(
-            Files.writeString(
-                directory.resolve("local.yaml"), "configurations: {team: {server: my.cnf}}"));
+    LocalConfiguration machine = writeConfiguration(lines);
     String[] allOverrides =
         Stream.concat(
                 Stream.of("database.configuration=team", "database.nodes=5"), Stream.of(overrides))
