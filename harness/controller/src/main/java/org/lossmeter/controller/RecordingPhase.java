@@ -25,6 +25,7 @@ import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.Observations;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.rules.trial.HarnessFailureRules;
+import org.lossmeter.rules.trial.ManagerFailureRule;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.TrialSettings;
@@ -97,7 +98,7 @@ final class RecordingPhase {
     return context
         .processWatch()
         .awaitRepliesOrLosses()
-        .thenApply(unused -> createRecord(seal, read, roles))
+        .thenCombine(events, (unused, recorded) -> createRecord(seal, read, roles, recorded))
         .thenCompose(
             trial ->
                 events.thenCompose(
@@ -108,7 +109,10 @@ final class RecordingPhase {
   }
 
   private TrialRecord createRecord(
-      SealEvidence seal, PrimaryRead.Result<FinalRead> read, List<RoleObservation> roles) {
+      SealEvidence seal,
+      PrimaryRead.Result<FinalRead> read,
+      List<RoleObservation> roles,
+      List<Event> events) {
     AttemptPlan plan = context.plan();
     TrialSettings settings = load.settings();
     FinalRead finalRead = Objects.requireNonNullElse(read.value(), new FinalRead(false, List.of()));
@@ -156,7 +160,9 @@ final class RecordingPhase {
     return failure == null
         ? trial
         : trial.withInvalidity(
-            HarnessFailureRules.attributeReadFailure(
-                trial, observations.hasFaultBegun() ? failure : failure.markBeforeFault()));
+            ManagerFailureRule.attributeFailure(
+                HarnessFailureRules.attributeReadFailure(
+                    trial, observations.hasFaultBegun() ? failure : failure.markBeforeFault()),
+                events));
   }
 }

@@ -13,6 +13,9 @@ public final class EventKinds {
   /** Details: term. */
   public static final String CANDIDATE_UNREACHABLE = "candidate_unreachable";
 
+  /** A fence or promotion of the built-in manager failed. Details: error. */
+  public static final String COMMAND_FAILED = "command_failed";
+
   /** Details: term, policy. */
   public static final String PROMOTION = "promotion";
 

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.ClusterAdmin;
 import org.lossmeter.adapter.ManagerApi;
 import org.lossmeter.adapter.NodeStatus;
+import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.common.EventKinds;
 import org.lossmeter.process.EventLog;
 import org.lossmeter.settings.AttemptPlan;
@@ -32,6 +34,9 @@ import org.slf4j.LoggerFactory;
 public final class FailoverManager implements ManagerApi, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(FailoverManager.class);
 
+  /** A refused fence is repeated at every tick. */
+  private static final int MAX_EVENTS_PER_COMMAND = 2;
+
   private final ClusterAdmin admin;
   private final EventLog eventLog;
   private final FailoverStateMachine stateMachine;
@@ -39,6 +44,7 @@ public final class FailoverManager implements ManagerApi, AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("failover", true));
   private final ExecutorService commandExecutor;
   private final List<CompletableFuture<Void>> pendingSwitchovers = new ArrayList<>();
+  private final Map<NodeCommand, Integer> failureCounts = new ConcurrentHashMap<>();
   private final Future<?> ticks;
 
   /** Starts to manage the database nodes of {@code plan}. The caller closes {@code admin}. */
@@ -80,8 +86,22 @@ public final class FailoverManager implements ManagerApi, AutoCloseable {
     } catch (IOException e) {
       if (!(command instanceof NodeCommand.Probe)) {
         LOGGER.warn("{} failed: {}", command, e.toString());
+        recordFailure(command, e);
       }
       submitDecision(() -> stateMachine.handleFailure(command));
+    }
+  }
+
+  /** Only a node that has just answered is promoted, whereas a fence may well meet a dead one. */
+  private void recordFailure(NodeCommand command, IOException failure) {
+    boolean ownFailure =
+        command instanceof NodeCommand.Promote
+            || (command instanceof NodeCommand.Fence && failure instanceof PermanentSetupException);
+    if (ownFailure && failureCounts.merge(command, 1, Integer::sum) <= MAX_EVENTS_PER_COMMAND) {
+      eventLog.record(
+          EventKinds.COMMAND_FAILED,
+          command.node(),
+          Map.of("error", String.valueOf(failure.getMessage())));
     }
   }
 

@@ -46,8 +46,34 @@ class FailoverManagerTest {
         .containsExactly("database-2", "database-3");
   }
 
+  @Test
+  void recordsTheErrorOfAFailedPromotion() throws Exception {
+    AttemptPlan plan =
+        LoopbackPlans.createPlan(
+            SettingsLoader.load(null, List.of("failover.detection_timeout=1s"), 2));
+    ClusterAdmin admin =
+        new HangingPrimaryAdmin() {
+          @Override
+          public void promote(String node, long term, List<String> replicas, boolean applyBacklog)
+              throws IOException {
+            throw new IOException("the applier did not exit");
+          }
+        };
+    FailoverManager manager =
+        new FailoverManager(plan, admin, new EventLog("failover-manager", directory));
+    try (manager) {
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .untilAsserted(
+              () ->
+                  assertThat(directory.resolve(EventLog.FILE_NAME))
+                      .content()
+                      .contains(EventKinds.COMMAND_FAILED, "the applier did not exit"));
+    }
+  }
+
   /** Calls to database-1 block until their thread is interrupted. */
-  private static final class HangingPrimaryAdmin implements ClusterAdmin {
+  private static class HangingPrimaryAdmin implements ClusterAdmin {
     private final FakeCluster cluster = new FakeCluster();
 
     private NodeStatus executeCommand(NodeCommand command) throws IOException {
