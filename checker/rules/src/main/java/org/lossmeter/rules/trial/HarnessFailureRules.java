@@ -105,26 +105,25 @@ public record HarnessFailureRules(
 
   /**
    * Decides whether the harness or the system under test kept the final read of {@code trial} from
-   * succeeding. A worker's machine can fail a read, but not an election.
+   * succeeding. Even a worker's machine can, because a step needs the agents of its peers.
    */
   public static Invalidity attributeReadFailure(TrialRecord trial, Invalidity failure) {
     HarnessFailureRules rules = of(trial);
-    Stream<UnplannedFault> candidates =
-        failure.reason() == Reason.FINAL_READ_FAILED
-            ? rules.streamFailures(ProcessKind.LEDGER)
-            : rules.streamFailures(HARNESS_KINDS);
+
     Observations observed = Objects.requireNonNull(trial.observations());
     RoleHistory history = new RoleHistory(observed.roles());
     RoundObservation lastRound = observed.getRound(observed.rounds().size());
     long deadlineMillis = trial.findMillis("/failover/deadline").orElse(0L);
     return rules.attributeTo(
-        candidates.filter(
-            fault ->
-                !hadMissedFailover(
-                    history,
-                    lastRound,
-                    deadlineMillis,
-                    Objects.requireNonNull(fault.startMillis()))),
+        rules
+            .streamFailures(ProcessKind.LEDGER)
+            .filter(
+                fault ->
+                    !hadMissedFailover(
+                        history,
+                        lastRound,
+                        deadlineMillis,
+                        Objects.requireNonNull(fault.startMillis()))),
         attributeToStep(lastRound, failure));
   }
 

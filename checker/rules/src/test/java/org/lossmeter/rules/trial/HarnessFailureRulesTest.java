@@ -48,14 +48,14 @@ class HarnessFailureRulesTest {
 
   @ParameterizedTest
   @CsvSource({
-    "ledger-1,false,false,false",
-    "controller,false,true,false",
-    "worker-1,true,true,false",
-    "database-2,true,true,true",
-    "failover-manager,true,true,true"
+    "ledger-1,false,false",
+    "controller,false,true",
+    "worker-1,true,true",
+    "database-2,true,true",
+    "failover-manager,true,true"
   })
   void consequencesDependOnWhatTheMachineHosted(
-      String process, boolean endsAttempt, boolean excusesError, boolean excusesMissingPrimary) {
+      String process, boolean endsAttempt, boolean excusesError) {
     HarnessFailureRules rules = createRules(Kind.AGENT_LOST, false, process);
     Recording recording = createRecording(Kind.AGENT_LOST, process, 3_500);
 
@@ -63,8 +63,7 @@ class HarnessFailureRulesTest {
     assertThat(rules.attributeError(ERROR).cause() != null).isEqualTo(excusesError);
     assertThat(attributeFailure(recording, InvalidityRules.describeFailedRead("")).cause() != null)
         .isEqualTo(excusesError);
-    assertThat(attributeFailure(recording, NO_PRIMARY).cause() != null)
-        .isEqualTo(excusesMissingPrimary);
+    assertThat(attributeFailure(recording, NO_PRIMARY).cause() != null).isEqualTo(excusesError);
   }
 
   @Test
