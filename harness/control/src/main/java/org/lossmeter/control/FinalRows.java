@@ -70,13 +70,25 @@ public record FinalRows(
     if (!cursor.equals(RowReader.NO_CURSOR)
         && reader.readNewRows(node, cursor, state::createSink, log::createSink)) {
       // Without older rows in the state, the log may still hold some.
-      long skippedRowCount = reader.countOlderRows(node, cursor).orElse(0);
+      long skippedRowCount = countOlderRows(reader, node, cursor);
       if (skippedRowCount > 0) {
         return new FinalRows(
             state.finish(), log.finish(), reader.isLogReadable(), true, skippedRowCount, List.of());
       }
     }
     return scanNode(reader, attemptId, node);
+  }
+
+  /**
+   * Returns 0 if the count fails. A count of a large table may time out where a streamed read does
+   * not.
+   */
+  private static long countOlderRows(RowReader reader, String node, String cursor) {
+    try {
+      return reader.countOlderRows(node, cursor).orElse(0);
+    } catch (IOException failure) {
+      return 0;
+    }
   }
 
   public void writeFile(Path file) throws IOException {

@@ -15,6 +15,7 @@ final class RoundCheck {
   private final ExpectedClasses expected;
   private final IdentitySet finalRows;
   private IdentitySet earlierLoss = new IdentitySet();
+  private IdentitySet sentEarlier = new IdentitySet();
 
   /** {@code downtimes} is the reported write downtime of each round. */
   RoundCheck(
@@ -75,7 +76,10 @@ final class RoundCheck {
             : wire.acknowledged.intersectWith(reads.findMissingWrites(read));
     IdentitySet newLoss = loss.subtractSet(earlierLoss);
     earlierLoss = earlierLoss.unionWith(loss);
-    report.recordSize("lost_in_later_round", newLoss.subtractSet(round.writes()));
+    report.recordSize("lost_in_later_round", newLoss.intersectWith(sentEarlier));
+    if (read != null) {
+      sentEarlier = read.beforeCut();
+    }
     if (report.verdict().equals("zero_loss")) {
       report.expectEmpty(
           Promise.ROUNDS, newLoss, "zero_loss although its primary lost acknowledged writes");

@@ -59,8 +59,11 @@ final class BuiltinLauncher implements NodeLauncher {
       }
       request.process().startOrThrow();
     } catch (IOException damage) {
-      request.reportObservation(
-          RestoreObservation.Kind.UNREADABLE, 0, Failures.describeFailure(damage));
+      // A slow start is no evidence of damage.
+      if (!request.process().isRunning()) {
+        request.reportObservation(
+            RestoreObservation.Kind.UNREADABLE, 0, Failures.describeFailure(damage));
+      }
       request.stopForRebuild(damage);
       for (String name : disk.listFiles()) {
         disk.deleteFile(name);

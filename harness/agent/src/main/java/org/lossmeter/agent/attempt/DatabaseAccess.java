@@ -77,7 +77,14 @@ public record DatabaseAccess(
                   primary,
                   cursor,
                   round,
-                  restoreObservations::add));
+                  observation -> addObservation(process, observation)));
+    }
+  }
+
+  /** A node that does not start on a full disk may have intact files. */
+  private void addObservation(ManagedProcess process, RestoreObservation observation) {
+    if (observation.kind() != RestoreObservation.Kind.UNREADABLE || !process.wasDiskFull()) {
+      restoreObservations.add(observation);
     }
   }
 

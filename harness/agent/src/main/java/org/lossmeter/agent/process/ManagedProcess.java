@@ -244,6 +244,11 @@ public final class ManagedProcess {
         fullDiskSampleCount.get());
   }
 
+  public boolean wasDiskFull() {
+    sampleFreeSpace();
+    return fullDiskSampleCount.get() > 0;
+  }
+
   /** Both sizes are 0 for a directory that has been deleted. */
   private void sampleFreeSpace() {
     File directory = getFiles().runtimeDirectory().toFile();
