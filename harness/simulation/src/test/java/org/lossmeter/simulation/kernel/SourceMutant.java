@@ -19,11 +19,13 @@ import javax.tools.ToolProvider;
 public record SourceMutant(String module, String className, String original, String replacement) {
   private static final String PROJECT_PACKAGE = "org.lossmeter.";
 
+  public record Violation(long seed, String message) {}
+
   /**
    * Calls the static method {@code runSeed} of {@code simulation} with this bug in place. Returns
-   * the message of the first failure that meets {@code condition}.
+   * the first failure that meets {@code condition}.
    */
-  public Optional<String> findViolation(
+  public Optional<Violation> findViolation(
       Class<?> simulation, LongStream seeds, Predicate<Throwable> condition, Path outputDirectory)
       throws IOException, ReflectiveOperationException {
     compileClass(outputDirectory);
@@ -36,7 +38,7 @@ public record SourceMutant(String module, String className, String original, Str
           runSeed.invoke(null, seed);
         } catch (InvocationTargetException e) {
           if (condition.test(e.getCause())) {
-            return Optional.of(e.getCause().getMessage());
+            return Optional.of(new Violation(seed, e.getCause().getMessage()));
           }
         }
       }

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.lossmeter.simulation.kernel.SourceMutant;
 
 /** Shows that the simulation can fail: it must detect each {@link Mutation}. */
 @Tag("extended")
@@ -39,6 +40,7 @@ class MutationTest {
                 LongStream.range(firstSeed, firstSeed + MAX_SEED_COUNT),
                 error -> error.getCause() instanceof AssertionError,
                 mutantDirectory)
+            .map(SourceMutant.Violation::message)
             .orElse("No failure in " + MAX_SEED_COUNT + " seeds");
 
     System.out.println(mutation + ": " + failure);
