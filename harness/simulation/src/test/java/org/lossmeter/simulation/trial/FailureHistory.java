@@ -53,6 +53,10 @@ final class FailureHistory {
     return !machineFailures.isEmpty() && nanos < firstFailureNanos;
   }
 
+  boolean hasDisturbedTrial() {
+    return !machineFailures.isEmpty() && !hasOnlyLostLedgerMinority();
+  }
+
   boolean hasOnlyLostLedgerMinority() {
     return machineFailures.stream().map(MachineFailure::process).distinct().count() == 1
         && machineFailures.stream().allMatch(this::hitsLedger);

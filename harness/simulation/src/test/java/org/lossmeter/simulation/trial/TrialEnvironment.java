@@ -22,17 +22,16 @@ record TrialEnvironment(
     return machines.get(processes.get(process).getPlan().agent());
   }
 
-  /** Leaves out a replaced primary that is still frozen because a machine has failed. */
+  /**
+   * Returns the primaries that end a round. A failed machine can keep a replaced primary frozen
+   * beyond the read, and that one is left out.
+   */
   List<? extends SimulatedServer> listPrimaries() {
     List<GroundTruth.Promotion> promotions = truth.listPromotions();
-    String latest = promotions.get(promotions.size() - 1).node();
-    return cluster.listPrimaries().stream()
-        .filter(
-            node ->
-                failures.getMachineFailures().isEmpty()
-                    || node.getName().equals(latest)
-                    || node.getScheduler().getProcess().isRunnable())
-        .toList();
+    SimulatedServer latest = cluster.getNode(promotions.get(promotions.size() - 1).node());
+    return failures.hasDisturbedTrial() && latest.isPrimary()
+        ? List.of(latest)
+        : cluster.listPrimaries();
   }
 
   Simulator getSimulator() {

@@ -101,8 +101,7 @@ final class TrialSimulation {
   private Summary checkAttempt(Recording recording) {
     FailureHistory failures = environment.failures();
     // A machine that fails during or after the final read can cause a failover of no round.
-    boolean undisturbed =
-        failures.getMachineFailures().isEmpty() || failures.hasOnlyLostLedgerMinority();
+    boolean undisturbed = !failures.hasDisturbedTrial();
     if (undisturbed) {
       runUntilUnchanged();
     }
