@@ -3,9 +3,10 @@ package org.lossmeter.adapter;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.recording.observation.LinearLog;
 
 /**
- * A node's own account of its role. It steers a failover and never changes a count.
+ * A node's own account of its role. It steers a failover and never classifies a write.
  *
  * @param processIdentity changes with every restart
  * @param primary whether the node accepts clients' writes, whatever role a manager gave it. Its
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  *     survive every restart
  * @param diskIncomplete whether the node started from an empty or corrupt disk and has not caught
  *     up since
+ * @param linearLog lets the checker verify a primary that died before its read; null unless the log
+ *     is linear
  */
 public record NodeStatus(
     String node,
@@ -29,7 +32,8 @@ public record NodeStatus(
     Position synced,
     Position applied,
     boolean diskUnverified,
-    boolean diskIncomplete) {
+    boolean diskIncomplete,
+    @Nullable LinearLog linearLog) {
   /** Creates the status of a node whose disk the failover manager does not check. */
   public NodeStatus(
       String node,
@@ -52,7 +56,24 @@ public record NodeStatus(
         synced,
         applied,
         false,
-        false);
+        false,
+        null);
+  }
+
+  public NodeStatus withLinearLog(LinearLog log) {
+    return new NodeStatus(
+        node,
+        processIdentity,
+        primary,
+        term,
+        upstream,
+        replicaSet,
+        received,
+        synced,
+        applied,
+        diskUnverified,
+        diskIncomplete,
+        log);
   }
 
   /** Returns a status without a term or positions, for an {@link ClusterObserver}. */

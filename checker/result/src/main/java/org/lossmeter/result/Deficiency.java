@@ -48,7 +48,8 @@ public enum Deficiency {
       "%s was not the only primary, with no election, from failover.settle_time before the read to its end"),
   NO_READ(Reason.UNREAD_PRIMARY, "no read of the primary covered the writes around the fault"),
   UNREAD_SUCCESSOR(
-      Reason.UNREAD_PRIMARY, "a primary was replaced before it was read; the primaries were %s"),
+      Reason.UNREAD_PRIMARY,
+      "%s served clients as a new primary, and was replaced before it was read"),
   UNOBSERVED_PRIMARY(
       Reason.UNREAD_PRIMARY,
       "%s acknowledged writes, but was not observed as a primary during the fault"),

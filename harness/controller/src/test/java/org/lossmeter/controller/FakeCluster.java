@@ -15,10 +15,12 @@ import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapter.Position;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.port.ClusterPort;
+import org.lossmeter.recording.observation.LinearLog;
 import org.lossmeter.recording.observation.ServerObservation;
 
 /** Nodes whose roles the test sets. A node without a status is unreachable. */
 final class FakeCluster implements ClusterPort {
+  LinearLog linearLog = LinearLog.WITHOUT_POSITION;
   final Set<String> stalledNodes = new TreeSet<>();
   final Set<String> silentNodes = new TreeSet<>();
   final List<String> preparedNodes = new ArrayList<>();
@@ -137,6 +139,9 @@ final class FakeCluster implements ClusterPort {
             List.of(),
             position,
             position,
-            position));
+            position,
+            false,
+            false,
+            linearLog));
   }
 }

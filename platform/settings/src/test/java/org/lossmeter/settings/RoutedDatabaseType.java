@@ -3,6 +3,7 @@ package org.lossmeter.settings;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.lossmeter.settings.topology.DatabaseType;
 import org.lossmeter.settings.topology.ManagerType;
 import org.lossmeter.settings.topology.ProcessSpec;
@@ -17,7 +18,7 @@ public final class RoutedDatabaseType implements DatabaseType, DatabaseType.Regi
 
   @Override
   public List<ManagerType> listManagerTypes() {
-    return List.of(new ManagerType("lease", Duration.ofSeconds(20), false));
+    return List.of(new ManagerType("lease", Duration.ofSeconds(20), false, Set.of("disk-stall")));
   }
 
   @Override

@@ -64,7 +64,8 @@ final class FakeNode {
         synced,
         applied,
         diskUnverified,
-        diskIncomplete);
+        diskIncomplete,
+        null);
   }
 
   void adoptTerm(long newTerm) throws IOException {

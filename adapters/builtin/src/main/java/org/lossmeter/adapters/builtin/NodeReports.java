@@ -4,6 +4,7 @@ import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapter.Position;
 import org.lossmeter.database.log.LogPosition;
 import org.lossmeter.database.replication.NodeReport;
+import org.lossmeter.recording.observation.LinearLog;
 
 /** Converts a built-in node's report to the adapter API. A position's offset is a record count. */
 public final class NodeReports {
@@ -21,7 +22,9 @@ public final class NodeReports {
         convertPosition(report.synced()),
         convertPosition(report.applied()),
         report.diskUnverified(),
-        !report.caughtUp());
+        !report.caughtUp(),
+        new LinearLog(
+            new LinearLog.End(report.inherited().epoch(), report.inherited().recordCount())));
   }
 
   private static Position convertPosition(LogPosition position) {

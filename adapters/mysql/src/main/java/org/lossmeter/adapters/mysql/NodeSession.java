@@ -32,7 +32,8 @@ record NodeSession(String node, SqlSession session, Flavor flavor) {
         synced,
         control.history().computePosition(replication.applied()),
         control.restoring(),
-        control.restoring());
+        control.restoring(),
+        /* linearLog= */ null);
   }
 
   ReplicationState queryReplication() throws SQLException {

@@ -4,6 +4,7 @@ import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.FailoverTool;
@@ -47,7 +48,13 @@ final class PatroniTool implements FailoverTool {
 
   @Override
   public ManagerType getType() {
-    return new ManagerType(PATRONI, Duration.ofSeconds(30), true);
+    // Patroni does not check the leader's disk, and promotes no standby that is too far behind or,
+    // in synchronous mode, was not synchronous.
+    return new ManagerType(
+        PATRONI,
+        Duration.ofSeconds(30),
+        true,
+        Set.of("disk-stall", "replica-disconnect", "replica-lag", "stale-replica-first"));
   }
 
   @Override

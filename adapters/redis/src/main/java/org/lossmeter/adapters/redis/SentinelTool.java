@@ -2,6 +2,7 @@ package org.lossmeter.adapters.redis;
 
 import io.netty.channel.EventLoopGroup;
 import java.time.Duration;
+import java.util.Set;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.FailoverTool;
 import org.lossmeter.adapter.ManagerClient;
@@ -21,7 +22,8 @@ record SentinelTool(String name, int sentinelCount) implements FailoverTool {
 
   @Override
   public ManagerType getType() {
-    return new ManagerType(name, Duration.ofSeconds(3), true);
+    // Sentinel detects failures by PING, which a primary with a stalled disk may still answer.
+    return new ManagerType(name, Duration.ofSeconds(3), true, Set.of("disk-stall"));
   }
 
   @Override

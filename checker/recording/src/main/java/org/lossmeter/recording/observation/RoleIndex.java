@@ -26,6 +26,7 @@ public final class RoleIndex {
   private final Timeline<Entry> timeline = new Timeline<>(entry -> entry.role().millis());
   private final Timeline<RoleObservation> changes = new Timeline<>(RoleObservation::millis);
   private final Timeline<RoleObservation> processChanges = new Timeline<>(RoleObservation::millis);
+  private final List<RoleObservation> gapsWithPrimaryExit = new ArrayList<>();
   private final Map<String, RoleObservation> latest = new TreeMap<>();
 
   /** {@code observations} is ordered by time. */
@@ -34,7 +35,7 @@ public final class RoleIndex {
     Long gapStartMillis = null;
     long highestTerm = 0;
     for (RoleObservation role : observations) {
-      latest.put(role.node(), role);
+      RoleObservation replaced = latest.put(role.node(), role);
       if (role.role() != NodeRole.UNOBSERVED) {
         RoleObservation previous = lastObserved.put(role.node(), role);
         if (previous != null && !previous.hasSameState(role)) {
@@ -42,6 +43,9 @@ public final class RoleIndex {
         }
         if (previous != null && !previous.processIdentity().equals(role.processIdentity())) {
           processChanges.add(role);
+          if (previous.role() == NodeRole.PRIMARY && !previous.equals(replaced)) {
+            gapsWithPrimaryExit.add(Objects.requireNonNull(replaced));
+          }
         }
       }
       boolean gap = latest.values().stream().anyMatch(last -> last.role() == NodeRole.UNOBSERVED);
@@ -72,6 +76,13 @@ public final class RoleIndex {
     return processChanges.listBetween(afterMillis, untilMillis).stream()
         .filter(change -> change.node().equals(node))
         .map(RoleObservation::role)
+        .toList();
+  }
+
+  /** Returns the start of each gap after which a primary's process was no longer seen. */
+  public List<RoleObservation> listGapsWithPrimaryExit(long fromMillis, long untilMillis) {
+    return gapsWithPrimaryExit.stream()
+        .filter(gap -> gap.millis() >= fromMillis && gap.millis() < untilMillis)
         .toList();
   }
 

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param upstream the node that it replicates from, if known
  * @param electing whether the node, or the failover tool on its behalf, reports an election under
  *     way
+ * @param linearLog null unless the node is a primary whose adapter vouches for a linear log
  */
 public record RoleObservation(
     long millis,
@@ -19,11 +20,24 @@ public record RoleObservation(
     long term,
     String processIdentity,
     @Nullable String upstream,
-    boolean electing) {
+    boolean electing,
+    @Nullable LinearLog linearLog) {
   public RoleObservation {
     Objects.requireNonNull(node, "node");
     Objects.requireNonNull(role, "role");
     Objects.requireNonNull(processIdentity, "processIdentity");
+  }
+
+  /** Creates an observation without a statement about the node's log. */
+  public RoleObservation(
+      long millis,
+      String node,
+      NodeRole role,
+      long term,
+      String processIdentity,
+      @Nullable String upstream,
+      boolean electing) {
+    this(millis, node, role, term, processIdentity, upstream, electing, null);
   }
 
   /** Returns an observation that has no reply from the node. */
@@ -34,6 +48,7 @@ public record RoleObservation(
   /** Returns whether {@code other} differs at most in its time. */
   public boolean hasSameState(RoleObservation other) {
     return other.equals(
-        new RoleObservation(other.millis, node, role, term, processIdentity, upstream, electing));
+        new RoleObservation(
+            other.millis, node, role, term, processIdentity, upstream, electing, linearLog));
   }
 }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.recording.Marker;
 
@@ -76,6 +77,24 @@ public record RoundObservation(
         null,
         null,
         List.of());
+  }
+
+  /** Appends {@code furtherSteps}, whose effects ended at {@code endMillis}. */
+  public RoundObservation withFurtherSteps(
+      List<StepObservation> furtherSteps, @Nullable Long endMillis) {
+    return new RoundObservation(
+        Stream.concat(steps.stream(), furtherSteps.stream()).toList(),
+        completed,
+        endMillis,
+        windowStart,
+        faultStart,
+        promotion,
+        end,
+        read,
+        intermediateReads,
+        draw,
+        externalWindow,
+        restore);
   }
 
   public RoundObservation withIntermediateReads(List<ReadObservation> reads) {

@@ -3,14 +3,12 @@ package org.lossmeter.rules.trial;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.observation.ReadObservation;
 import org.lossmeter.recording.observation.RoleObservation;
-import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.result.Deficiency;
 import org.lossmeter.result.Reasons;
@@ -18,39 +16,55 @@ import org.lossmeter.result.Reasons;
 /** Decides whether the node that a round read is the settled result of a failover. */
 record FailoverRules(RoundRules round, RoleHistory history, Reasons reasons) {
 
-  void checkFailover(long faultMillis) {
+  void checkFailover() {
     ReadObservation read = round.observed().read();
-    if (read == null) {
+    if (read == null || !isUsable(read)) {
       reasons.add(Deficiency.NO_READ);
-      return;
     }
-    TrialRecord trial = round.rounds().recording.trial();
-    checkPromotion(read, trial.settings().at("/fault/requires_failover").asBoolean(true));
-    if (!hasSettled(read, trial.findMillis("/failover/settle_time").orElse(Long.MAX_VALUE))) {
-      reasons.add(Deficiency.UNSETTLED, read.node());
-    }
-    checkReads(read, faultMillis);
-    long detectionMillis = trial.findMillis("/failover/detection_timeout").orElse(0L);
-    if (history.mayHidePrimary(faultMillis, read.endMillis(), detectionMillis)) {
-      reasons.add(Deficiency.HIDDEN_PRIMARY);
+    if (read != null) {
+      checkPromotion(read);
+      if (!hasSettled(read)) {
+        reasons.add(Deficiency.UNSETTLED, read.node());
+      }
     }
   }
 
-  /** A round that ends on its old primary had a failover only if another node served in between. */
-  private void checkPromotion(ReadObservation read, boolean requiresFailover) {
-    RoundObservation observed = round.observed();
-    StepObservation reference = observed.findReferenceStep().orElseThrow();
+  /** Returns whether the rows of {@code read} were compared with the round's writes. */
+  private boolean isUsable(ReadObservation read) {
+    return read.name() == null
+        ? round.number() == round.rounds().observations.rounds().size()
+        : round.rounds().reads.stream().anyMatch(used -> used.observation().equals(read));
+  }
+
+  private void checkPromotion(ReadObservation read) {
+    StepObservation reference = round.observed().findReferenceStep().orElseThrow();
     List<String> succession = history.listSuccession(reference.startMillis(), read.endMillis());
     String node = read.node();
     boolean recovery = succession.indexOf(node) == 0;
-    Predicate<String> served = other -> !other.equals(node) && hasAck(other, List.of(reference));
-    if (recovery && requiresFailover && succession.stream().noneMatch(served)) {
+    if (recovery && requiresFailover() && !hasSuccessorServed(succession, reference)) {
       reasons.add(Deficiency.SAME_PRIMARY, node);
-    } else if (observed.countAcksAfterPromotion(node) <= 0 || round.getAcks(node).isEmpty()) {
+    } else if (!hasAckAfterPromotion(node)) {
       reasons.add(Deficiency.NO_ACK_AFTER_PROMOTION, node);
-    } else if (recovery && !hasAck(node, observed.steps())) {
+    } else if (recovery && !hasAck(node, round.observed().steps())) {
       reasons.add(Deficiency.NO_ACK_AFTER_RECOVERY, node);
     }
+  }
+
+  private boolean requiresFailover() {
+    return getTrial().settings().at("/fault/requires_failover").asBoolean(true);
+  }
+
+  /** A round that ends on its old primary had a failover only if another node served in between. */
+  private boolean hasSuccessorServed(List<String> succession, StepObservation reference) {
+    return succession.stream()
+        .anyMatch(node -> !node.equals(succession.get(0)) && hasAck(node, List.of(reference)));
+  }
+
+  /**
+   * The workers' counters give the time of the acks, and the ledger must confirm that any exist.
+   */
+  private boolean hasAckAfterPromotion(String node) {
+    return round.observed().countAcksAfterPromotion(node) > 0 && !round.getAcks(node).isEmpty();
   }
 
   /** Returns whether {@code node} acknowledged a write that was sent after all of {@code steps}. */
@@ -64,7 +78,8 @@ record FailoverRules(RoundRules round, RoleHistory history, Reasons reasons) {
         .anyMatch(marker -> acks.getRanges(marker.getKey()).getMaximum() > marker.getValue());
   }
 
-  private boolean hasSettled(ReadObservation read, long settleMillis) {
+  private boolean hasSettled(ReadObservation read) {
+    long settleMillis = getTrial().findMillis("/failover/settle_time").orElse(Long.MAX_VALUE);
     Long fromMillis = round.observed().effectsEndMillis();
     if (fromMillis == null) {
       return false;
@@ -75,31 +90,7 @@ record FailoverRules(RoundRules round, RoleHistory history, Reasons reasons) {
         && settled.equals(history.findSettledPrimary(fromMillis, read.endMillis(), settleMillis));
   }
 
-  /** Each primary needs a read, unless the fault hit it and its acks tie the next one to it. */
-  private void checkReads(ReadObservation last, long faultMillis) {
-    List<Rounds.Read> reads =
-        round.rounds().reads.stream().filter(read -> read.round() == round.number()).toList();
-    boolean finalRead =
-        last.name() == null && round.number() == round.rounds().observations.rounds().size();
-    if (!finalRead && reads.stream().noneMatch(Rounds.Read::settled)) {
-      reasons.add(Deficiency.NO_READ);
-    }
-    long referenceMillis = round.observed().findReferenceStep().orElseThrow().startMillis();
-    int referenceIndex = history.listSuccession(faultMillis, referenceMillis).size() - 1;
-    List<String> succession = history.listSuccession(faultMillis, last.endMillis());
-    for (String node : history.listNodes()) {
-      if (!succession.contains(node) && hasAck(node, round.observed().steps().subList(0, 1))) {
-        reasons.add(Deficiency.UNOBSERVED_PRIMARY, node);
-      }
-    }
-    List<Integer> readIndexes = reads.stream().map(Rounds.Read::successionIndex).toList();
-    for (int index = 1; index < succession.size() - 1; index++) {
-      List<String> later = succession.subList(index + 1, succession.size());
-      boolean unproven = index > referenceIndex || round.getAcks(succession.get(index)).isEmpty();
-      if (!readIndexes.contains(index)
-          && (unproven || succession.stream().limit(index).anyMatch(later::contains))) {
-        reasons.add(Deficiency.UNREAD_SUCCESSOR, String.join(", ", succession));
-      }
-    }
+  private TrialRecord getTrial() {
+    return round.rounds().recording.trial();
   }
 }

@@ -35,7 +35,8 @@ public final class Reconciler {
     Rounds rounds = new Rounds(recording);
     Classification classes = new Classification(rounds);
     AnomalyFinder finder = new AnomalyFinder(rounds, classes);
-    List<Round> results = decideRounds(rounds, classes, finder);
+    UnverifiedAcks unverified = new UnverifiedAcks(rounds, classes);
+    List<Round> results = decideRounds(rounds, classes, finder, unverified);
     Reasons reasons = Reasons.mergeRounds(results);
     String earlyEnd = rounds.observations.earlyEnd();
     int plannedCount = recording.trial().countPlannedRounds();
@@ -46,7 +47,7 @@ public final class Reconciler {
     List<Counts> clients = classes.countWrites(recording.outcomes()::countByClient);
     Counts total = clients.stream().reduce(Counts.ZERO, Counts::add);
     Verdict verdict = VerdictRules.decideVerdict(total, reasons.listReasons());
-    LossBounds bounds = VerdictRules.computeLossBounds(total);
+    LossBounds bounds = VerdictRules.computeLossBounds(total, unverified.countInTrial());
     List<IdentitySet> lost = rounds.splitByRound(classes.getIdentities(WriteClass.LOST));
     List<Anomaly> found = finder.anomalies;
     return TrialResult.createValid(
@@ -59,7 +60,12 @@ public final class Reconciler {
     Classification classes = new Classification(rounds);
     List<IdentitySet> lost = rounds.splitByRound(classes.getIdentities(WriteClass.LOST));
     int maxRangeCount = TrialResult.MAX_LISTED_RANGES / recording.trial().countPlannedRounds();
-    return decideRounds(rounds, classes, new AnomalyFinder(rounds, classes)).stream()
+    return decideRounds(
+            rounds,
+            classes,
+            new AnomalyFinder(rounds, classes),
+            new UnverifiedAcks(rounds, classes))
+        .stream()
         .map(
             round ->
                 round.toFindings(
@@ -68,7 +74,7 @@ public final class Reconciler {
   }
 
   private static List<Round> decideRounds(
-      Rounds rounds, Classification classes, AnomalyFinder finder) {
+      Rounds rounds, Classification classes, AnomalyFinder finder, UnverifiedAcks unverified) {
     List<Round> results = new ArrayList<>();
     List<Counts> countsByRound = classes.countWrites(rounds::countByRound);
     for (int number : rounds.listReadRounds()) {
@@ -80,18 +86,18 @@ public final class Reconciler {
         reasons.add(Deficiency.UNCOVERED_WRITES, writes);
       }
       finder.checkRound(number, reasons);
+      unverified.checkRound(number, reasons);
       rounds.checkOlderRows(number, reasons);
       if (rounds.recording.trial().hasFormat1()) {
         Format1Rules.checkEvidence(rounds.recording.trial(), counts, reasons);
       } else if (rounds.hasFinalRead()) {
         new RoundRules(rounds, number, observed).checkEvidence(reasons);
-      } else if (observed.read() != null) {
-        FailoverRules failover =
-            new FailoverRules(new RoundRules(rounds, number, observed), rounds.history, reasons);
-        observed.findFirstInjection().ifPresent(step -> failover.checkFailover(step.startMillis()));
+      } else if (observed.read() != null && observed.findFirstInjection().isPresent()) {
+        new FailoverRules(new RoundRules(rounds, number, observed), rounds.history, reasons)
+            .checkFailover();
       }
       Verdict verdict = VerdictRules.decideVerdict(counts, reasons.listReasons());
-      LossBounds bounds = VerdictRules.computeLossBounds(counts);
+      LossBounds bounds = VerdictRules.computeLossBounds(counts, unverified.countInRound(number));
       Optional<RoleObservation> oldPrimary = rounds.history.findOldPrimary(observed);
       results.add(Round.of(number, verdict, reasons, counts, bounds, oldPrimary, observed.read()));
     }

@@ -1,12 +1,14 @@
 package org.lossmeter.rules.trial;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.lossmeter.common.Timeline;
 import org.lossmeter.recording.observation.NodeRole;
 import org.lossmeter.recording.observation.RoleIndex;
@@ -21,10 +23,34 @@ import org.lossmeter.recording.observation.RoundObservation;
  */
 public final class RoleHistory {
   /** The cluster after one observation. {@code primaries} holds each writable node's promotion. */
-  private record State(long millis, List<RoleObservation> primaries, RoleIndex.Entry facts) {}
+  private record State(long millis, List<RoleObservation> primaries, RoleIndex.Entry facts) {
+    Optional<RoleObservation> findSolePrimary() {
+      return primaries.size() == 1 ? Optional.of(primaries.get(0)) : Optional.empty();
+    }
+
+    /** Returns the primary towards whose settle time this state counts. */
+    Optional<RoleObservation> findStablePrimary() {
+      return facts.electing() || facts.gapStartMillis() != null
+          ? Optional.empty()
+          : findSolePrimary();
+    }
+
+    /** An election or another primary ends a settlement, but silence does not. */
+    boolean keepsSettled(RoleObservation settled) {
+      return !facts.electing() && primaries.stream().allMatch(settled::equals);
+    }
+
+    boolean isWritable(String node) {
+      return primaries.stream().anyMatch(primary -> primary.node().equals(node));
+    }
+  }
 
   private final Timeline<State> states = new Timeline<>(State::millis);
   private final Timeline<RoleObservation> promotions = new Timeline<>(RoleObservation::millis);
+
+  /** The promotions of nodes that were last seen as a replica, and so did not keep their role. */
+  private final Set<RoleObservation> replicaPromotions = new HashSet<>();
+
   final RoleIndex roles;
 
   /** {@code observations} is ordered by time. */
@@ -39,9 +65,12 @@ public final class RoleHistory {
         promotionByNode.remove(role.node());
       } else if (role.role() == NodeRole.PRIMARY) {
         RoleObservation promotion = promotionByNode.get(role.node());
+        if (promotion == null) {
+          replicaPromotions.add(role);
+        }
         if (promotion == null
             || promotion.term() != role.term()
-            || !promotion.processIdentity().equals(role.processIdentity())) {
+            || !isSameProcess(promotion, role)) {
           promotion = role;
           promotionByNode.put(role.node(), role);
           promotions.add(role);
@@ -69,8 +98,8 @@ public final class RoleHistory {
   /** Returns the promotion of the last node that was the only writable one by {@code millis}. */
   public Optional<RoleObservation> findLastPrimary(long millis) {
     return states
-        .findLast(millis, state -> state.primaries().size() == 1)
-        .map(state -> state.primaries().get(0));
+        .findLast(millis, state -> state.findSolePrimary().isPresent())
+        .flatMap(State::findSolePrimary);
   }
 
   /** Returns the primary at the reference step. An earlier promotion is no reaction to it. */
@@ -86,67 +115,130 @@ public final class RoleHistory {
   public Optional<RoleObservation> findSettledPrimary(
       long fromMillis, long untilMillis, long settleMillis) {
     List<State> interval = states.listInForce(fromMillis, untilMillis);
-    RoleObservation settled = null;
-    RoleObservation stable = null;
+    Optional<RoleObservation> settled = Optional.empty();
+    Optional<RoleObservation> stable = Optional.empty();
     long stableSinceMillis = fromMillis;
     for (int index = 0; index < interval.size(); index++) {
       State state = interval.get(index);
-      RoleObservation primary = state.primaries().size() == 1 ? state.primaries().get(0) : null;
-      boolean electing = state.facts().electing();
-      if (electing || !(state.primaries().isEmpty() || Objects.equals(primary, settled))) {
-        settled = null;
-      }
-      RoleObservation candidate =
-          electing || state.facts().gapStartMillis() != null ? null : primary;
-      if (!Objects.equals(candidate, stable)) {
-        stable = candidate;
+      settled = settled.filter(state::keepsSettled);
+      if (!state.findStablePrimary().equals(stable)) {
+        stable = state.findStablePrimary();
         stableSinceMillis = Math.max(fromMillis, state.millis());
       }
       long endMillis = index + 1 < interval.size() ? interval.get(index + 1).millis() : untilMillis;
-      if (stable != null && endMillis - stableSinceMillis >= settleMillis) {
+      if (stable.isPresent() && endMillis - stableSinceMillis >= settleMillis) {
         settled = stable;
       }
     }
-    return Optional.ofNullable(settled).filter(listPrimaries(untilMillis)::contains);
+    return settled.filter(listPrimaries(untilMillis)::contains);
+  }
+
+  /** Returns whether {@code primary} is the only one at the end, with no promotion in between. */
+  public boolean isUninterrupted(RoleObservation primary, long fromMillis, long untilMillis) {
+    return listPrimaries(untilMillis).equals(List.of(primary))
+        && listPromotions(fromMillis, untilMillis).isEmpty();
   }
 
   /**
-   * Returns the nodes that held the primary's role in turn, from the one at {@code fromMillis}. A
-   * former primary returns only once it is the only writable node or has the highest term.
+   * Returns the last promotion after {@code afterMillis} that the failover tool made. A primary
+   * that is writable again after its restart is no such promotion.
    */
-  public List<String> listSuccession(long fromMillis, long untilMillis) {
-    List<String> succession = new ArrayList<>();
-    findLastPrimary(fromMillis).ifPresent(primary -> succession.add(primary.node()));
+  public Optional<RoleObservation> findElectedPrimary(long afterMillis, boolean nodesReportTerms) {
+    List<RoleObservation> earlier = listPromotions(Long.MIN_VALUE, afterMillis);
+    long oldTerm = earlier.stream().mapToLong(RoleObservation::term).max().orElse(0);
+    String oldNode = earlier.isEmpty() ? "" : earlier.get(earlier.size() - 1).node();
+    Predicate<RoleObservation> elected =
+        nodesReportTerms
+            ? promotion -> promotion.term() > oldTerm
+            : promotion ->
+                !promotion.node().equals(oldNode) && replicaPromotions.contains(promotion);
+    return listPromotions(afterMillis, Long.MAX_VALUE).stream()
+        .filter(elected)
+        .reduce((first, second) -> second);
+  }
+
+  /** Returns the tenures in order, from that of the primary at {@code fromMillis}. */
+  public List<Tenure> listTenures(long fromMillis, long untilMillis) {
+    List<Tenure> tenures = new ArrayList<>();
+    findLastPrimary(fromMillis).ifPresent(first -> tenures.add(new Tenure(first, first.millis())));
     for (State state : states.listBetween(fromMillis, untilMillis)) {
       for (RoleObservation primary : state.primaries()) {
-        int lastIndex = succession.lastIndexOf(primary.node());
-        boolean tookOver =
-            state.primaries().size() == 1 || primary.term() > state.facts().earlierTerm();
-        if (lastIndex < 0 || (tookOver && lastIndex < succession.size() - 1)) {
-          succession.add(primary.node());
+        if (startsTenure(primary, state, tenures)) {
+          tenures.add(new Tenure(primary, state.millis()));
         }
       }
     }
-    return succession;
+    return tenures;
   }
 
-  /**
-   * Returns whether a former primary may have returned unobserved between the two times: terms were
-   * skipped or, without terms, a gap in the observations lasted longer than {@code maxGapMillis}.
-   */
-  boolean mayHidePrimary(long fromMillis, long untilMillis, long maxGapMillis) {
-    RoleObservation first = findLastPrimary(fromMillis).orElse(null);
-    if (first == null || first.term() == 0) {
-      return roles.measureLongestGap(fromMillis, untilMillis) > maxGapMillis;
+  public Optional<Tenure> findLatestTenure(long fromMillis, long untilMillis) {
+    return listTenures(fromMillis, untilMillis).stream().reduce((first, second) -> second);
+  }
+
+  /** Returns the nodes of {@link #listTenures}, without consecutive repetitions. */
+  public List<String> listSuccession(long fromMillis, long untilMillis) {
+    List<String> nodes =
+        listTenures(fromMillis, untilMillis).stream().map(Tenure::getNode).toList();
+    return IntStream.range(0, nodes.size())
+        .filter(index -> index == 0 || !nodes.get(index).equals(nodes.get(index - 1)))
+        .mapToObj(nodes::get)
+        .toList();
+  }
+
+  private boolean startsTenure(RoleObservation primary, State state, List<Tenure> earlier) {
+    if (earlier.stream().noneMatch(tenure -> tenure.getNode().equals(primary.node()))) {
+      return true;
     }
-    TreeMap<Long, String> nodeByTerm = new TreeMap<>(Map.of(first.term(), first.node()));
-    listPromotions(fromMillis, untilMillis).stream()
-        .filter(promotion -> promotion.term() > first.term())
-        .forEach(promotion -> nodeByTerm.put(promotion.term(), promotion.node()));
-    long termCount = nodeByTerm.lastKey() - first.term() + 1;
-    // One unseen term between two different nodes cannot be a return.
-    boolean singleFailover =
-        termCount == 3 && !nodeByTerm.lastEntry().getValue().equals(first.node());
-    return termCount > nodeByTerm.size() && !singleFailover;
+    RoleObservation latest = earlier.get(earlier.size() - 1).promotion();
+    return latest.node().equals(primary.node())
+        ? !latest.equals(primary)
+        : hasReturned(primary, state);
+  }
+
+  /** A former primary returns once it is the only writable node, or was elected again. */
+  private boolean hasReturned(RoleObservation primary, State state) {
+    boolean elected =
+        primary.term() == 0
+            ? primary.equals(state.facts().role()) && replicaPromotions.contains(primary)
+            : primary.term() > state.facts().earlierTerm();
+    return elected || state.findSolePrimary().isPresent();
+  }
+
+  /** Returns whether one process held both tenures, and replicated from no node in between. */
+  boolean isContinuous(Tenure first, Tenure second) {
+    return isSameProcess(first.promotion(), second.promotion())
+        && states.listBetween(first.startMillis(), second.startMillis()).stream()
+            .map(state -> state.facts().role())
+            .noneMatch(role -> role.node().equals(first.getNode()) && mayReplicate(role));
+  }
+
+  /** A node with a term and no upstream is fenced. Without a term, its upstream may be unknown. */
+  private static boolean mayReplicate(RoleObservation role) {
+    return role.role() == NodeRole.REPLICA && (role.upstream() != null || role.term() == 0);
+  }
+
+  private static boolean isSameProcess(RoleObservation first, RoleObservation second) {
+    return first.node().equals(second.node())
+        && first.processIdentity().equals(second.processIdentity());
+  }
+
+  /** A promotion is observed late, but follows the previous observation of its node. */
+  long findEarliestStart(Tenure tenure) {
+    return tenure.isResumed()
+        ? tenure.startMillis()
+        : states
+            .findLast(
+                tenure.startMillis() - 1,
+                state -> state.facts().role().node().equals(tenure.getNode()))
+            .map(State::millis)
+            .orElse(Long.MIN_VALUE);
+  }
+
+  /** Returns the first time of the interval at which {@code node} was seen to be writable. */
+  Optional<Long> findWritableMillis(String node, long fromMillis, long untilMillis) {
+    return states.listInForce(fromMillis, untilMillis).stream()
+        .filter(state -> state.isWritable(node))
+        .findFirst()
+        .map(state -> Math.max(fromMillis, state.millis()));
   }
 }

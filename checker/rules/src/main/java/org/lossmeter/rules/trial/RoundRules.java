@@ -34,7 +34,7 @@ public record RoundRules(Rounds rounds, int number, RoundObservation observed) {
     } else {
       load.checkAcks(first);
       load.checkClientAccess(observed.findReferenceStep().orElseThrow());
-      new FailoverRules(this, rounds.history, reasons).checkFailover(first.startMillis());
+      new FailoverRules(this, rounds.history, reasons).checkFailover();
     }
   }
 

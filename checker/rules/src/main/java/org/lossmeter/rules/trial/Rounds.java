@@ -31,14 +31,12 @@ public final class Rounds {
   /**
    * A read that returned each write of {@code covered} that the primary had.
    *
-   * @param successionIndex the primary's index in {@link RoleHistory#listSuccession} from the fault
    * @param settled false for the read of an intermediate primary
    * @param olderRowsVerified whether it accounts for each row that the previous round verified
    */
   record Read(
       int round,
       ReadObservation observation,
-      int successionIndex,
       boolean settled,
       boolean olderRowsVerified,
       IdentitySet covered,
@@ -163,7 +161,7 @@ public final class Rounds {
       boolean verified =
           baseline.rowCount().isPresent()
               && baseline.rowCount().equals(addOlderRowCount(read, rows.missing()));
-      reads.add(new Read(roundEnds.size() + 1, read, index, settled, verified, covered, rows));
+      reads.add(new Read(roundEnds.size() + 1, read, settled, verified, covered, rows));
     }
     if (settled) {
       OptionalLong rowCount =

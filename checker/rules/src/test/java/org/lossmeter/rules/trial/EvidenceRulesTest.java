@@ -103,6 +103,7 @@ class EvidenceRulesTest {
   @Test
   void withheldFaultNamesAShortfallOfAcks() {
     roles.removeIf(role -> role.millis() > 0);
+    readNode = OLD;
     steps.set(0, createStep("hold", "wait", 6_000, List.of()));
     assertThat(findReasons()).containsOnlyKeys(Reason.FAULT_MISSED, Reason.NO_FAILOVER);
     lastAckBeforeFault = 5_499;
@@ -241,6 +242,7 @@ class EvidenceRulesTest {
     roles.remove(roles.size() - 1);
     observeRole(11_000, NEW, NodeRole.REPLICA, 2);
     readNode = OLD;
+    intermediateAck = true;
     assertThat(findReasons()).containsKey(Reason.UNREAD_PRIMARY);
   }
 
@@ -263,18 +265,16 @@ class EvidenceRulesTest {
   }
 
   @Test
-  void intermediatePrimaryMustBeReadUnlessItServedBeforeTheReferenceStep() {
+  void intermediatePrimaryMustBeReadOnceItServedAlsoBeforeTheReferenceStep() {
     observeRole(10_000, NEW, NodeRole.UNREACHABLE, 0);
     observeRole(11_000, OTHER, NodeRole.PRIMARY, 3);
     readNode = OTHER;
-    assertThat(findReasons()).containsOnlyKeys(Reason.UNREAD_PRIMARY);
+    assertThat(findReasons()).isEmpty();
     intermediateAck = true;
     assertThat(findReasons()).containsOnlyKeys(Reason.UNREAD_PRIMARY);
 
     steps.set(0, createStep("first", "switchover", 6_000, List.of()));
     steps.add(createStep("fault", "signal", 9_500, List.of(), StepEffect.ofProcess(OLD, 1)));
-    assertThat(findReasons()).isEmpty();
-    intermediateAck = false;
     assertThat(findReasons()).containsOnlyKeys(Reason.UNREAD_PRIMARY);
   }
 

@@ -2,57 +2,147 @@ package org.lossmeter.rules.trial;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.recording.observation.NodeRole;
 import org.lossmeter.recording.observation.RoleObservation;
 
+/**
+ * A history is one observation per second from 0: the node, a key of {@link #ROLES} and the term,
+ * then {@code r} for a restarted process, {@code e} for an election and {@code u} for an upstream.
+ */
 class RoleHistoryTest {
-  @Test
-  void formerPrimaryWithTheHighestTermHasReturnedEvenBesideItsSuccessor() {
-    RoleHistory history =
-        new RoleHistory(List.of(promoteNode("a", 1), promoteNode("b", 2), promoteNode("a", 3)));
-    assertThat(history.listSuccession(1_000, 9_000)).containsExactly("a", "b", "a");
-  }
+  private static final Map<Character, NodeRole> ROLES =
+      Map.of(
+          'P',
+          NodeRole.PRIMARY,
+          'R',
+          NodeRole.REPLICA,
+          'X',
+          NodeRole.UNREACHABLE,
+          '?',
+          NodeRole.UNOBSERVED);
 
-  @Test
-  void skippedTermMayHideAReturnUnlessItLiesInASingleFailover() {
-    assertThat(
-            new RoleHistory(List.of(promoteNode("a", 1), promoteNode("b", 3)))
-                .mayHidePrimary(1_000, 9_000, 0))
-        .isFalse();
-    assertThat(
-            new RoleHistory(List.of(promoteNode("a", 1), promoteNode("b", 2), promoteNode("c", 4)))
-                .mayHidePrimary(1_000, 9_000, 0))
-        .isTrue();
-  }
-
-  private static RoleObservation promoteNode(String node, long term) {
-    return new RoleObservation(term * 1_000, node, NodeRole.PRIMARY, term, "1", null, false);
+  @ParameterizedTest
+  @CsvSource({
+    "aP1 aX aP1, a, a",
+    "aP1 aX aP1r, a a, a",
+    "aP1 aP2, a a, a",
+    "aP1 bP2 cR2, a b, a b",
+    "aP1 bP2 aP3, a b a, a b a",
+    "aP1 bP2 bX, a b a, a b a",
+    "aP1 aX bP2 aP2r, a b, a b",
+    "aP0 aX bP0 aP0r, a b, a b",
+    "aP0 bP0 cR0, a b, a b",
+    "aP0 aR0 bP0 aP0, a b a, a b a"
+  })
+  void listsTenuresAndSuccession(String roles, String tenures, String succession) {
+    RoleHistory history = parseHistory(roles);
+    assertThat(history.listTenures(0, 9_000))
+        .extracting(Tenure::getNode)
+        .containsExactly(tenures.split(" "));
+    assertThat(history.listSuccession(0, 9_000)).containsExactly(succession.split(" "));
   }
 
   @ParameterizedTest
-  @CsvSource({"2, 3, 9000, false", "2, 4, 100, true", "0, 0, 3000, false", "0, 0, 3001, true"})
-  void gapHidesPrimaryIfTermsWereSkippedOrItOutlastedDetection(
-      long termBefore, long termAfter, long gapMillis, boolean expected) {
-    RoleHistory history =
-        new RoleHistory(
-            List.of(
-                new RoleObservation(
-                    0, "database-1", NodeRole.PRIMARY, termBefore, "1", null, false),
-                RoleObservation.ofRole(1_000, "database-1", NodeRole.UNOBSERVED),
-                new RoleObservation(
-                    1_000 + gapMillis,
-                    "database-1",
-                    NodeRole.PRIMARY,
-                    termAfter,
-                    "1",
-                    null,
-                    false)));
+  @CsvSource({
+    "aP1 aR2 bR2u aP2, true",
+    "aP1 aR2u aP3, false",
+    "aP0 aR0 aP0, false",
+    "aP0 bP0 aX bX aP0, true",
+    "aP1 aP2r, false",
+    "aP1 bP2, false"
+  })
+  void tenuresAreContinuousInOneProcessThatReplicatedNothing(String roles, boolean expected) {
+    RoleHistory history = parseHistory(roles);
+    List<Tenure> tenures = history.listTenures(0, 9_000);
+    assertThat(history.isContinuous(tenures.get(0), tenures.get(tenures.size() - 1)))
+        .isEqualTo(expected);
+  }
 
-    assertThat(history.mayHidePrimary(500, 20_000, 3_000)).isEqualTo(expected);
-    assertThat(history.mayHidePrimary(15_000, 20_000, 3_000)).isFalse();
+  @ParameterizedTest
+  @CsvSource({
+    "aP1 aX bP2, 4000, b",
+    "aP1 aX bP2, 3999,",
+    "aP1 bP2, 9000,",
+    "aP1 bR1 cR1 aX aP1, 4000, a",
+    "aP1 bR1 cR1 aX, 9000,",
+    "aP1 bR1 cR1 bR2e bR1, 4000,",
+    "aP1 bR1 cR1 bP2 bX, 4000,",
+    "aP1 b? bR1, 3999,",
+    "aP1 bR2e, 9000,"
+  })
+  void settlesAfterTwoSecondsWithOnePrimary(String roles, long untilMillis, String expected) {
+    assertThat(
+            parseHistory(roles)
+                .findSettledPrimary(0, untilMillis, 2_000)
+                .map(RoleObservation::node)
+                .orElse(null))
+        .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "aP1 bP2 cP3, true, c",
+    "aP1 aP2, true, a",
+    "aP1 aP1r, true,",
+    "aP0 bR0 bP0, false, b",
+    "aP0 aR0 aP0, false,",
+    "aP0 bP0 cP0 bP0r, false, c"
+  })
+  void restartIsNoElection(String roles, boolean nodesReportTerms, String expected) {
+    assertThat(
+            parseHistory(roles)
+                .findElectedPrimary(0, nodesReportTerms)
+                .map(RoleObservation::node)
+                .orElse(null))
+        .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"aP1 aX aP1, true", "aP1 aX, false", "aP1 bP2 bX, false"})
+  void anyPromotionInterruptsAPrimary(String roles, boolean expected) {
+    RoleHistory history = parseHistory(roles);
+    assertThat(history.isUninterrupted(history.listPrimaries(0).get(0), 0, 9_000))
+        .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"aP1 aX bR1 aP2r, 1000", "aP1 bP2 bX, 2000"})
+  void tenureBeginsAfterThePreviousObservationOfItsNode(String roles, long expectedMillis) {
+    RoleHistory history = parseHistory(roles);
+    assertThat(history.findEarliestStart(history.findLatestTenure(0, 9_000).orElseThrow()))
+        .isEqualTo(expectedMillis);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"aP1 aX, 500", "bP1 bX aP2, 2000", "bP1 aR1,"})
+  void findsWhenANodeIsNextWritable(String roles, Long expectedMillis) {
+    assertThat(parseHistory(roles).findWritableMillis("a", 500, 9_000).orElse(null))
+        .isEqualTo(expectedMillis);
+  }
+
+  private static RoleHistory parseHistory(String text) {
+    List<RoleObservation> roles = new ArrayList<>();
+    for (String word : text.split(" ", -1)) {
+      long millis = roles.size() * 1_000L;
+      String node = word.substring(0, 1);
+      NodeRole role = ROLES.get(word.charAt(1));
+      roles.add(
+          word.length() == 2
+              ? RoleObservation.ofRole(millis, node, role)
+              : new RoleObservation(
+                  millis,
+                  node,
+                  role,
+                  word.charAt(2) - '0',
+                  word.contains("r") ? "2" : "1",
+                  word.contains("u") ? "c" : null,
+                  word.contains("e")));
+    }
+    return new RoleHistory(roles);
   }
 }

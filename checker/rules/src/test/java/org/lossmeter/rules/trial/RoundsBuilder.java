@@ -19,6 +19,7 @@ import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RowScan;
 import org.lossmeter.recording.SealEvidence;
 import org.lossmeter.recording.TrialRecord;
+import org.lossmeter.recording.observation.LinearLog;
 import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.NodeRole;
 import org.lossmeter.recording.observation.Observations;
@@ -39,13 +40,21 @@ public final class RoundsBuilder {
   public final List<Marker> markers = new ArrayList<>();
   public final List<UnplannedFault> unplannedFaults = new ArrayList<>();
   public final Map<String, ReadRows> reads = new HashMap<>();
+
+  /** What the next promotions report. */
+  LinearLog linearLog;
+
+  String processIdentity = "1";
+  int retryCount;
+  int formatVersion = TrialRecord.FORMAT_VERSION;
+  String databaseType = "example";
   public long effectCount = 1;
   public String earlyEnd;
   public Invalidity invalidity;
 
   private final int plannedCount;
   private final int[] clientIds;
-  private final List<RoleObservation> roles = new ArrayList<>();
+  final List<RoleObservation> roles = new ArrayList<>();
   private final List<RoundObservation> rounds = new ArrayList<>();
   private final List<ReadObservation> intermediateReads = new ArrayList<>();
   private final Map<String, Long> acksByNode = new HashMap<>();
@@ -118,7 +127,9 @@ public final class RoundsBuilder {
     NODES.forEach(
         node ->
             roles.add(new RoleObservation(millis, node, NodeRole.REPLICA, term, "1", null, false)));
-    roles.add(new RoleObservation(millis, getPrimary(), NodeRole.PRIMARY, term, "1", null, false));
+    roles.add(
+        new RoleObservation(
+            millis, getPrimary(), NodeRole.PRIMARY, term, processIdentity, null, false, linearLog));
     promotion = observeLoad();
   }
 
@@ -162,11 +173,13 @@ public final class RoundsBuilder {
             .valueToTree(
                 Map.of(
                     "failover",
-                    Map.of("settle_time", "1s"),
+                    Map.of("settle_time", "1s", "detection_timeout", "500ms"),
                     "fault",
                     Map.of("count", plannedCount),
                     "load",
-                    Map.of("clients", clientIds.length)));
+                    Map.of("clients", clientIds.length, "retries", retryCount),
+                    "database",
+                    Map.of("type", databaseType)));
     List<ServerObservation> servers =
         NODES.stream().map(node -> new ServerObservation(node, "1.0", new TreeMap<>())).toList();
     Observations observed =
@@ -182,7 +195,7 @@ public final class RoundsBuilder {
             earlyEnd);
     TrialRecord trial =
         new TrialRecord(
-            TrialRecord.FORMAT_VERSION,
+            formatVersion,
             "test",
             "a1",
             Map.of(),

@@ -100,7 +100,8 @@ class RoundsTest {
     builder.addCleanRounds(1);
     assertThat(assertVerdicts(ZERO_LOSS, INCONCLUSIVE, ZERO_LOSS).reasonDetails())
         .containsExactly(
-            "in 1 of 3 rounds, first in round 2: database-3 was promoted before the fault");
+            "in 1 of 3 rounds, first in round 2: database-3 was promoted before the fault",
+            "in 1 of 3 rounds, first in round 2: database-3 served clients as a new primary, and was replaced before it was read");
   }
 
   @Test

@@ -10,9 +10,9 @@ import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.common.Failures;
 import org.lossmeter.controller.TrialContext;
 import org.lossmeter.recording.Invalidity;
-import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.observation.ReadObservation;
 import org.lossmeter.recording.observation.RoleObservation;
+import org.lossmeter.rules.trial.InvalidityRules;
 
 /**
  * Reads the node that clients would now use: the only writable one, whatever its term. A read that
@@ -29,8 +29,8 @@ public final class PrimaryRead<T> {
   /** Has either {@code read} and the reader's {@code value}, or {@code failure}. */
   public record Result<T>(
       @Nullable ReadObservation read, @Nullable T value, @Nullable Invalidity failure) {
-    static <T> Result<T> ofFailure(Reason reason, String detail) {
-      return new Result<>(null, null, new Invalidity(reason, detail));
+    static <T> Result<T> ofFailure(Invalidity failure) {
+      return new Result<>(null, null, failure);
     }
   }
 
@@ -59,7 +59,8 @@ public final class PrimaryRead<T> {
                         "the read", context.getFailoverSettings().deadline(), this::attemptRead))
         .exceptionally(
             failure ->
-                Result.ofFailure(Reason.FINAL_READ_FAILED, Failures.describeFailure(failure)));
+                Result.ofFailure(
+                    InvalidityRules.describeFailedRead(Failures.describeFailure(failure))));
   }
 
   /** A cluster that does not settle is still read, so that its loss is counted. */
@@ -82,18 +83,13 @@ public final class PrimaryRead<T> {
   }
 
   private Result<T> describeUnreadableCluster(List<RoleObservation> primaries) {
-    return primaries.isEmpty()
-        ? Result.ofFailure(
-            Reason.NO_PRIMARY,
-            "there is no primary among the reachable nodes " + listReachableNodes())
-        : Result.ofFailure(
-            Reason.MULTIPLE_PRIMARIES,
-            "the failover tool left the primaries "
-                + primaries.stream().map(RoleObservation::node).toList());
+    return Result.ofFailure(
+        InvalidityRules.describeUnreadableCluster(
+            primaries.stream().map(RoleObservation::node).toList(), listReachableNodes()));
   }
 
   /** Reads once, and fails unless {@code primary} was the only promotion throughout. */
-  public CompletableFuture<Result<T>> readNode(RoleObservation primary) {
+  private CompletableFuture<Result<T>> readNode(RoleObservation primary) {
     String node = primary.node();
     boolean settled = settleCondition.findPrimary().isPresent();
     long startMillis = context.clock().getMillis();
@@ -122,8 +118,7 @@ public final class PrimaryRead<T> {
             unused -> {
               long endMillis = context.clock().getMillis();
               boolean uninterrupted =
-                  monitor.listPrimaries().equals(List.of(primary))
-                      && monitor.getHistory().listPromotions(startMillis, endMillis).isEmpty()
+                  monitor.getHistory().isUninterrupted(primary, startMillis, endMillis)
                       && (!wasSettled || settleCondition.findPrimary().isPresent());
               return uninterrupted
                   ? CompletableFuture.completedFuture(

@@ -8,7 +8,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.log.ControllerLog;
@@ -103,10 +102,6 @@ final class RoleLog {
       }
     }
     history = null;
-  }
-
-  Stream<RoleObservation> streamRoundObservations() {
-    return roundObservations.stream();
   }
 
   /** Covers only the current round, so that its cost does not grow with the trial. */

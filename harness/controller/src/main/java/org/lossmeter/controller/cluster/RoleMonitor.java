@@ -98,6 +98,10 @@ public final class RoleMonitor {
   /** Ends the observation, and returns all of it. */
   public List<RoleObservation> stopPolling() {
     running = false;
+    return listObservations();
+  }
+
+  public List<RoleObservation> listObservations() {
     return roleLog.listObservations();
   }
 
@@ -147,24 +151,15 @@ public final class RoleMonitor {
     return Math.max(roleLog.getLastChangeMillis(), lastGapEndMillis);
   }
 
-  /**
-   * Returns the last promotion after {@code afterMillis} that the failover tool made. A primary
-   * that is writable again after its restart is no such promotion.
-   */
+  /** See {@link RoleHistory#findElectedPrimary}. */
   public Optional<RoleObservation> findElectedPrimary(long afterMillis) {
-    RoleHistory history = getHistory();
-    List<RoleObservation> earlier = history.listPromotions(Long.MIN_VALUE, afterMillis);
-    long oldTerm = earlier.stream().mapToLong(RoleObservation::term).max().orElse(0);
-    Optional<String> oldPrimary =
-        earlier.stream().map(RoleObservation::node).reduce((first, second) -> second);
-    return history.listPromotions(afterMillis, Long.MAX_VALUE).stream()
-        .filter(
-            promotion ->
-                nodesReportTerms
-                    ? promotion.term() > oldTerm
-                    : !oldPrimary.equals(Optional.of(promotion.node()))
-                        && wasReplicaBefore(promotion))
-        .reduce((first, second) -> second);
+    return getHistory().findElectedPrimary(afterMillis, nodesReportTerms);
+  }
+
+  /** Completes once the history holds the result of a new request to the node {@code name}. */
+  public CompletableFuture<Void> probeNamedNode(String name) {
+    return Futures.awaitAll(
+        nodes.stream().filter(node -> node.name.equals(name)).map(this::probeNode));
   }
 
   /** Completes once the history holds the result of a new request to every node. */
@@ -192,18 +187,6 @@ public final class RoleMonitor {
                   || lastTaskMillis - Math.max(startMillis, lastGapEndMillis) >= timeout.toMillis();
             })
         .thenApply(unused -> condition.getAsBoolean());
-  }
-
-  /** Only a node that was last seen as a primary can have kept that role over a restart. */
-  private boolean wasReplicaBefore(RoleObservation promotion) {
-    return roleLog
-            .streamRoundObservations()
-            .takeWhile(observation -> !observation.equals(promotion))
-            .filter(observation -> observation.node().equals(promotion.node()))
-            .map(RoleObservation::role)
-            .filter(role -> role == NodeRole.PRIMARY || role == NodeRole.REPLICA)
-            .reduce(NodeRole.REPLICA, (first, second) -> second)
-        == NodeRole.REPLICA;
   }
 
   private void repeatTask(Supplier<CompletableFuture<?>> task) {
@@ -306,7 +289,8 @@ public final class RoleMonitor {
         nodesReportTerms ? status.term() : 0,
         status.processIdentity(),
         status.upstream(),
-        electing);
+        electing,
+        status.primary() ? status.linearLog() : null);
   }
 
   private static NodeRole getRole(NodeStatus status) {

@@ -246,8 +246,17 @@ public final class FaultRun {
   /** A step whose trigger does not fire still runs, because later steps may depend on it. */
   private CompletableFuture<Void> awaitTrigger(StepRun step, boolean due) {
     return due
-        ? triggers.awaitTrigger(step.getStep()).thenAccept(step::setTriggerFired)
+        ? triggers
+            .awaitTrigger(step.getStep())
+            .thenAccept(fired -> step.setTriggerFired(fired || isTriggerOptional(step.getStep())))
         : Futures.createCompleted();
+  }
+
+  /** A fault that accepts a recovery ends its effects at the deadline if no promotion comes. */
+  private boolean isTriggerOptional(FaultStep step) {
+    return step.trigger() == Trigger.PROMOTION
+        && !step.describeAction().injectsFault()
+        && !context.plan().settings().fault().requiresFailover();
   }
 
   private CompletableFuture<Void> prepareStep(StepRun step) {

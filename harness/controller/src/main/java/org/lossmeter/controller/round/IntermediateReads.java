@@ -1,9 +1,9 @@
 package org.lossmeter.controller.round;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -11,25 +11,26 @@ import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.RowReader;
 import org.lossmeter.controller.TrialContext;
 import org.lossmeter.controller.async.Futures;
-import org.lossmeter.controller.cluster.PrimaryRead;
-import org.lossmeter.controller.cluster.RoleMonitor;
-import org.lossmeter.controller.cluster.SettleCondition;
 import org.lossmeter.controller.log.LogKey;
-import org.lossmeter.recording.observation.RoleObservation;
+import org.lossmeter.recording.observation.LoadObservation;
+import org.lossmeter.recording.observation.ReadObservation;
+import org.lossmeter.rules.trial.Tenure;
 
 /**
- * Reads each primary that is elected while the fault goes on, before a failback or a rejoin can
- * hide its loss. No step waits for these reads, so a short-lived primary stays unread.
+ * Reads each new primary as soon as it is observed, before a failback or a rejoin can hide its
+ * loss. A failed read is repeated for as long as the tenure lasts. No step waits for these reads.
  */
 final class IntermediateReads {
-  private static final Duration ACK_TIMEOUT = Duration.ofSeconds(2);
+  /** The delay before a retry grows by this much with each failure. */
+  private static final Duration RETRY_DELAY_INCREMENT = Duration.ofMillis(100);
 
   private final TrialContext context;
   private final RoundPlan round;
   private final RoundReader reader;
   private final List<RoundRead> reads = new ArrayList<>();
   private CompletableFuture<?> lastDecision = Futures.createCompleted();
-  private @Nullable RoleObservation lastPromotion;
+  private @Nullable Tenure lastTenure;
+  private long faultMillis;
   private boolean stopped;
 
   /** Adopts the reads of earlier controllers. */
@@ -45,27 +46,22 @@ final class IntermediateReads {
   }
 
   /**
-   * Starts a read for each promotion after {@code faultMillis} that is the only one while {@code
-   * due} holds.
+   * Reads each tenure after {@code faultMillis}. The read of the settled primary usually verifies
+   * its predecessors in a linear log, so those are read only while {@code mayChangePrimary} holds.
    */
-  void startWatching(long faultMillis, BooleanSupplier due) {
-    RoleMonitor monitor = context.monitor();
-    context
-        .timers()
-        .superviseTask(
-            context
-                .timers()
-                .waitUntil(
-                    () -> {
-                      if (!stopped && due.getAsBoolean()) {
-                        monitor
-                            .findElectedPrimary(
-                                lastPromotion == null ? faultMillis : lastPromotion.millis())
-                            .filter(promotion -> monitor.listPrimaries().equals(List.of(promotion)))
-                            .ifPresent(this::readPrimary);
-                      }
-                      return stopped;
-                    }));
+  void startWatching(long faultMillis, BooleanSupplier mayChangePrimary) {
+    this.faultMillis = faultMillis;
+    BooleanSupplier poll =
+        () -> {
+          findWritableTenure()
+              .filter(tenure -> !tenure.equals(lastTenure))
+              .filter(
+                  tenure ->
+                      tenure.promotion().linearLog() == null || mayChangePrimary.getAsBoolean())
+              .ifPresent(this::startRead);
+          return stopped;
+        };
+    context.timers().superviseTask(context.timers().waitUntil(poll));
   }
 
   /** Abandons the unfinished reads, and returns the others once they are decided. */
@@ -74,41 +70,93 @@ final class IntermediateReads {
     return lastDecision.thenApply(unused -> List.copyOf(reads));
   }
 
-  /** A failed read leaves the primary unread, which the rules see. */
-  private void readPrimary(RoleObservation promotion) {
-    lastPromotion = promotion;
-    new PrimaryRead<>(
-            context,
-            new SettleCondition(context, promotion.millis(), Duration.ZERO),
-            this::scanNode)
-        .readNode(promotion)
-        .thenAccept(
-            result -> {
-              if (!stopped) {
-                saveRead(
-                    Objects.requireNonNull(result.value())
-                        .createRead(Objects.requireNonNull(result.read())));
+  private Optional<Tenure> findLatestTenure() {
+    return context
+        .monitor()
+        .getHistory()
+        .findLatestTenure(faultMillis, Long.MAX_VALUE)
+        .filter(tenure -> !stopped && tenure.startMillis() > faultMillis);
+  }
+
+  private Optional<Tenure> findWritableTenure() {
+    return findLatestTenure()
+        .filter(tenure -> context.monitor().listPrimaries().contains(tenure.promotion()));
+  }
+
+  private void startRead(Tenure tenure) {
+    lastTenure = tenure;
+    readWithRetries(tenure, context.workers().observeLoad(), RETRY_DELAY_INCREMENT);
+  }
+
+  private void readWithRetries(
+      Tenure tenure, CompletableFuture<LoadObservation> startCounters, Duration retryDelay) {
+    readOnce(tenure)
+        .whenComplete(
+            (read, failure) -> {
+              if (failure == null) {
+                awaitService(tenure, startCounters).thenRun(() -> saveRead(tenure, read));
+              } else if (findLatestTenure().equals(Optional.of(tenure))) {
+                Duration nextDelay = retryDelay.plus(RETRY_DELAY_INCREMENT);
+                context
+                    .timers()
+                    .awaitDelay(retryDelay)
+                    .thenRun(() -> readWithRetries(tenure, startCounters, nextDelay));
               }
             });
   }
 
-  /**
-   * The cluster has not settled, so {@code node} may have a successor that the controller cannot
-   * reach, and lack its acks. Only a node that clients still use after the checkpoint is compared
-   * with them.
-   */
-  private CompletableFuture<RoundReader.Scan> scanNode(String node) {
-    return reader
-        .scanNode(node, RowReader.NO_CURSOR)
+  /** Fails unless the rows are those of {@code tenure}. */
+  private CompletableFuture<RoundRead> readOnce(Tenure tenure) {
+    String node = tenure.getNode();
+    long startMillis = context.clock().getMillis();
+    return checkWritable(tenure)
+        .thenCompose(unused -> reader.scanNode(node, RowReader.NO_CURSOR))
         .thenCompose(
             scan ->
                 context
-                    .timers()
-                    .awaitReply(context.workers().awaitAck(node), ACK_TIMEOUT)
-                    .thenApply(unused -> scan));
+                    .monitor()
+                    .probeNamedNode(node)
+                    .thenCompose(unused -> checkWritable(tenure))
+                    .thenApply(
+                        unused ->
+                            new ReadObservation(node, startMillis, context.clock().getMillis()))
+                    .thenApply(scan::createRead));
   }
 
-  private void saveRead(RoundRead read) {
+  private CompletableFuture<Void> checkWritable(Tenure tenure) {
+    return findWritableTenure().equals(Optional.of(tenure))
+        ? Futures.createCompleted()
+        : CompletableFuture.failedFuture(
+            new IOException(tenure.getNode() + " is not the latest writable primary"));
+  }
+
+  /**
+   * Completes, without a timeout, once a finished read is known to be that of a primary that served
+   * clients. A node that serves none, or whose unobserved successor acknowledged writes before the
+   * read, may lack writes that are not lost.
+   */
+  private CompletableFuture<Void> awaitService(
+      Tenure tenure, CompletableFuture<LoadObservation> startCounters) {
+    CompletableFuture<Void> served =
+        context
+            .workers()
+            .awaitAck(tenure.getNode())
+            .thenCompose(unused -> context.monitor().probeNamedNode(tenure.getNode()));
+    startCounters.thenAcceptBoth(
+        context.workers().observeLoad(),
+        (start, end) -> {
+          if (tenure.hasServedAlone(start, end)) {
+            served.complete(null);
+          }
+        });
+    return served;
+  }
+
+  /** An ack after the next promotion may be that of the node's next tenure. */
+  private void saveRead(Tenure tenure, RoundRead read) {
+    if (!findLatestTenure().equals(Optional.of(tenure))) {
+      return;
+    }
     LogKey<RoundRead> key = getNextKey();
     reads.add(read);
     lastDecision =

@@ -88,6 +88,25 @@ public final class Round {
           report.withSettlement(plan.draw(), report.observation().promotion(), List.of()));
     }
     context.progress().setActivity("waiting for the cluster to settle");
+    return restartDeadNodesIfDue(report.observation())
+        .thenCompose(round -> awaitServingPrimary(report.withObservation(round), counters));
+  }
+
+  private CompletableFuture<RoundObservation> restartDeadNodesIfDue(RoundObservation round) {
+    NodeReturn nodeReturn = new NodeReturn(context, plan);
+    return nodeReturn.hasBegun()
+        ? nodeReturn.restartDeadNodes(round)
+        : createSettleCondition(context, round)
+            .awaitSettled()
+            .thenCompose(
+                settled ->
+                    !settled && nodeReturn.isDue()
+                        ? nodeReturn.restartDeadNodes(round)
+                        : CompletableFuture.completedFuture(round));
+  }
+
+  private CompletableFuture<RoundReport> awaitServingPrimary(
+      RoundReport report, PromotionCounters counters) {
     SettleCondition condition = createSettleCondition(context, report.observation());
     return condition
         .awaitSettled()

@@ -151,7 +151,7 @@ final class RoundChecks {
     TrialSettings settings = context.plan().settings();
     Observations observations =
         new Observations(
-            context.monitor().getHistory().listPromotions(Long.MIN_VALUE, Long.MAX_VALUE),
+            context.monitor().listObservations(),
             Stream.concat(finishedRounds.stream().map(RoundReport::observation), Stream.of(round))
                 .toList(),
             List.of(),

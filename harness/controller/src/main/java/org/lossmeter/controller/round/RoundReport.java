@@ -47,7 +47,11 @@ public record RoundReport(
   }
 
   RoundReport withRestore(List<RestoreObservation> restore) {
-    return new RoundReport(observation.withRestore(restore), degraded, unplannedFaults, reads);
+    return withObservation(observation.withRestore(restore));
+  }
+
+  RoundReport withObservation(RoundObservation newObservation) {
+    return new RoundReport(newObservation, degraded, unplannedFaults, reads);
   }
 
   /** Has no effect on a round that has its own read. {@code read} is null if the read failed. */

@@ -114,7 +114,8 @@ public final class GtidServer extends SimulatedServer {
         newest,
         applied,
         false,
-        diskIncomplete);
+        diskIncomplete,
+        /* linearLog= */ null);
   }
 
   @Override

@@ -81,6 +81,8 @@ public final class FaultReader {
   private final List<SourcedStep> sourcedSteps = new ArrayList<>();
   private final Set<Requirement> metRequirements;
   private final PresetVariables variables;
+  private final DatabaseSettings database;
+  private final FailoverSettings failover;
   private final NetworkMode network;
   private final boolean electionNeedsPrimary;
   private final Map<Value, Duration> offsets = new LinkedHashMap<>();
@@ -92,6 +94,8 @@ public final class FaultReader {
       FailoverSettings failover,
       LoadSettings load,
       NetworkMode network) {
+    this.database = database;
+    this.failover = failover;
     this.network = network;
     this.electionNeedsPrimary =
         database.nodes() == 2 && failover.hasBuiltinManager() && failover.requireQuorum();
@@ -120,7 +124,7 @@ public final class FaultReader {
     type.ifPresent(Value::asName);
     String label = type.map(Value::asLabel).orElse(steps.isPresent() ? "custom" : PRESETS.get(0));
     boolean requiresFailover =
-        section.getBoolean("fault.requires_failover", requiresFailover(label));
+        section.getBoolean("fault.requires_failover", requiresFailover(label, database, failover));
     int count = section.getInt("fault.count", 1, 1, MAX_ROUND_COUNT);
     Boolean varied = section.findValue("fault.varied").map(Value::asBoolean).orElse(null);
     Integer replayRound =
@@ -183,10 +187,15 @@ public final class FaultReader {
   }
 
   /**
-   * Returns the default of {@code fault.requires_failover}: false if the primary may return first.
+   * Returns the default of {@code fault.requires_failover}: false if the primary may return first,
+   * or the failover tool may promote no other node.
    */
-  static boolean requiresFailover(String faultType) {
-    return !RESTARTING_PRESETS.contains(faultType);
+  static boolean requiresFailover(
+      String faultType, DatabaseSettings database, FailoverSettings failover) {
+    return !RESTARTING_PRESETS.contains(faultType)
+        && database.resolveType().listManagerTypes().stream()
+            .filter(manager -> manager.name().equals(failover.manager()))
+            .noneMatch(manager -> manager.presetsWithoutFailover().contains(faultType));
   }
 
   public static boolean isPreset(String faultType) {

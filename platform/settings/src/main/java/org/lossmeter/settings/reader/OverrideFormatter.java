@@ -46,7 +46,9 @@ public final class OverrideFormatter {
     }
     defaults.put(
         "fault.requires_failover",
-        BooleanNode.valueOf(FaultReader.requiresFailover(settings.fault().type())));
+        BooleanNode.valueOf(
+            FaultReader.requiresFailover(
+                settings.fault().type(), settings.database(), settings.failover())));
     return values.entrySet().stream()
         .filter(entry -> !entry.getValue().equals(defaults.get(entry.getKey())))
         .map(entry -> entry.getKey() + "=" + formatValue(entry.getValue()))

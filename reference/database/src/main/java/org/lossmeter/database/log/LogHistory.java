@@ -16,6 +16,11 @@ public record LogHistory(List<LogPosition> epochEnds) {
     return epochEnds.isEmpty() ? LogPosition.START : epochEnds.get(epochEnds.size() - 1);
   }
 
+  /** Returns the end of the log without the batches of {@code epoch}. */
+  public LogPosition findEndWithout(long epoch) {
+    return new LogHistory(epochEnds.stream().filter(end -> end.epoch() != epoch).toList()).getEnd();
+  }
+
   /** Returns the history after the log was extended by one batch, or truncated, to {@code end}. */
   public LogHistory withEnd(LogPosition end) {
     List<LogPosition> ends = new ArrayList<>(epochEnds.size() + 1);

@@ -98,7 +98,11 @@ public final class DatabaseNode implements Closeable {
         primary == null ? options.replication().mode() : primary.getEffectiveMode(),
         store.getLog().getEnd(),
         store.getSynced(),
-        store.getState().getApplied());
+        store.getState().getApplied(),
+        store
+            .getLog()
+            .getHistory()
+            .findEndWithout(LogPosition.computeEpoch(termState.term(), options.incarnation())));
   }
 
   /**

@@ -18,6 +18,7 @@ import org.lossmeter.settings.ReplicationMode;
  * @param replicaSet the term's replica set; on a replica, empty until it has reached its upstream
  * @param connectedPeers the nodes with which replication is established
  * @param effectiveMode the configured mode, or async after a fallback
+ * @param inherited the end of the log without what this process wrote as primary of this term
  */
 public record NodeReport(
     String node,
@@ -34,4 +35,5 @@ public record NodeReport(
     ReplicationMode effectiveMode,
     LogPosition received,
     LogPosition synced,
-    LogPosition applied) {}
+    LogPosition applied,
+    LogPosition inherited) {}

@@ -1,0 +1,229 @@
+package org.lossmeter.rules.trial;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.lossmeter.recording.IdentitySet;
+import org.lossmeter.recording.TrialRecord;
+import org.lossmeter.recording.observation.LinearLog;
+import org.lossmeter.recording.observation.ReadObservation;
+import org.lossmeter.recording.observation.RoleObservation;
+import org.lossmeter.result.Deficiency;
+
+/**
+ * Finds the new primaries of one round that may have lacked an ack although every read returned it.
+ * A tenure counts if it may have acknowledged a write or is the round's last. A read verifies it,
+ * and so does a proof from a {@link LinearLog}.
+ */
+final class PrimaryRules {
+  private static final long UNLIMITED = Long.MAX_VALUE;
+
+  /**
+   * A primary that is not verified.
+   *
+   * @param laterAcks the round's acks that are known not to precede it
+   * @param maxLackedCount how many of the present acks it can have lacked
+   */
+  record Unverified(
+      Deficiency deficiency, String node, IdentitySet laterAcks, long maxLackedCount) {
+    static Unverified ofUnobserved(Deficiency deficiency, String node) {
+      return new Unverified(deficiency, node, new IdentitySet(), UNLIMITED);
+    }
+  }
+
+  private final Rounds rounds;
+  private final RoundRules round;
+  private final RoleHistory history;
+  private final TenureAcks acks;
+  private final IdentitySet uncovered;
+  private final IdentitySet absent;
+  private final long fromMillis;
+  private final long untilMillis;
+  private final List<Tenure> tenures;
+
+  /** {@code uncovered} and {@code absent} are the writes of the round {@code number}. */
+  PrimaryRules(Rounds rounds, int number, IdentitySet uncovered, IdentitySet absent) {
+    this.rounds = rounds;
+    this.uncovered = uncovered;
+    this.absent = absent;
+    round = new RoundRules(rounds, number, rounds.observations.getRound(number));
+    history = rounds.history;
+    acks = new TenureAcks(round, history);
+    fromMillis = number == 1 ? 0 : rounds.observations.getRound(number - 1).findEndMillis();
+    untilMillis = isLastRound() ? Long.MAX_VALUE : round.observed().findEndMillis();
+    tenures = history.listTenures(fromMillis, untilMillis);
+  }
+
+  List<Unverified> listUnverified() {
+    List<Unverified> unverified = new ArrayList<>();
+    List<Tenure> laterVerified = new ArrayList<>();
+    List<List<Tenure>> primaries = groupContinuousTenures();
+    for (int index = primaries.size() - 1; index > 0; index--) {
+      Tenure tenure = primaries.get(index).get(0);
+      boolean verified =
+          primaries.get(index).stream().anyMatch(this::wasRead)
+              || primaries.get(index).stream().allMatch(this::isProvenByOwnWrites);
+      long lackedCount = verified ? 0 : countMissingRecords(tenure, laterVerified);
+      if (lackedCount == 0) {
+        laterVerified.add(tenure);
+      } else {
+        unverified.add(
+            new Unverified(
+                Deficiency.UNREAD_SUCCESSOR, tenure.getNode(), findLaterAcks(tenure), lackedCount));
+      }
+    }
+    acks.findUnobservedAcks(findCutMillis(), untilMillis).entrySet().stream()
+        .filter(entry -> !areInLinearLog(entry.getValue()))
+        .map(entry -> Unverified.ofUnobserved(Deficiency.UNOBSERVED_PRIMARY, entry.getKey()))
+        .forEach(unverified::add);
+    if (hasLongGap() && streamWritesInGaps().anyMatch(this::mayHidePrimary)) {
+      unverified.add(Unverified.ofUnobserved(Deficiency.HIDDEN_PRIMARY, ""));
+    }
+    return unverified;
+  }
+
+  /** Groups the tenures that count. The first group is the primary that the round began with. */
+  private List<List<Tenure>> groupContinuousTenures() {
+    List<List<Tenure>> groups = new ArrayList<>();
+    Tenure previous = null;
+    for (Tenure tenure : tenures.stream().filter(this::isCounted).toList()) {
+      if (previous == null || !history.isContinuous(previous, tenure)) {
+        groups.add(new ArrayList<>());
+      }
+      groups.get(groups.size() - 1).add(tenure);
+      previous = tenure;
+    }
+    return groups;
+  }
+
+  private boolean isCounted(Tenure tenure) {
+    return tenure.equals(tenures.get(0)) || isLast(tenure) || !findPossibleAcks(tenure).isEmpty();
+  }
+
+  /** Returns every write that {@code tenure} may have acknowledged. */
+  private IdentitySet findPossibleAcks(Tenure tenure) {
+    IdentitySet nodeAcks = round.getAcks(tenure.getNode());
+    return acks.excludeEarlierWrites(uncovered, tenure)
+        .union(isFirstOfNode(tenure) ? nodeAcks : acks.excludeEarlierWrites(nodeAcks, tenure));
+  }
+
+  /** The final read is that of the last round's last tenure. */
+  private boolean wasRead(Tenure tenure) {
+    return (isLastRound() && isLast(tenure))
+        || rounds.reads.stream()
+            .filter(read -> read.round() == round.number() && isComplete(read))
+            .anyMatch(read -> isReadOf(read.observation(), tenure));
+  }
+
+  private boolean isComplete(Rounds.Read read) {
+    return read.olderRowsVerified() || !rounds.hasOlderRowCounts();
+  }
+
+  private boolean isReadOf(ReadObservation read, Tenure tenure) {
+    return history.findLatestTenure(fromMillis, read.startMillis()).equals(Optional.of(tenure));
+  }
+
+  /**
+   * If a linear log holds a write of {@code tenure}, each earlier ack in that log was in the
+   * tenure's log too. The acks that are not in it are already counted as absent.
+   */
+  private boolean isProvenByOwnWrites(Tenure tenure) {
+    IdentitySet presentAcks = round.getAcks(tenure.getNode()).subtract(absent);
+    boolean attributable = streamTenures(tenure.getNode()).count() == 1 && !presentAcks.isEmpty();
+    return areInLinearLog(attributable ? presentAcks : findPossibleAcks(tenure));
+  }
+
+  /** A retried write proves nothing, because its record may be another primary's. */
+  private boolean areInLinearLog(IdentitySet writes) {
+    return hasLinearLog() && !acks.hasRetries() && writes.intersect(absent).isEmpty();
+  }
+
+  /** Format 2 did not record this fact, which has always held for the built-in database. */
+  private boolean hasLinearLog() {
+    TrialRecord trial = rounds.recording.trial();
+    return trial.formatVersion() == 2
+        ? trial.settings().at("/database/type").asText().equals("builtin")
+        : tenures.stream().allMatch(tenure -> tenure.promotion().linearLog() != null);
+  }
+
+  /** Returns how many records {@code tenure} inherited fewer than one of {@code verified}. */
+  private static long countMissingRecords(Tenure tenure, List<Tenure> verified) {
+    LinearLog.End own = findInheritedLog(tenure).orElse(null);
+    if (own == null) {
+      return UNLIMITED;
+    }
+    return verified.stream()
+        .filter(later -> !later.isResumed())
+        .flatMap(later -> findInheritedLog(later).stream())
+        .filter(later -> later.epoch() == own.epoch())
+        .mapToLong(later -> Math.max(0, later.offset() - own.offset()))
+        .min()
+        .orElse(UNLIMITED);
+  }
+
+  private static Optional<LinearLog.End> findInheritedLog(Tenure tenure) {
+    return Optional.ofNullable(tenure.promotion().linearLog()).map(LinearLog::inherited);
+  }
+
+  /** Returns the acks of the nodes that were no primary in this round before {@code tenure}. */
+  private IdentitySet findLaterAcks(Tenure tenure) {
+    return IdentitySet.unionAll(
+        tenures.stream()
+            .skip(tenures.indexOf(tenure))
+            .filter(this::isFirstOfNode)
+            .map(later -> round.getAcks(later.getNode()))
+            .toList());
+  }
+
+  /**
+   * Returns a time before the round's first write: the start of the last settled read before it.
+   */
+  private long findCutMillis() {
+    return rounds.reads.stream()
+        .filter(read -> read.settled() && read.round() < round.number())
+        .mapToLong(read -> read.observation().startMillis())
+        .reduce(0, Math::max);
+  }
+
+  /** Returns whether no controller observed the roles for long enough to miss a whole tenure. */
+  private boolean hasLongGap() {
+    return history.roles.measureLongestGap(fromMillis, untilMillis)
+        > rounds.recording.trial().findMillis("/failover/detection_timeout").orElse(0L);
+  }
+
+  /**
+   * Returns the writes whose acks would not reveal a tenure within a gap: the uncovered ones, and
+   * those of each primary whose process ended in a gap, because it may have restarted there.
+   */
+  private Stream<IdentitySet> streamWritesInGaps() {
+    return Stream.concat(
+        Stream.of(uncovered),
+        history.roles.listGapsWithPrimaryExit(fromMillis, untilMillis).stream()
+            .map(this::findAcksInGap));
+  }
+
+  private IdentitySet findAcksInGap(RoleObservation gap) {
+    return acks.excludeEarlierWrites(round.getAcks(gap.node()), gap.millis(), gap.millis());
+  }
+
+  private boolean mayHidePrimary(IdentitySet writes) {
+    return !writes.isEmpty() && !areInLinearLog(writes);
+  }
+
+  private boolean isFirstOfNode(Tenure tenure) {
+    return streamTenures(tenure.getNode()).findFirst().equals(Optional.of(tenure));
+  }
+
+  private Stream<Tenure> streamTenures(String node) {
+    return tenures.stream().filter(tenure -> tenure.getNode().equals(node));
+  }
+
+  private boolean isLast(Tenure tenure) {
+    return tenure.equals(tenures.get(tenures.size() - 1));
+  }
+
+  private boolean isLastRound() {
+    return round.number() == rounds.observations.rounds().size();
+  }
+}

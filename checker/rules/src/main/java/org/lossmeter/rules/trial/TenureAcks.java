@@ -1,0 +1,92 @@
+package org.lossmeter.rules.trial;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.lossmeter.recording.IdentityRange;
+import org.lossmeter.recording.IdentitySet;
+import org.lossmeter.recording.Marker;
+import org.lossmeter.recording.observation.StepObservation;
+
+/**
+ * Attributes a round's acks to tenures. The ledger names only the node of an ack, so the markers
+ * and each client's order of writes tell that node's tenures apart.
+ */
+record TenureAcks(RoundRules round, RoleHistory history) {
+  private record NodeAcks(String node, IdentityRange range) {}
+
+  /** Returns whether a client may have sent one write to several primaries. */
+  boolean hasRetries() {
+    return round.rounds().recording.trial().settings().at("/load/retries").asInt() > 0;
+  }
+
+  /** Returns {@code writes} without those that were sent before {@code tenure} can have begun. */
+  IdentitySet excludeEarlierWrites(IdentitySet writes, Tenure tenure) {
+    return excludeEarlierWrites(writes, history.findEarliestStart(tenure), tenure.startMillis());
+  }
+
+  /** Returns {@code writes} without those that precede an event between the two times. */
+  IdentitySet excludeEarlierWrites(IdentitySet writes, long earliestMillis, long latestMillis) {
+    if (hasRetries()) {
+      return writes;
+    }
+    IdentitySet earlier = new IdentitySet();
+    for (StepObservation step : round.observed().steps()) {
+      if (step.startMillis() <= earliestMillis) {
+        // A link step is confirmed at once, and another step by its end at the latest.
+        boolean confirmed =
+            step.resolveProperties().affectsLinks() || !step.lastsBeyond(latestMillis);
+        for (Marker marker : round.getMarkers(step.name()).values()) {
+          earlier.add(marker.clientId(), 0, confirmed ? marker.after() : marker.before());
+        }
+      }
+    }
+    return writes.subtract(earlier);
+  }
+
+  /**
+   * Returns, by node, the acks of tenures that the role polls missed. The node of such an ack was
+   * not seen writable after a step that preceded the write, or after the client's previous primary.
+   */
+  Map<String, IdentitySet> findUnobservedAcks(long fromMillis, long untilMillis) {
+    Map<String, IdentitySet> unobserved = new TreeMap<>();
+    Map<Integer, Long> millisByClient = new HashMap<>();
+    for (NodeAcks acks : listAcksInOrder()) {
+      IdentityRange range = acks.range();
+      long sentMillis = millisByClient.getOrDefault(range.clientId(), fromMillis);
+      history
+          .findWritableMillis(acks.node(), Math.max(sentMillis, findSentMillis(range)), untilMillis)
+          .ifPresentOrElse(
+              millis -> millisByClient.put(range.clientId(), millis),
+              () ->
+                  unobserved
+                      .computeIfAbsent(acks.node(), node -> new IdentitySet())
+                      .add(range.clientId(), range.lastSequence(), range.lastSequence()));
+    }
+    return unobserved;
+  }
+
+  private List<NodeAcks> listAcksInOrder() {
+    List<NodeAcks> acks = new ArrayList<>();
+    for (String node : history.listNodes()) {
+      round.getAcks(node).streamRanges().forEach(range -> acks.add(new NodeAcks(node, range)));
+    }
+    acks.sort(Comparator.comparingLong(nodeAcks -> nodeAcks.range().firstSequence()));
+    return acks;
+  }
+
+  /** Returns the start of the last step that preceded the last write of {@code range}. */
+  private long findSentMillis(IdentityRange range) {
+    long millis = Long.MIN_VALUE;
+    for (StepObservation step : round.observed().steps()) {
+      Marker marker = round.getMarkers(step.name()).get(range.clientId());
+      if (marker != null && marker.after() < range.lastSequence()) {
+        millis = step.startMillis();
+      }
+    }
+    return millis;
+  }
+}

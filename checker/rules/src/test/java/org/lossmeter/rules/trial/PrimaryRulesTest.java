@@ -1,0 +1,275 @@
+package org.lossmeter.rules.trial;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.lossmeter.recording.Outcome.ACKNOWLEDGED;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.recording.IdentitySet;
+import org.lossmeter.recording.LossBounds;
+import org.lossmeter.recording.Marker;
+import org.lossmeter.recording.Outcome;
+import org.lossmeter.recording.Reason;
+import org.lossmeter.recording.observation.LinearLog;
+import org.lossmeter.recording.observation.LoadObservation;
+import org.lossmeter.recording.observation.NodeRole;
+import org.lossmeter.recording.observation.RoleObservation;
+import org.lossmeter.result.TrialResult;
+import org.lossmeter.result.Verdict;
+
+/**
+ * One client gets 10 acks from {@link #FIRST} before the fault at 3,000 ms, and 10 from {@link
+ * #SECOND}, which is promoted at 4,000 ms. Each further promotion takes 1,000 ms.
+ */
+class PrimaryRulesTest {
+  private static final String FIRST = "database-1";
+  private static final String SECOND = "database-2";
+
+  private final RoundsBuilder builder = new RoundsBuilder(1, 1);
+
+  @Test
+  void upperBoundHoldsEveryAckBeforeAnUnreadPrimary() {
+    builder.injectFault();
+    IdentitySet lost = builder.sendWrites(3, ACKNOWLEDGED);
+    promoteAndServe(1);
+    assertBounds(3, 13, lost);
+  }
+
+  @Test
+  void lostAckCountsOnceInTheUpperBound() {
+    IdentitySet lost = builder.sendWrites(3, ACKNOWLEDGED);
+    builder.injectFault();
+    promoteAndServe(1);
+    assertBounds(3, 13, lost);
+  }
+
+  @Test
+  void readOfTheShortLivedPrimaryMakesTheCountExact() {
+    builder.readIntermediatePrimary(builder.createRows(builder.injectFault()), true);
+    promoteAndServe(-1);
+    assertBounds(10, 10);
+  }
+
+  @Test
+  void readVerifiesNoLaterTenureOfItsNode() {
+    builder.injectFault();
+    builder.readIntermediatePrimary(builder.createRows(), true);
+    builder.processIdentity = "2";
+    promoteAndServe(0);
+    promoteAndServe(1);
+    assertBounds(0, 21);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "2, 10"})
+  void readVerifiesAnEarlierTermOfTheSameProcess(String processIdentity, long upper) {
+    builder.injectFault();
+    builder.processIdentity = processIdentity;
+    promoteAndServe(0);
+    assertBounds(0, upper);
+  }
+
+  @Test
+  void acksOfEarlierRoundsCountInEachRoundAndOnceInTheTrial() {
+    builder.addCleanRounds(1);
+    for (int index = 0; index < 2; index++) {
+      builder.injectFault();
+      promoteAndServe(1);
+      builder.finishRound(builder.createRows(), false);
+    }
+    builder.injectFault();
+    TrialResult result = builder.reconcile();
+    assertThat(result.rounds())
+        .extracting(round -> round.lossBounds().upper())
+        .containsExactly(0L, 30L, 51L, 0L);
+    assertThat(result.lossBounds()).isEqualTo(new LossBounds(0, 51));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"UNANSWERED, 0", "REJECTED, 0", "UNCOVERED, 22", "ACKNOWLEDGED, 21"})
+  void electionCountsOnlyIfItMayHaveAcknowledgedAWrite(Outcome outcome, long upper) {
+    builder.injectFault();
+    builder.readIntermediatePrimary(builder.createRows(), true);
+    builder.promoteNode(1);
+    builder.sendWrites(1, outcome);
+    promoteAndServe(1);
+    assertBounds(0, upper);
+  }
+
+  @Test
+  void skippedTermsHideNothing() {
+    builder.injectFault();
+    builder.roles.replaceAll(
+        role ->
+            new RoleObservation(
+                role.millis(), role.node(), role.role(), role.term() * 5, "1", null, false));
+    assertThat(builder.reconcile().verdict()).isEqualTo(Verdict.ZERO_LOSS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "1, 20"})
+  void acksBeforeAStepAreNotThoseOfALaterTenureUnlessRetried(int retryCount, long upper) {
+    builder.retryCount = retryCount;
+    builder.injectFault();
+    builder.markers.set(1, new Marker(1, Marker.REFERENCE_STEP, 9, 10));
+    builder.readIntermediatePrimary(builder.createRows(), true);
+    builder.promoteNode(-1);
+    promoteAndServe(-1);
+    assertBounds(0, upper);
+  }
+
+  @Test
+  void orderOfAcksRevealsAReturnThatThePollsMissed() {
+    builder.injectFault();
+    builder.outcomes.add(1, 21, 21, ACKNOWLEDGED, FIRST);
+    assertBounds(0, 21);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, 0", "9, 20"})
+  void markerRevealsAcksOfANodeThatWasNoLongerWritable(long markedSequence, long upper) {
+    builder.injectFault();
+    observeRole(2_500, FIRST, NodeRole.UNREACHABLE);
+    builder.markers.set(1, new Marker(1, Marker.REFERENCE_STEP, 9, markedSequence));
+    assertBounds(0, upper);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 0, 0", "true, 1, 21"})
+  void linearLogVerifiesAnUnobservedPrimaryWhoseAckIsPresent(boolean lost, long lower, long upper) {
+    builder.injectFault();
+    builder.outcomes.add(1, 21, 21, ACKNOWLEDGED, "database-3");
+    declareLinearLog();
+    assertBounds(lower, upper, lost ? builder.outcomes.getAcks("database-3") : new IdentitySet());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 3", "1, 13"})
+  void presentAckVerifiesItsPrimaryInALinearLogUnlessRetried(int retryCount, long upper) {
+    builder.retryCount = retryCount;
+    builder.injectFault();
+    IdentitySet lost = builder.sendWrites(3, ACKNOWLEDGED);
+    promoteAndServe(1);
+    declareLinearLog();
+    assertBounds(3, upper, lost);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 0, 0", "true, 10, 20"})
+  void ackOfTheNodesNextTenureProvesNothing(boolean lost, long lower, long upper) {
+    IdentitySet window = builder.injectFault();
+    IdentitySet ownAcks = builder.outcomes.getIssued().subtract(window);
+    builder.processIdentity = "2";
+    promoteAndServe(0);
+    declareLinearLog();
+    assertBounds(lower, upper, lost ? ownAcks : new IdentitySet());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"7, 99, 10", "7, 100, 10", "7, 104, 14", "7, 900, 20", "6, 100, 20", "8, 100, 20"})
+  void inheritedPositionsLimitWhatAnUnreadPrimaryLacked(long epoch, long offset, long upper) {
+    builder.linearLog = new LinearLog(new LinearLog.End(7, 100));
+    builder.injectFault();
+    builder.linearLog = new LinearLog(new LinearLog.End(epoch, offset));
+    promoteAndServe(1);
+    declareLinearLog();
+    assertBounds(10, upper, builder.outcomes.getAcks(SECOND));
+  }
+
+  @Test
+  void positionOfAnUnverifiedPrimaryProvesNothing() {
+    builder.linearLog = new LinearLog(new LinearLog.End(7, 100));
+    builder.injectFault();
+    promoteAndServe(1);
+    builder.linearLog = new LinearLog(new LinearLog.End(7, 102));
+    promoteAndServe(1);
+    declareLinearLog();
+    assertBounds(11, 15, builder.outcomes.getAcks(SECOND), builder.outcomes.getAcks("database-3"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, builtin, 0", "2, example, 10", "3, builtin, 10"})
+  void format2HasALinearLogOnlyOnTheBuiltinDatabase(int formatVersion, String type, long upper) {
+    builder.formatVersion = formatVersion;
+    builder.databaseType = type;
+    builder.injectFault();
+    promoteAndServe(1);
+    assertBounds(0, upper);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3500, 0", "3499, 21"})
+  void uncoveredWriteMayBeTheAckOfAPrimaryWithinALongGap(long gapStartMillis, long upper) {
+    builder.injectFault();
+    builder.sendWrites(1, Outcome.UNCOVERED);
+    observeRole(gapStartMillis, FIRST, NodeRole.UNOBSERVED);
+    assertBounds(0, upper);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false, 0", "true, false, 20", "true, true, 0"})
+  void primaryThatExitedInALongGapMayHaveRestartedThere(
+      boolean exited, boolean linear, long upper) {
+    builder.injectFault();
+    builder.readIntermediatePrimary(builder.createRows(), true);
+    builder.promoteNode(1);
+    observeRole(5_200, SECOND, NodeRole.UNOBSERVED);
+    if (exited) {
+      observeRole(6_000, SECOND, NodeRole.UNREACHABLE);
+    }
+    if (linear) {
+      declareLinearLog();
+    }
+    assertBounds(0, upper);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 6, 5, true", "0, 5, 5, false", "0, 6, 6, false", "1, 6, 5, false"})
+  void countersShowServiceOnlyWithoutOtherAcks(
+      long startMillis, long ownCount, long otherCount, boolean expected) {
+    Tenure tenure = new Tenure(RoleObservation.ofRole(0, FIRST, NodeRole.PRIMARY), startMillis);
+    assertThat(tenure.hasServedAlone(createCounters(5, 5), createCounters(ownCount, otherCount)))
+        .isEqualTo(expected);
+  }
+
+  private static LoadObservation createCounters(long firstCount, long secondCount) {
+    return new LoadObservation(0, 0, 0, 0, 0, 0, Map.of(FIRST, firstCount, SECOND, secondCount));
+  }
+
+  private void promoteAndServe(int offset) {
+    builder.promoteNode(offset);
+    builder.sendWrites(1, ACKNOWLEDGED);
+  }
+
+  private void observeRole(long millis, String node, NodeRole role) {
+    builder.roles.add(RoleObservation.ofRole(millis, node, role));
+    builder.roles.sort(Comparator.comparingLong(RoleObservation::millis));
+  }
+
+  private void declareLinearLog() {
+    builder.roles.replaceAll(
+        role ->
+            role.role() != NodeRole.PRIMARY || role.linearLog() != null
+                ? role
+                : new RoleObservation(
+                    role.millis(),
+                    role.node(),
+                    role.role(),
+                    role.term(),
+                    role.processIdentity(),
+                    null,
+                    false,
+                    LinearLog.WITHOUT_POSITION));
+  }
+
+  private void assertBounds(long lower, long upper, IdentitySet... finallyAbsent) {
+    TrialResult result = builder.reconcile(finallyAbsent);
+    assertThat(List.of(result.lossBounds(), result.rounds().get(0).lossBounds()))
+        .containsOnly(new LossBounds(lower, upper));
+    assertThat(result.reasons().contains(Reason.UNREAD_PRIMARY)).isEqualTo(lower < upper);
+  }
+}
