@@ -22,8 +22,8 @@ then reports a write as lost that no primary lacked.
 Decisions are limited to 8 MiB in total, and the size of a scan is unbounded. A stream per read would lengthen every
 heartbeat, which lists all streams. So each controller has one stream, and a decision names a range of its entries.
 
-The controller follows the workers' streams only to leave each round's loss with the agents. The recording replays them
-again, against the seal's digests. The published loss omits workers that died before the checkpoint.
+The controller follows the workers' streams only to leave each round's findings with the agents. The recording replays them
+again, against the seal's digests. The published loss first omitted dead workers; see [recording-size.md](recording-size.md).
 
 The controller's role history starts again at each restore, so a poll costs the same in round 120 as in round 1.
 
