@@ -7,9 +7,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.lossmeter.control.BoundStep;
 import org.lossmeter.settings.Action;
 import org.lossmeter.settings.FaultStep;
@@ -19,7 +21,7 @@ import org.lossmeter.simulation.kernel.Simulator;
 
 /**
  * What really happened in a trial. It is recorded where it happens, at the clients, nodes and
- * agents, and uses nothing that the controller or the ledger observed.
+ * agents, and uses nothing that the controller observed.
  */
 final class GroundTruth {
   /** A node became writable at {@code startNanos}, with {@code inheritedWriteIds}. */
@@ -40,6 +42,7 @@ final class GroundTruth {
   record RoundEnd(long nanos, List<Promotion> primaries, Set<Integer> missingWriteIds) {}
 
   private final Simulator simulator;
+  private final SimulatedLedger ledger;
   private final List<FaultStep> faultSteps;
   private final List<Ack> acks = new ArrayList<>();
   private final Map<Object, Promotion> promotions = new LinkedHashMap<>();
@@ -53,7 +56,8 @@ final class GroundTruth {
   private boolean roundOpen;
   private long loadStartNanos = Long.MAX_VALUE;
 
-  GroundTruth(Simulator simulator, List<FaultStep> faultSteps) {
+  GroundTruth(Simulator simulator, SimulatedLedger ledger, List<FaultStep> faultSteps) {
+    this.ledger = ledger;
     this.simulator = simulator;
     this.faultSteps = faultSteps;
   }
@@ -192,6 +196,17 @@ final class GroundTruth {
         .map(Ack::writeId)
         .filter(id -> !promotion.inheritedWriteIds().contains(id))
         .toList();
+  }
+
+  /**
+   * Returns the index in {@link #getAcks} of the last ack of {@code promotion} that reached the
+   * ledger. Without one, the promotion served no client.
+   */
+  OptionalInt findLastAckIndex(Promotion promotion) {
+    return IntStream.range(0, acks.size())
+        .filter(index -> acks.get(index).primary().startNanos() == promotion.startNanos())
+        .filter(index -> ledger.isAcknowledged(acks.get(index).writeId()))
+        .max();
   }
 
   List<Ack> getAcks() {

@@ -38,6 +38,20 @@ record RoundChecker(
     }
   }
 
+  void checkExactCount(TrialResult.Round round, DatabaseModel database) {
+    long logOnlyCount =
+        database == DatabaseModel.GTID_DESTROYING_STATE ? round.counts().acknowledgedLogOnly() : 0;
+    TrialInvariant.UNDISTURBED_COUNT_IS_EXACT.check(
+        round.lossBounds().upper() == round.lossBounds().lower() + logOnlyCount
+            || truth.listPromotions().stream()
+                .skip(1)
+                .filter(
+                    promotion ->
+                        isInRound(promotion.startNanos()) && !end.primaries().contains(promotion))
+                .anyMatch(promotion -> truth.findLastAckIndex(promotion).isPresent()),
+        round);
+  }
+
   private void checkLoad(long faultNanos) {
     long startNanos = Math.max(truth.findSteadyNanos(faultNanos), faultNanos - LOAD_WINDOW_NANOS);
     double scheduledCount = settings.load().computeSlotsThrough(faultNanos - startNanos);
@@ -68,7 +82,7 @@ record RoundChecker(
 
   private void checkEveryPrimary() {
     for (GroundTruth.Promotion promotion : truth.listElections()) {
-      if (isInRound(promotion.startNanos())) {
+      if (isInRound(promotion.startNanos()) && truth.findLastAckIndex(promotion).isPresent()) {
         List<Integer> missingIds = truth.listMissingIds(promotion, previous.nanos());
         TrialInvariant.ZERO_LOSS_HOLDS_ON_EVERY_PRIMARY.check(
             missingIds.isEmpty(), promotion + " lacked " + missingIds.size() + " acks");

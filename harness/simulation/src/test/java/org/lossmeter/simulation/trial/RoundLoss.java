@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.lossmeter.simulation.kernel.Simulator;
 
 /**
@@ -13,8 +12,7 @@ import org.lossmeter.simulation.kernel.Simulator;
  */
 record RoundLoss(long endNanos, Set<Integer> writeIds) {
   /** Returns one element for each of {@code ends}. */
-  static List<RoundLoss> listLosses(
-      GroundTruth truth, SimulatedLedger ledger, List<GroundTruth.RoundEnd> ends) {
+  static List<RoundLoss> listLosses(GroundTruth truth, List<GroundTruth.RoundEnd> ends) {
     List<RoundLoss> losses = new ArrayList<>();
     Set<Integer> earlierIds = new HashSet<>();
     long startNanos = truth.getLoadStartNanos();
@@ -22,7 +20,7 @@ record RoundLoss(long endNanos, Set<Integer> writeIds) {
       Set<Integer> writeIds = new HashSet<>(end.missingWriteIds());
       for (GroundTruth.Promotion promotion : truth.listPromotions()) {
         if (promotion.startNanos() > startNanos && promotion.startNanos() <= end.nanos()) {
-          writeIds.addAll(listLackedIds(truth.getAcks(), ledger, promotion));
+          writeIds.addAll(listLackedIds(truth, promotion));
         }
       }
       writeIds.removeAll(earlierIds);
@@ -36,14 +34,8 @@ record RoundLoss(long endNanos, Set<Integer> writeIds) {
   /**
    * Returns the acks of earlier primaries that {@code promotion} lacked while it served clients.
    */
-  private static List<Integer> listLackedIds(
-      List<GroundTruth.Ack> acks, SimulatedLedger ledger, GroundTruth.Promotion promotion) {
-    int lastOwnIndex =
-        IntStream.range(0, acks.size())
-            .filter(index -> acks.get(index).primary().startNanos() == promotion.startNanos())
-            .filter(index -> ledger.isAcknowledged(acks.get(index).writeId()))
-            .reduce(0, Math::max);
-    return acks.subList(0, lastOwnIndex).stream()
+  private static List<Integer> listLackedIds(GroundTruth truth, GroundTruth.Promotion promotion) {
+    return truth.getAcks().subList(0, truth.findLastAckIndex(promotion).orElse(0)).stream()
         .filter(ack -> ack.primary().startNanos() < promotion.startNanos())
         .map(GroundTruth.Ack::writeId)
         .filter(id -> !promotion.inheritedWriteIds().contains(id))

@@ -47,14 +47,15 @@ final class SimulatedDeployment {
             scenario.layout().placeProcesses(simulator, settings),
             List.of(),
             0);
+    SimulatedLedger ledger = new SimulatedLedger(simulator, settings.ledger().quorumTimeout());
     environment =
         new TrialEnvironment(
             plan,
             cluster,
             new LinkedHashMap<>(),
             new LinkedHashMap<>(),
-            new SimulatedLedger(simulator, settings.ledger().quorumTimeout()),
-            new GroundTruth(simulator, scenario.settings().fault().steps()),
+            ledger,
+            new GroundTruth(simulator, ledger, scenario.settings().fault().steps()),
             new FailureHistory(simulator, plan));
     recording = new SimulatedRecording(environment, mutation);
     injector = new FailureInjector(environment, scenario);

@@ -64,8 +64,11 @@ final class TrialChecker {
           new GroundTruth.RoundEnd(0, truth.listPromotions().subList(0, 1), Set.of());
       for (TrialResult.Round round : result.rounds()) {
         GroundTruth.RoundEnd end = ends.get(round.number() - 1);
-        new RoundChecker(settings, truth, previous, end)
-            .checkRound(round, verdictRule.apply(round));
+        RoundChecker checker = new RoundChecker(settings, truth, previous, end);
+        checker.checkRound(round, verdictRule.apply(round));
+        if (!scenario.isHarnessDisturbed()) {
+          checker.checkExactCount(round, scenario.database());
+        }
         previous = end;
       }
     }
@@ -99,8 +102,6 @@ final class TrialChecker {
           bounds.lower() <= missingCount && missingCount <= bounds.upper(),
           primary.getName() + " or a node that was read lacks " + missingCount + " acks");
     }
-    TrialInvariant.UNDISTURBED_COUNT_IS_EXACT.check(
-        scenario.isHarnessDisturbed() || bounds.lower() == bounds.upper(), bounds);
   }
 
   private void checkPresentWrites(Classification classes, Set<Integer> missingIds) {

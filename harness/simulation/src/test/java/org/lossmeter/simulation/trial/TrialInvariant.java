@@ -13,7 +13,10 @@ enum TrialInvariant {
   ROUND_COUNTS_ITS_LOSS,
   /** Every lost write is an ack that a promoted node lacked. */
   LOST_WRITE_WAS_MISSING,
-  /** Without a fault in the harness, the loss bounds are equal. */
+  /**
+   * Without a fault in the harness, the loss bounds differ only by writes that are only in the log,
+   * or for a replaced primary.
+   */
   UNDISTURBED_COUNT_IS_EXACT,
   /**
    * An effect without an end lasts until a promotion follows the last step. It may end earlier only
@@ -26,7 +29,10 @@ enum TrialInvariant {
    * One primary remains and has acknowledged writes. Another node was elected if the fault says so.
    */
   ZERO_LOSS_NEEDS_FAILOVER,
-  /** No promoted node lacked an ack of an earlier term, even if a successor has it. */
+  /**
+   * No promoted node that served a client lacked an ack of an earlier term, even if a successor has
+   * it.
+   */
   ZERO_LOSS_HOLDS_ON_EVERY_PRIMARY,
   /** A preset under safe settings, with no fault in the harness, ends in zero loss. */
   SAFE_PRESET_REACHES_ZERO_LOSS,

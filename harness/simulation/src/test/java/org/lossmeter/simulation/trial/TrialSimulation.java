@@ -111,7 +111,7 @@ final class TrialSimulation {
         undisturbed || result.verdict() == Verdict.INVALID
             ? truth.observeEnd(primaries)
             : truth.getFinalRead());
-    List<RoundLoss> losses = RoundLoss.listLosses(truth, environment.ledger(), ends);
+    List<RoundLoss> losses = RoundLoss.listLosses(truth, ends);
     new TrialChecker(scenario, truth, primaries, this::replayTrial)
         .checkResult(result, recording, ends, mutation::alterVerdict);
     new SampleChecker(scenario, failures, losses, result, this::repeatWithoutMachineFailures)
