@@ -89,6 +89,18 @@ class AnswerRulesTest {
   }
 
   @Test
+  void uncoveredRoundOfAStoppedAttemptOnlyRaisesTheBound() {
+    campaign
+        .addCleanTrial()
+        .addTrial(
+            attempt -> {
+              attempt.leaveRoundUncovered();
+              attempt.stopByHarness();
+            })
+        .assertResult(INCONCLUSIVE, YES);
+  }
+
+  @Test
   void rerunReplacesAttemptThatTheHarnessStopped() {
     campaign
         .addTrial("safe", Expectation.ZERO_LOSS, List.of(Attempt::stopByHarness, attempt -> {}))

@@ -7,8 +7,10 @@ import static org.lossmeter.rules.campaign.ConfidenceBound.computeUpperBound;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.lossmeter.result.Answer;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.CampaignRow;
+import org.lossmeter.result.Expectation;
 import org.lossmeter.result.ProfileSummary;
 import org.lossmeter.result.ServerSummary;
 import org.lossmeter.result.TrialSummary;
@@ -54,6 +56,21 @@ class PoolingTest {
     assertThat(campaign.listProfiles())
         .extracting(ProfileSummary::variant)
         .containsExactly(1, 2, 3, 4, 5);
+  }
+
+  @Test
+  void variantHasARowForEachFaultOfItsCampaign() {
+    campaign.addCleanTrial().fault = "pause";
+    campaign.addTrial(PoolingTest::upgradeServers).assertResult(ZERO_LOSS, Answer.NOT_YET);
+  }
+
+  @Test
+  void profilesWithDifferentNamesAreNoVariants() {
+    campaign.addCleanTrial().addTrial("other", Expectation.LOSS, List.of());
+
+    assertThat(campaign.listProfiles())
+        .extracting(ProfileSummary::variant)
+        .containsExactly(null, null);
   }
 
   @Test

@@ -58,6 +58,13 @@ class RowRulesTest {
     assertThat(row.lossBounds()).isEqualTo(new LossBounds(0, 1));
   }
 
+  /** The expected values are 1 - 0.05^(1/2), 0.95^(1/2) and 1, rounded up. */
+  @ParameterizedTest
+  @CsvSource({"0,0.776394", "1,0.974680", "2,1"})
+  void boundOfTwoRoundsMatchesItsClosedForm(int lossCount, double expected) {
+    assertThat(computeUpperBound(lossCount, 2)).isEqualTo(expected);
+  }
+
   @Test
   void recoveriesGiveNoFailoverBound() {
     assertThat(

@@ -78,6 +78,14 @@ class HarnessFailureRulesTest {
   }
 
   @Test
+  void namesAnInterruptionAndTwoPrimaries() {
+    assertThat(InvalidityRules.describeInterruption("a signal").cause())
+        .isEqualTo(Cause.INTERRUPTED);
+    assertThat(InvalidityRules.describeUnreadableCluster(List.of("a", "b"), List.of()).reason())
+        .isEqualTo(Reason.MULTIPLE_PRIMARIES);
+  }
+
+  @Test
   void keepsWhatIsAlreadyKnownOfAFailure() {
     HarnessFailureRules rules = createRules(Kind.DISK_FULL, false, "worker-1");
 
