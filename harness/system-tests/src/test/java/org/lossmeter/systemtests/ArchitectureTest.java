@@ -61,6 +61,11 @@ class ArchitectureTest {
           "java\\.util\\.(Gregorian)?Calendar\\..*",
           "org\\.agrona\\..*Epoch.*Clock\\..*");
 
+  private static final DescribedPredicate<JavaAccess<?>> CREATES_CONCLUSION =
+      matchTarget(
+          "org\\.lossmeter\\.\\w+\\.(LossBounds|Invalidity|RoundFindings|Reasons)\\.<init>.*",
+          "org\\.lossmeter\\.recording\\.Invalidity\\.with(Cause|FirstDisturbedRound)\\(.*");
+
   @Test
   void modulesHaveNoDependencyCycle() {
     slices().matching("org.lossmeter.(*)..").should().beFreeOfCycles().check(CLASSES);
@@ -102,6 +107,45 @@ class ArchitectureTest {
                     .accessTargetWhere(READS_WALL_CLOCK)
                     .check(new ClassFileImporter().importClasses(WallClockReader.class)))
         .hasMessageContainingAll("System.currentTimeMillis()", "Instant.now()");
+  }
+
+  @Test
+  void onlyTheCheckerCreatesAReasonOrALossBound() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages(
+            "org.lossmeter.recording..", "org.lossmeter.result..", "org.lossmeter.rules..")
+        .should()
+        .accessTargetWhere(CREATES_CONCLUSION)
+        .check(CLASSES);
+  }
+
+  @Test
+  void conclusionRuleDetectsEachWayToCreateOne() {
+    assertThatThrownBy(
+            () -> noClasses().should().accessTargetWhere(CREATES_CONCLUSION).check(CLASSES))
+        .hasMessageContainingAll(
+            "LossBounds.<init>",
+            "Invalidity.<init>",
+            "Invalidity.withCause",
+            "RoundFindings.<init>",
+            "Reasons.<init>");
+  }
+
+  /** The coordinator and the reports compare a result's reasons with the constants. */
+  @Test
+  void measuringCodeNamesNoReason() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages(
+            "org.lossmeter.recording..",
+            "org.lossmeter.result..",
+            "org.lossmeter.rules..",
+            "org.lossmeter.coordinator..",
+            "org.lossmeter.report..")
+        .should()
+        .accessTargetWhere(matchTarget("org\\.lossmeter\\.recording\\.Reason\\.([A-Z_]+|value.*)"))
+        .check(CLASSES);
   }
 
   @Test

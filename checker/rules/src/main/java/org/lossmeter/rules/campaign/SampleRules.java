@@ -10,7 +10,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Lists;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.LossBounds;
@@ -41,11 +40,11 @@ public final class SampleRules {
   private SampleRules() {}
 
   /** What decides the class of a round that lost nothing and is not clean. */
-  private record Evidence(List<Reason> reasons, @Nullable LossBounds bounds, long uncoveredAbsent) {
+  private record Evidence(List<Reason> reasons, LossBounds bounds, long uncoveredAbsent) {
     static Evidence of(Round round) {
       return new Evidence(
           round.reasons(),
-          round.lossBounds(),
+          Objects.requireNonNull(round.lossBounds()),
           Objects.requireNonNullElse(round.counts(), Counts.ZERO).uncoveredAbsent());
     }
 
@@ -84,7 +83,8 @@ public final class SampleRules {
     return switch (round.verdict()) {
       case LOSS -> RoundClass.LOSS;
       case ZERO_LOSS -> RoundClass.CLEAN;
-      case INCONCLUSIVE, INVALID ->
+      case INVALID -> RoundClass.UNRESOLVED;
+      case INCONCLUSIVE ->
           Evidence.of(round).classifyRound(/* workerFailed= */ false, /* machineFailed= */ false);
     };
   }
