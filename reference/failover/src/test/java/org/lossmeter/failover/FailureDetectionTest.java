@@ -2,6 +2,7 @@ package org.lossmeter.failover;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -102,5 +103,17 @@ class FailureDetectionTest {
 
     assertThat(cluster.firstReplica.primary).isTrue();
     assertThat(cluster.oldPrimary.upstream).isEqualTo("database-2");
+  }
+
+  @Test
+  void promotesWhenEveryProbeTakesHalfTheDetectionTimeout() {
+    cluster.commandLatency = Duration.ofMillis(1_500);
+    cluster.advanceSeconds(10);
+    assertThat(cluster.commands).isEmpty();
+
+    cluster.oldPrimary.reachable = false;
+    cluster.advanceSeconds(20);
+
+    assertThat(cluster.firstReplica.primary).isTrue();
   }
 }

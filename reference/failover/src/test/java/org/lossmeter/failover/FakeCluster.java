@@ -3,8 +3,10 @@ package org.lossmeter.failover;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -31,8 +33,10 @@ final class FakeCluster implements FailoverStateMachine.Output {
 
   FailoverStateMachine manager;
   long nowNanos;
+  Duration commandLatency = Duration.ZERO;
 
   private final TrialSettings settings;
+  private final Map<String, Long> sendNanos = new HashMap<>();
   private final Queue<NodeCommand> inFlight = new ArrayDeque<>();
 
   FakeCluster(String... overrides) {
@@ -66,7 +70,8 @@ final class FakeCluster implements FailoverStateMachine.Output {
     while (nowNanos < endNanos) {
       nowNanos += manager.getTickInterval().toNanos();
       manager.handleTick(nowNanos);
-      while (!inFlight.isEmpty()) {
+      while (!inFlight.isEmpty()
+          && nowNanos - sendNanos.get(inFlight.peek().node()) >= commandLatency.toNanos()) {
         deliverCommand(inFlight.remove());
       }
     }
@@ -99,6 +104,7 @@ final class FakeCluster implements FailoverStateMachine.Output {
   public void sendCommand(NodeCommand command) {
     assertThat(inFlight).noneMatch(other -> other.node().equals(command.node()));
     inFlight.add(command);
+    sendNanos.put(command.node(), nowNanos);
     if (!(command instanceof NodeCommand.Probe)) {
       commands.add(command);
     }
