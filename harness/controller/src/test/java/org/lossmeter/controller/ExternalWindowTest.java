@@ -31,9 +31,8 @@ class ExternalWindowTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1000, 0", "100, 4500"})
-  void overstatedDetectionTimeoutHidesNoShortfallBeforeAPartition(
-      int capacity, long expectedMillis) {
+  @CsvSource({"1000, 2900", "100, 4750"})
+  void partitionAtAnUnknownTimeNeedsAcksUntilTheElection(int capacity, long expectedMillis) {
     FakeTrial trial = createTrial(0, "20s");
     trial.runAt(15_000, () -> trial.worker.capacity = capacity);
     trial.runAt(28_000, () -> trial.cluster.setReplica("database-2", 2, null));

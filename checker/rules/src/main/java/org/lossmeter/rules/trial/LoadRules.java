@@ -39,14 +39,18 @@ public record LoadRules(RoundRules round, TrialFacts facts, Reasons reasons) {
   /**
    * Returns the latest time at which an external step may have partitioned the primary. The end of
    * the acks is that time only if the election followed it after the detection timeout. Otherwise
-   * the primary may have been idle until the step's confirmation.
+   * the primary may have been idle until the step's confirmation or, if acks followed that, until
+   * the election.
    */
   public static long estimatePartitionMillis(
       long lastAckMillis, long confirmationMillis, long electionMillis, long detectionMillis) {
     long impliedMillis = electionMillis - detectionMillis;
-    return lastAckMillis - impliedMillis <= MAX_IDLE_MILLIS
-        ? Math.max(lastAckMillis, impliedMillis)
-        : Math.max(lastAckMillis, Math.min(confirmationMillis, electionMillis));
+    if (lastAckMillis - impliedMillis <= MAX_IDLE_MILLIS) {
+      return Math.max(lastAckMillis, impliedMillis);
+    }
+    return lastAckMillis - confirmationMillis <= MAX_IDLE_MILLIS
+        ? Math.max(lastAckMillis, Math.min(confirmationMillis, electionMillis))
+        : electionMillis;
   }
 
   /** The primary must have acknowledged the writes between the window's marker and the step's. */

@@ -31,7 +31,8 @@ class LoadRulesTest {
     "20000, 12500, 10000",
     "20000, 12499, 12499",
     "11000, 12000, 11000",
-    "9000, 12000, 10000"
+    "9500, 12000, 10000",
+    "9499, 12000, 12000"
   })
   void endOfTheAcksIsThePartitionOnlyIfTheElectionConfirmsIt(
       long confirmationMillis, long electionMillis, long expectedMillis) {
