@@ -7,6 +7,7 @@ import static org.lossmeter.rules.trial.StepFixture.createHook;
 import static org.lossmeter.rules.trial.StepFixture.createStep;
 
 import java.util.List;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -15,9 +16,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.recording.observation.ActionProperties.Evidence;
 import org.lossmeter.recording.observation.ActionProperties.Impact;
 import org.lossmeter.recording.observation.LoadObservation;
+import org.lossmeter.recording.observation.NodeRole;
 import org.lossmeter.recording.observation.Observations;
 import org.lossmeter.recording.observation.ReadObservation;
 import org.lossmeter.recording.observation.RoundObservation;
+import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.recording.observation.UnplannedFault;
 
@@ -59,6 +62,31 @@ class UnplannedRulesTest {
             createHook(Evidence.STATE_CHANGES, REPLICA, 2_100L));
 
     assertThat(listAffectedRounds(process, startMillis, endMillis)).isEqualTo(expectedRounds);
+  }
+
+  @Test
+  void promotionBeforeTheFirstFaultAndAChangedServerAreUnplanned() {
+    StepFixture fixture = new StepFixture();
+    fixture.observeRole(500, REPLICA, NodeRole.PRIMARY, 2);
+    fixture.observeRole(600, REPLICA, NodeRole.REPLICA, 2);
+    fixture.observeRole(600, PRIMARY, NodeRole.REPLICA, 2);
+    ServerObservation unchanged = new ServerObservation(PRIMARY, "1", new TreeMap<>());
+    Observations observed =
+        new Observations(
+            List.of(),
+            List.of(createRound(List.of(), 10_000)),
+            List.of(),
+            List.of(),
+            List.of(unchanged),
+            List.of(unchanged, new ServerObservation(REPLICA, "2", new TreeMap<>())),
+            false,
+            LoadObservation.ZERO,
+            null);
+
+    assertThat(new UnplannedRules(fixture.createFacts(), observed, 1).describeEvents())
+        .containsExactly(
+            "replica was promoted before the fault",
+            "the version or settings of replica changed after set-up");
   }
 
   private String listAffectedRounds(String process, Long startMillis, Long endMillis) {

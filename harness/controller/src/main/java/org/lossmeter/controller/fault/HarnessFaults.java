@@ -63,11 +63,11 @@ public final class HarnessFaults {
               .computeOnce(
                   new LogKey<>(idPrefix + "end", Report.class),
                   () ->
-                      (interrupted
+                      createReport(
+                          run,
+                          interrupted
                               ? revertFault(run)
-                              : runFault(run, awaitStart(startKey, originMillis, offset)))
-                          .thenCompose(unused -> run.collectObservations())
-                          .thenApply(Report::new));
+                              : runFault(run, awaitStart(startKey, originMillis, offset))));
       context.timers().superviseTask(report);
       faults.add(
           new ScheduledFault(
@@ -106,21 +106,23 @@ public final class HarnessFaults {
    * confirmed.
    */
   public CompletableFuture<Void> liftFailoverEffects(long dueMillis) {
-    return Futures.awaitAll(
-        selectFailoverFaults(dueMillis)
-            .map(
-                fault ->
-                    fault
-                        .report()
-                        .thenCompose(
-                            report ->
-                                new StepInjector(context)
-                                    .healProcesses(
-                                        fault.idPrefix(),
-                                        report.steps().stream()
-                                            .flatMap(step -> step.targets().stream())
-                                            .distinct()
-                                            .toList()))));
+    return Futures.awaitAll(selectFailoverFaults(dueMillis).map(this::liftEffects));
+  }
+
+  private CompletableFuture<Void> liftEffects(ScheduledFault fault) {
+    return fault
+        .report()
+        .thenApply(
+            report ->
+                report.steps().stream()
+                    .flatMap(step -> step.targets().stream())
+                    .distinct()
+                    .toList())
+        .thenCompose(targets -> new StepInjector(context).healProcesses(fault.idPrefix(), targets));
+  }
+
+  private static CompletableFuture<Report> createReport(FaultRun run, CompletableFuture<Void> end) {
+    return end.thenCompose(unused -> run.collectObservations()).thenApply(Report::new);
   }
 
   private Stream<ScheduledFault> selectFailoverFaults(long dueMillis) {

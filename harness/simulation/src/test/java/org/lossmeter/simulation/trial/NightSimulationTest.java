@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -68,14 +69,30 @@ class NightSimulationTest {
         .isGreaterThanOrEqualTo(MIN_CONCLUSIVE_SHARE * verdicts.size());
   }
 
+  @ParameterizedTest
+  @MethodSource("listPresets")
+  void roundsWithTwoNodesAreConclusive(String preset) {
+    assertThat(
+            runTrial(
+                    preset,
+                    0,
+                    ROUND_COUNT,
+                    List.of(),
+                    "database.nodes=2",
+                    "failover.require_quorum=false")
+                .roundVerdicts())
+        .hasSize(ROUND_COUNT)
+        .doesNotContain(Verdict.INCONCLUSIVE);
+  }
+
   static List<String> listPresets() {
     return ScenarioGenerator.PRESETS;
   }
 
   static TrialSimulation.Summary runTrial(
-      String preset, long seed, int roundCount, List<MachineFailure> failures) {
-    List<String> overrides =
-        List.of(
+      String preset, long seed, int roundCount, List<MachineFailure> failures, String... settings) {
+    Stream<String> night =
+        Stream.of(
             "seed=" + seed,
             "database.nodes=" + NODE_COUNT,
             "replication.mode=semi-sync",
@@ -85,6 +102,7 @@ class NightSimulationTest {
             "load.duration=" + 5 * roundCount + "s",
             "fault.type=" + preset,
             "fault.count=" + roundCount);
+    List<String> overrides = Stream.concat(night, Stream.of(settings)).toList();
     Scenario scenario =
         new Scenario(overrides, Scenario.loadSettings(overrides), List.of(), false)
             .withMachines(Layout.COMPACT, failures);
