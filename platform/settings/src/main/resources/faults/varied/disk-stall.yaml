@@ -8,6 +8,6 @@
       steps:
         - *lag
         - <<: [*on-ack, &fault {name: fault, action: disk-stall, target: current-primary}]
-    - {<<: *after-outage, weight: 8, steps: [*outage, *fault]}
+    - {<<: *after-outage, weight: 8, requires: [builtin-database, builtin-manager], steps: [*outage, *fault]}
     - {<<: *after-switchover, weight: 1, steps: [*new-primary, {<<: [*on-ack, *fault]}]}
 - *deposal

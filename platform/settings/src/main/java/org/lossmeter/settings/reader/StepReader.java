@@ -2,7 +2,6 @@ package org.lossmeter.settings.reader;
 
 import java.time.Duration;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.lossmeter.settings.Action;
 import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.TargetBinding;
@@ -72,10 +71,5 @@ final class StepReader {
     return selector.asText().startsWith(TargetBinding.STEP_PREFIX)
         ? selector.asText()
         : selector.asLabel();
-  }
-
-  private static @Nullable Integer findNumber(
-      Section fields, String name, int minimum, int maximum) {
-    return fields.findValue(name).map(number -> number.asInt(minimum, maximum)).orElse(null);
   }
 }
