@@ -92,6 +92,7 @@ profiles:
       load: {clients: 8, rate: 1000, duration: 15s}
     faults:
       - type: stale-returns-first
+        requires_failover: false # With a quorum, no node is promoted until the dead ones return.
         at: 4s
         steps:
           - {action: signal, signal: kill, target: replica-1}

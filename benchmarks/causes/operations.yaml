@@ -14,6 +14,12 @@ profiles:
           - {action: wait, duration: 4s}
           - {name: fault, action: signal, signal: kill, target: primary}
           - {action: restart, target: replicas}
+      - type: names-cleared
+        steps:
+          - {name: relax, action: change-setting, target: primary, setting: synchronous_standby_names, value: ""}
+          - {action: link-stall, target: primary, peers: replicas}
+          - {action: wait, duration: 2s}
+          - {name: fault, action: signal, signal: kill, target: primary}
   mysql-changed:
     settings: {database.type: mysql}
     faults:
