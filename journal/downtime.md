@@ -24,3 +24,15 @@ arrival of the request, and the controller adds its send time: the request is sm
   was not measured.
 - Latency is the highest of the workers' percentiles. Merging histograms would be exact, but would put encoded histograms
   into a plain-text recording.
+
+## The total beside the longest gap
+
+The first definition was the longest gap. A round with two outages read "down for at most 8.94 s" where clients had had no ack for 11.5 s.
+
+| Option | Result |
+|---|---|
+| Redefine `write_downtime_millis` as the sum | Not built. It would change a documented field, and the oracle checks the longest gap. |
+| Add the sum of all gaps of 80 ms or more | Not kept in this form. At 2 writes/s every interval between writes is such a gap, so the whole round would be downtime. |
+| The same, but after five or more gaps in the 5 s before the fault, only gaps twice as long as those | Chosen. The longest gap always counts. |
+
+On an overloaded machine the sum includes scheduling stalls: a demo's async profile, which otherwise has 0 s, showed 379 ms.

@@ -21,6 +21,7 @@ import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.recording.observation.SettingChange;
 import org.lossmeter.report.html.HtmlRenderer;
 import org.lossmeter.result.Diagnosis;
+import org.lossmeter.result.Expectation;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.settings.SettingsLoader;
 
@@ -134,6 +135,18 @@ class TrialReportTest {
       assertThat(report.contains("Your configuration"))
           .isEqualTo(expected.startsWith("Your configuration"));
     }
+  }
+
+  @Test
+  void printsNoFailureReasonAsNodeName() throws IOException {
+    SyntheticCampaign campaign =
+        new SyntheticCampaign(directory, 1)
+            .planTrial("safe", Expectation.ZERO_LOSS, "fault.count=2")
+            .addAttempts(SyntheticAttempt.CLEAN);
+
+    assertThat(campaign.renderReport(ReportFormat.HTML))
+        .contains("; reason: unreachable")
+        .doesNotContain("(unreachable)");
   }
 
   private static Recording createRecording(SyntheticAttempt kind, String fault) {

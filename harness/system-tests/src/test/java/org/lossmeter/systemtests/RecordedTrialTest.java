@@ -110,7 +110,8 @@ class RecordedTrialTest {
     assertThat(
             runCommand(3, "report", "night", "night", "--bound", "5%", "--output", "summary")
                 .readStdout())
-        .contains("1,931 lost in 1 of 1 failover", "(5%)");
+        .contains("1,931 lost in 1 of 1 failover", "(5%)", "--set load.clients=4")
+        .doesNotContain("database.nodes=0");
     assertThat(directory.resolve("summary").toFile().list())
         .containsExactlyInAnyOrder(
             "report.txt", "report.json", "report.html", "report.md", "report.csv", "junit.xml");

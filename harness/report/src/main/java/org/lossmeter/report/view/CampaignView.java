@@ -91,7 +91,9 @@ public record CampaignView(CampaignReport report, List<ProfileView> profiles) {
     sections.add(
         new Section(
             "evidence",
-            "Strength of the evidence",
+            "Evidence for the target risk ("
+                + Phrases.formatPercent(report.result().targetBound())
+                + ")",
             tabulateProfiles(ProfileTables::tabulateEvidence),
             ProfileTables.EVIDENCE_NOTES));
     sections.add(

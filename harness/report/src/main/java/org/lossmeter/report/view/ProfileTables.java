@@ -72,7 +72,7 @@ final class ProfileTables {
         .addNumbers("Risk per failover", row -> formatBound(row.failoverLossProbabilityBound()))
         .addNumbers("Risk per trial", row -> formatBound(row.trialLossProbabilityBound()))
         .addNumbers(
-            "Needed (" + Phrases.formatPercent(view.getTargetBound()) + ")",
+            "Needed",
             row ->
                 Optional.ofNullable(view.getForecast().countRoundsNeeded(row))
                     .map(Numbers::formatCount)

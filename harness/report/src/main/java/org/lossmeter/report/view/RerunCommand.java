@@ -33,9 +33,17 @@ final class RerunCommand {
     try {
       TrialSettings settings =
           Json.fromBytes(Json.toBytes(recordedSettings), TrialSettings.class).withSeed(seed);
-      return Optional.of(
-          new RerunCommand(settings, diagnosis, Map.of())
-              .addOverrides(SettingsLoader.formatOverrides(settings)));
+      // A setting that an older build did not record decodes as zero, which is not its default.
+      List<String> overrides =
+          SettingsLoader.formatOverrides(settings).stream()
+              .filter(
+                  override ->
+                      override.startsWith("replication.")
+                          || !recordedSettings
+                              .at("/" + parseKey(override).replace('.', '/'))
+                              .isMissingNode())
+              .toList();
+      return Optional.of(new RerunCommand(settings, diagnosis, Map.of()).addOverrides(overrides));
     } catch (UncheckedIOException e) {
       return Optional.empty();
     }
@@ -47,7 +55,7 @@ final class RerunCommand {
       // The servers' settings decide these, and a stated value that disagrees is refused.
       fix.overrides().stream()
           .filter(override -> override.startsWith("replication."))
-          .forEach(override -> copy.valuesByKey.remove(override.split("=", 2)[0]));
+          .forEach(override -> copy.valuesByKey.remove(parseKey(override)));
     }
     if (settings.database().cluster() != null) {
       // The user changes an attached cluster's settings on its servers.
@@ -91,6 +99,10 @@ final class RerunCommand {
       command.add("--local-config FILE");
     }
     return command.add("--output").add(quoteArgument("out/" + outputName)).toString();
+  }
+
+  private static String parseKey(String override) {
+    return override.split("=", 2)[0];
   }
 
   private static String quoteArgument(String argument) {
