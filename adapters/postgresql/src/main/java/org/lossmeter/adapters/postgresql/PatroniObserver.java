@@ -3,7 +3,6 @@ package org.lossmeter.adapters.postgresql;
 import java.io.IOException;
 import java.sql.SQLTimeoutException;
 import java.util.List;
-import java.util.StringJoiner;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapters.ReplicaCatchUp;
@@ -50,13 +49,7 @@ final class PatroniObserver extends PostgresqlClusterAdmin {
   /** A delayed standby need only have received the WAL. */
   @Override
   public void restoreReplication(String primary) throws IOException {
-    StringJoiner delayedNodes = new StringJoiner(",");
-    for (String node : nodes) {
-      String sql = "SHOW " + ServerSession.APPLY_DELAY;
-      if (!pool.runQuery(node, STATUS_TIMEOUT, session -> session.queryText(sql)).equals("0")) {
-        delayedNodes.add(node);
-      }
-    }
+    String delayedNodes = String.join(",", listDelayedStandbys());
     pool.runUpdate(
         primary,
         STATUS_TIMEOUT,
@@ -70,7 +63,7 @@ final class PatroniObserver extends PostgresqlClusterAdmin {
                   session
                           .queryRows(
                               "SELECT DISTINCT application_name FROM pg_stat_replication WHERE state = 'streaming' AND CASE WHEN application_name = ANY (string_to_array(?, ',')) THEN flush_lsn ELSE replay_lsn END >= ?::pg_lsn",
-                              delayedNodes.toString(),
+                              delayedNodes,
                               target)
                           .size()
                       >= nodes.size() - 1);

@@ -3,14 +3,17 @@ package org.lossmeter.adapters.postgresql;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.ClusterAdmin;
 import org.lossmeter.adapter.NodeStatus;
+import org.lossmeter.adapter.Position;
 import org.lossmeter.adapters.ClusterBootstrap;
 import org.lossmeter.adapters.ReplicaCatchUp;
 import org.lossmeter.adapters.sql.SqlSessionPool;
 import org.lossmeter.adapters.sql.TermRecord;
+import org.lossmeter.common.Polling;
 import org.lossmeter.settings.FailoverSettings;
 
 /**
@@ -102,6 +105,13 @@ class PostgresqlClusterAdmin extends PostgresqlObserver implements ClusterAdmin 
           if (WalState.queryState(server.session()).inRecovery()) {
             server.storeParameter(
                 PRIMARY_CONNINFO, ServerParameters.formatPrimaryConnection(plan, node, primary));
+            if (server.isDelayedStandby()) {
+              // A standby streams a new timeline only after it has replayed the old one.
+              Position target = getStatus(primary).applied();
+              server.runWithoutApplyDelay(
+                  unused ->
+                      Polling.waitUntil(ReplicaCatchUp.TIMEOUT, () -> server.hasReplayed(target)));
+            }
           } else {
             server.storeParameter(ServerParameters.READ_ONLY, "on");
             stopAcknowledging(node, server);
@@ -131,13 +141,29 @@ class PostgresqlClusterAdmin extends PostgresqlObserver implements ClusterAdmin 
       return;
     }
     List<String> replicas = nodes.stream().filter(node -> !node.equals(primary)).toList();
-    long term = ReplicaCatchUp.awaitReplicas(this, failover, primary, replicas).term();
+    // The restore of a delayed standby has waited for it, and its replay has stopped again since.
+    List<String> undelayedReplicas = new ArrayList<>(replicas);
+    undelayedReplicas.removeAll(listDelayedStandbys());
+    long term = ReplicaCatchUp.awaitReplicas(this, failover, primary, undelayedReplicas).term();
     changeRole(primary, server -> storeReplicaSet(server, primary, term, replicas));
   }
 
   @Override
   public String getPositionUnit() {
     return "bytes";
+  }
+
+  List<String> listDelayedStandbys() throws IOException {
+    List<String> delayedNodes = new ArrayList<>();
+    for (String node : nodes) {
+      if (pool.runQuery(
+          node,
+          STATUS_TIMEOUT,
+          session -> new ServerSession(session, STATUS_TIMEOUT).isDelayedStandby())) {
+        delayedNodes.add(node);
+      }
+    }
+    return delayedNodes;
   }
 
   /**

@@ -284,14 +284,23 @@ final class PostgresqlSetup implements ServerSetup {
   /** Creates the data directory as a copy of the server at {@code source}. */
   static void copyData(Endpoint source, ServerDirectory directory, Path serverProgram)
       throws IOException {
+    // pg_basebackup's own slot follows its checkpoint, and another copy's can remove WAL in
+    // between.
+    String slot = COPY_SLOT_PREFIX + UUID.randomUUID().toString().replace('-', '_');
+    directory.runProgram(
+        List.of(
+            serverProgram.resolveSibling("psql").toString(),
+            "--dbname=" + formatConnection(source),
+            "--no-psqlrc",
+            "--no-password",
+            "--command=SELECT pg_create_physical_replication_slot('" + slot + "', true)"));
     directory.runProgram(
         List.of(
             serverProgram.resolveSibling("pg_basebackup").toString(),
             "--dbname=" + formatConnection(source),
             "--pgdata=" + DATA_DIRECTORY,
             "--checkpoint=fast",
-            "--create-slot",
-            "--slot=" + COPY_SLOT_PREFIX + UUID.randomUUID().toString().replace('-', '_'),
+            "--slot=" + slot,
             "--no-manifest",
             "--no-password"));
   }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.sql.SQLTimeoutException;
 import java.time.Duration;
+import org.lossmeter.adapter.Position;
 import org.lossmeter.adapters.sql.SqlRow;
 import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.adapters.sql.SqlSessionPool;
@@ -14,7 +15,7 @@ import org.postgresql.PGConnection;
 
 /** The administrative operations on one server. Not thread-safe. */
 record ServerSession(SqlSession session, Duration timeout) {
-  static final String APPLY_DELAY = "recovery_min_apply_delay";
+  private static final String APPLY_DELAY = "recovery_min_apply_delay";
 
   /** A term and a role are stored as a parameter, since a standby has no writable table. */
   TermRecord queryRole() throws SQLException, IOException {
@@ -96,6 +97,24 @@ record ServerSession(SqlSession session, Duration timeout) {
         reloadConfiguration();
       }
     }
+  }
+
+  boolean isDelayedStandby() throws SQLException {
+    return !session
+        .queryRows("SELECT 1 WHERE pg_is_in_recovery() AND current_setting(?) <> '0'", APPLY_DELAY)
+        .isEmpty();
+  }
+
+  /**
+   * Returns whether this standby streams the timeline of {@code target} and has replayed up to it.
+   */
+  boolean hasReplayed(Position target) throws SQLException {
+    return !session
+        .queryRows(
+            "SELECT 1 FROM pg_stat_wal_receiver WHERE status = 'streaming' AND received_tli = ? AND pg_last_wal_replay_lsn() - '0/0' >= ?",
+            target.term(),
+            target.offset())
+        .isEmpty();
   }
 
   /** Also ends a standby's wait for {@code wal_retrieve_retry_interval}. */

@@ -6,6 +6,7 @@ import static org.lossmeter.adapters.postgresql.PostgresqlSetup.STANDBY_FILE;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -198,31 +199,20 @@ record StandbyRestore(RestoreRequest request, ServerDirectory directory, SqlSess
             session -> {
               ServerSession server = new ServerSession(session, QUERY_TIMEOUT);
               server.reloadConfiguration();
-              return server.runWithoutApplyDelay(unused -> awaitReplay(target));
+              return server.runWithoutApplyDelay(unused -> awaitReplay(server, target));
             });
   }
 
-  private boolean awaitReplay(Position target) throws IOException {
+  private boolean awaitReplay(ServerSession server, Position target)
+      throws SQLException, IOException {
     long replayedOffset;
     do {
       replayedOffset = queryState().applied().offset();
-      if (Polling.waitUntil(PROGRESS_TIMEOUT, () -> hasReplayed(target))) {
+      if (Polling.waitUntil(PROGRESS_TIMEOUT, () -> server.hasReplayed(target))) {
         return true;
       }
     } while (queryState().applied().offset() > replayedOffset && replayedOffset < target.offset());
     return false;
-  }
-
-  private boolean hasReplayed(Position target) throws IOException {
-    return !pool.runQuery(
-            request.node().name(),
-            QUERY_TIMEOUT,
-            session ->
-                session.queryRows(
-                    "SELECT 1 FROM pg_stat_wal_receiver WHERE status = 'streaming' AND received_tli = ? AND pg_last_wal_replay_lsn() - '0/0' >= ?",
-                    target.term(),
-                    target.offset()))
-        .isEmpty();
   }
 
   private WalState queryState() throws IOException {

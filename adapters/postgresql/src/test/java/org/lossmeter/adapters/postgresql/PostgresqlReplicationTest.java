@@ -62,7 +62,7 @@ class PostgresqlReplicationTest {
 
   @Test
   void delayedStandbysFailOverAndKeepTheirDelay() throws IOException {
-    startCluster("replication.mode=sync", "database.settings.recovery_min_apply_delay=3h");
+    startCluster("database.settings.recovery_min_apply_delay=3h").fence(NODE_3, 2);
     writeValue(NODE_1, "delayed");
     cluster.killNode(NODE_1);
 
