@@ -7,6 +7,7 @@ import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapters.ReplicaCatchUp;
 import org.lossmeter.common.Polling;
+import org.lossmeter.recording.observation.LinearLog;
 
 /**
  * Observes the servers of a started Patroni cluster. Of the inherited operations that change a
@@ -34,15 +35,16 @@ final class PatroniObserver extends PostgresqlClusterAdmin {
               session.queryText(
                   "SELECT max(sender_host || ':' || sender_port) FROM pg_stat_wal_receiver");
           return new NodeStatus(
-              node,
-              state.startTime(),
-              state.writable(),
-              0,
-              plan.findRouteTarget(node, sender),
-              List.of(),
-              state.received(),
-              state.synced(),
-              state.applied());
+                  node,
+                  state.startTime(),
+                  state.writable(),
+                  0,
+                  plan.findRouteTarget(node, sender),
+                  List.of(),
+                  state.received(),
+                  state.synced(),
+                  state.applied())
+              .withLinearLog(LinearLog.WITHOUT_POSITION);
         });
   }
 

@@ -14,6 +14,7 @@ import org.lossmeter.adapters.ReplicaCatchUp;
 import org.lossmeter.adapters.sql.SqlSessionPool;
 import org.lossmeter.adapters.sql.TermRecord;
 import org.lossmeter.common.Polling;
+import org.lossmeter.recording.observation.LinearLog;
 import org.lossmeter.settings.FailoverSettings;
 
 /**
@@ -56,15 +57,16 @@ class PostgresqlClusterAdmin extends PostgresqlObserver implements ClusterAdmin 
     WalState state = pool.runQuery(node, STATUS_TIMEOUT, WalState::queryState);
     TermRecord role = TermRecord.parseJson(state.termRecord());
     return new NodeStatus(
-        node,
-        state.startTime(),
-        state.writable(),
-        role.term(),
-        node.equals(role.primary()) ? null : role.primary(),
-        role.replicaSet(),
-        state.received(),
-        state.synced(),
-        state.applied());
+            node,
+            state.startTime(),
+            state.writable(),
+            role.term(),
+            node.equals(role.primary()) ? null : role.primary(),
+            role.replicaSet(),
+            state.received(),
+            state.synced(),
+            state.applied())
+        .withLinearLog(LinearLog.WITHOUT_POSITION);
   }
 
   @Override

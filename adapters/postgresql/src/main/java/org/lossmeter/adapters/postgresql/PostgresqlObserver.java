@@ -12,6 +12,7 @@ import org.lossmeter.adapters.sql.SqlConnector;
 import org.lossmeter.adapters.sql.SqlRow;
 import org.lossmeter.adapters.sql.SqlSessionPool;
 import org.lossmeter.adapters.sql.SqlWorkload;
+import org.lossmeter.recording.observation.LinearLog;
 import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessPlan;
@@ -83,9 +84,10 @@ class PostgresqlObserver implements ClusterObserver {
         STATUS_TIMEOUT,
         session ->
             NodeStatus.ofRole(
-                node,
-                new PostgresqlDialect().queryServerIdentity(session),
-                new PostgresqlDialect().isPrimary(session)));
+                    node,
+                    new PostgresqlDialect().queryServerIdentity(session),
+                    new PostgresqlDialect().isPrimary(session))
+                .withLinearLog(LinearLog.WITHOUT_POSITION));
   }
 
   /**

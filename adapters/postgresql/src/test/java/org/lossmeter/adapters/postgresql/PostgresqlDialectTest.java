@@ -13,6 +13,7 @@ import java.sql.Connection;
 import org.agrona.CloseHelper;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,6 +27,7 @@ import org.lossmeter.adapters.testkit.RecordingListener;
 import org.lossmeter.adapters.testkit.ServerCluster;
 import org.lossmeter.settings.ReplicationMode;
 
+@Tag("extended")
 class PostgresqlDialectTest {
   @RegisterExtension final ServerCluster cluster = new ServerCluster();
   private Connection connection;

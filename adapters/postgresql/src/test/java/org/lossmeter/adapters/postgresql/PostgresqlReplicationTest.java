@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,6 +33,7 @@ import org.lossmeter.adapters.testkit.ServerCluster;
 import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.settings.AttemptPlan;
 
+@Tag("extended")
 class PostgresqlReplicationTest {
   private static final String WAITING_COMMITS =
       "FROM pg_stat_activity WHERE wait_event = 'SyncRep'";

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.assertj.core.groups.Tuple;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,6 +28,7 @@ import org.lossmeter.adapters.testkit.ServerCluster;
 import org.lossmeter.recording.ProbeCodec;
 import org.lossmeter.recording.observation.RestoreObservation;
 
+@Tag("extended")
 class PostgresqlRoundsTest {
   @RegisterExtension final ServerCluster cluster = new ServerCluster();
 
