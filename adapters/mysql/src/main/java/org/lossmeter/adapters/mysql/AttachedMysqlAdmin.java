@@ -41,8 +41,7 @@ final class AttachedMysqlAdmin implements ClusterObserver {
   @Override
   public void initializeCluster() throws IOException {
     String primary = findPrimary();
-    String firstLogFiles =
-        new MysqlRowReader(context, flavor).createLogReader().formatFirstFiles(checks.listNodes());
+    String firstLogFiles = probeBinaryLogs();
     pool.runUpdate(
         primary,
         CREATE_TIMEOUT,
@@ -94,6 +93,13 @@ final class AttachedMysqlAdmin implements ClusterObserver {
   public void close() {
     checks.close();
     pool.close();
+  }
+
+  /** See {@link BinlogReader#formatFirstFiles}. */
+  String probeBinaryLogs() throws IOException {
+    return new MysqlRowReader(context, flavor)
+        .createLogReader()
+        .formatFirstFiles(checks.listNodes());
   }
 
   SemiSyncRules queryRules() throws IOException {

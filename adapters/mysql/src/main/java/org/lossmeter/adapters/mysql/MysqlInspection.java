@@ -75,6 +75,7 @@ final class MysqlInspection {
     TrialSettings settings = context.plan().settings();
     try (AttachedMysqlAdmin admin = new AttachedMysqlAdmin(context, flavor)) {
       SemiSyncRules rules = admin.queryRules();
+      admin.probeBinaryLogs();
       return new ConfigurationInspection(
           rules.deriveReplication(settings.replication()),
           ClusterChecks.describeVariables(rules),

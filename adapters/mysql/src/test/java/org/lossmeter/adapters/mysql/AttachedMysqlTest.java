@@ -34,6 +34,7 @@ import org.lossmeter.adapter.WriteListener;
 import org.lossmeter.adapters.sql.SqlSessionPool;
 import org.lossmeter.adapters.testkit.RecordingListener;
 import org.lossmeter.adapters.testkit.ServerCluster;
+import org.lossmeter.common.UsageException;
 import org.lossmeter.network.EventLoops;
 import org.lossmeter.settings.ReplicationMode;
 
@@ -143,7 +144,36 @@ class AttachedMysqlTest {
         "SET GLOBAL " + variable + " = OFF");
   }
 
+  private void checkDocumentedPrivileges() throws IOException {
+    DatabaseLogin login = new DatabaseLogin("limited", "example");
+    for (String node : List.of(NODE_1, NODE_2, NODE_3)) {
+      executeStatements(
+          node,
+          "SET sql_log_bin = 0",
+          "CREATE USER limited IDENTIFIED BY 'example'",
+          // The admin account lacks GRANT OPTION.
+          "UPDATE mysql.user SET Create_priv = 'Y', Insert_priv = 'Y', Select_priv = 'Y', Repl_client_priv = 'Y' WHERE user = 'limited'",
+          "FLUSH LOCAL PRIVILEGES");
+    }
+    AdapterContext context = cluster.createAttachedContext(login);
+    assertThatThrownBy(
+            () ->
+                Adapters.inspectConfiguration(
+                    context.plan().settings(), context.localConfiguration()))
+        .isInstanceOf(UsageException.class)
+        .hasMessageContaining("REPLICATION SLAVE");
+    for (String node : List.of(NODE_1, NODE_2, NODE_3)) {
+      executeStatements(
+          node,
+          "SET sql_log_bin = 0",
+          "UPDATE mysql.user SET Repl_slave_priv = 'Y' WHERE user = 'limited'",
+          "FLUSH LOCAL PRIVILEGES");
+    }
+    cluster.attachCluster(login);
+  }
+
   private void checkMysqlVariants() throws IOException {
+    checkDocumentedPrivileges();
     checkRequiredPrimaryKey("sql_require_primary_key");
     String version = cluster.getAdmin().describeServer(NODE_1).version();
     if (!version.startsWith("8.0.")) {

@@ -29,8 +29,12 @@ class BinlogDecoderTest {
             columns.addAll(List.of(rowKey, rowValue));
     byte[] tableMap =
         createEvent(19, 0, ("\1\0\0\0\0\0\0\0" + "\11lossmeter\0" + "\6probes\0").getBytes(UTF_8));
-    ByteBuffer row = allocateBuffer(17 + key.length + value.length);
-    row.putLong(1).put(new byte[] {3, 7, 0}).putShort((short) key.length).put(key);
+    ByteBuffer row = ByteBuffer.allocate(17 + key.length + value.length);
+    row.order(ByteOrder.LITTLE_ENDIAN)
+        .putLong(1)
+        .put(new byte[] {3, 7, 0})
+        .putShort((short) key.length)
+        .put(key);
     row.putShort((short) value.length).put((byte) 0).put(value);
     byte[] write = createEvent(23, 0, row.array());
     int endOffset =
