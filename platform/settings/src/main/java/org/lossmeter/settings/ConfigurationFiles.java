@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A team's own configuration files, as absolute paths. A later file overrides an earlier one.
  *
- * @param groupSuffix the {@code --defaults-group-suffix} of MySQL or MariaDB; null if not stated
+ * @param groupSuffix the server's {@code --defaults-group-suffix}; null if not stated
  * @param nodes by node name, further files for that node alone
  */
 public record ConfigurationFiles(

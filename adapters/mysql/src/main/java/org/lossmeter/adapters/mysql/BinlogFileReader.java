@@ -38,8 +38,7 @@ import org.lossmeter.settings.AttemptPlan;
  */
 final class BinlogFileReader extends BinaryLogClient.AbstractLifecycleListener {
   /** A strong reference keeps the level, which suppresses a message per connection. */
-  private static final Logger LIBRARY_LOGGER =
-      Logger.getLogger(BinaryLogClient.class.getPackageName());
+  private static final Logger LIBRARY_LOGGER = Logger.getLogger(LogClient.class.getName());
 
   private static final int READ_TIMEOUT_MILLIS = 60_000;
   static final int FIRST_EVENT_OFFSET = 4;
@@ -148,21 +147,7 @@ final class BinlogFileReader extends BinaryLogClient.AbstractLifecycleListener {
   }
 
   private BinaryLogClient createClient(Endpoint address) {
-    BinaryLogClient client =
-        new BinaryLogClient(address.host(), address.port(), login.user(), login.password()) {
-          /**
-           * The library queries variables, which the server's session defaults could prevent. It
-           * also accepts checksums only if the newest file has them.
-           */
-          @Override
-          protected void setupConnection() throws IOException {
-            channel.write(
-                new QueryCommand(
-                    "SET SESSION sql_big_selects = 1, sql_select_limit = 1000, @master_binlog_checksum = @@GLOBAL.binlog_checksum"));
-            checkError(channel.read());
-            super.setupConnection();
-          }
-        };
+    BinaryLogClient client = new LogClient(address, login);
     client.setEventDeserializer(new RawEventDeserializer());
     client.setBlocking(false);
     client.setKeepAlive(false);
@@ -185,6 +170,25 @@ final class BinlogFileReader extends BinaryLogClient.AbstractLifecycleListener {
     } catch (IOException | RuntimeException e) {
       decodingFailure = new IOException("cannot decode " + fileName + ": " + e, e);
       return false;
+    }
+  }
+
+  /**
+   * The library queries variables, which the server's session defaults could prevent. It also
+   * accepts checksums only if the newest file has them.
+   */
+  private static final class LogClient extends BinaryLogClient {
+    LogClient(Endpoint address, DatabaseLogin login) {
+      super(address.host(), address.port(), login.user(), login.password());
+    }
+
+    @Override
+    protected void setupConnection() throws IOException {
+      channel.write(
+          new QueryCommand(
+              "SET SESSION sql_big_selects = 1, sql_select_limit = 1000, @master_binlog_checksum = @@GLOBAL.binlog_checksum"));
+      checkError(channel.read());
+      super.setupConnection();
     }
   }
 
