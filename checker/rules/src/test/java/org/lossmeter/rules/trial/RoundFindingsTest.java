@@ -3,9 +3,13 @@ package org.lossmeter.rules.trial;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.common.Json;
 import org.lossmeter.recording.IdentityRange;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Invalidity;
@@ -14,6 +18,8 @@ import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.ReadRows;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.RoundFindings;
+import org.lossmeter.recording.observation.RestoreObservation;
+import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.result.TrialResult;
 
 /** Checks what remains of the rounds of an invalid attempt. */
@@ -79,6 +85,38 @@ class RoundFindingsTest {
   }
 
   @Test
+  void keepsUnsettledRound() {
+    builder.changeLastRound(
+        round ->
+            Json.getMapper()
+                .convertValue(
+                    Json.getMapper().<ObjectNode>valueToTree(round).putNull("effects_end_millis"),
+                    RoundObservation.class));
+    assertThat(Reconciler.listRoundFindings(builder.build(ReadRows.empty())).get(0).reasons())
+        .containsExactly(Reason.NOT_SETTLED);
+  }
+
+  @Test
+  void listsItsShareOfTheLostRangesAndCountsAll() {
+    RoundsBuilder wide = new RoundsBuilder(TrialResult.MAX_LISTED_RANGES / 2, 3);
+    wide.invalidity = builder.invalidity;
+    wide.finishRound(wide.createRows(wide.injectFault()), false);
+    RoundFindings findings = Reconciler.listRoundFindings(wide.build(ReadRows.empty())).get(0);
+    assertThat(findings.lostWrites()).hasSize(2);
+    assertThat(findings.omitLostWrites().lossBounds()).isEqualTo(new LossBounds(30, 30));
+    assertThat(findings.hasFinding()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"MISSING_ROWS,true", "UNREADABLE,true", "REBUILT,false"})
+  void onlyDamageIsAFindingOfTheRestore(RestoreObservation.Kind kind, boolean expected) {
+    RoundObservation round =
+        RoundObservation.NONE.withRestore(
+            List.of(new RestoreObservation(1, "database-1", kind, 0, "")));
+    assertThat(RestoreRules.assessRestore(1, round).hasFinding()).isEqualTo(expected);
+  }
+
+  @Test
   void laterVersionOfARoundHidesNoFinding() {
     RoundFindings published =
         new RoundFindings(
@@ -92,6 +130,8 @@ class RoundFindingsTest {
             List.of(Reason.ANOMALY),
             List.of("detail"),
             List.of(new IdentityRange(1, 1, 4)));
+    assertThat(RoundFindings.mergeByRound(List.of(published, published)))
+        .containsExactly(published);
     builder.invalidity = builder.invalidity.withRoundFindings(List.of(published));
     assertThat(Reconciler.reconcile(builder.build(ReadRows.empty())).roundFindings())
         .containsExactly(

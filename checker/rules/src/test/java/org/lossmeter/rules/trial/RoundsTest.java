@@ -6,16 +6,23 @@ import static org.lossmeter.result.Verdict.INCONCLUSIVE;
 import static org.lossmeter.result.Verdict.LOSS;
 import static org.lossmeter.result.Verdict.ZERO_LOSS;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.common.Json;
+import org.lossmeter.recording.IdentityRange;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.Outcome;
+import org.lossmeter.recording.RangeSet;
 import org.lossmeter.recording.ReadRows;
 import org.lossmeter.recording.Reason;
+import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.recording.observation.UnplannedFault;
 import org.lossmeter.result.Anomaly;
 import org.lossmeter.result.LossWindow;
@@ -88,6 +95,45 @@ class RoundsTest {
   }
 
   @Test
+  void cutNeedsAMarkerInEachSlotAndIncludesDeadClients() {
+    Map<Integer, Marker> markers =
+        new HashMap<>(Map.of(2, new Marker(2, "read", 5, 5), 6, new Marker(6, "read", 0, 0)));
+    assertThat(Cuts.findCut(markers, 2)).isEmpty();
+    markers.put(1, new Marker(1, "read", 1, 1));
+    assertThat(Cuts.findCut(markers, 2).orElseThrow().streamRanges())
+        .containsExactly(
+            new IdentityRange(1, 1, 1),
+            new IdentityRange(2, 1, 5),
+            new IdentityRange(4, 1, RangeSet.MAX_VALUE));
+  }
+
+  /** Offset 0 restarts the node that is being read. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void readThatAPromotionOverlapsGivesNeitherLossNorCleanRound(int promotedOffset) {
+    builder.finishRound(builder.createRows(builder.injectFault()), false);
+    builder.promoteNode(promotedOffset);
+    changeLastRead(read -> read.put("end_millis", read.get("end_millis").asLong() + 1_500));
+    assertThat(builder.reconcile().rounds().get(1).verdict()).isEqualTo(INCONCLUSIVE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"database-1", "database-2"})
+  void readOfAReplicaGivesNeitherLossNorCleanRound(String node) {
+    builder.finishRound(builder.createRows(builder.injectFault()), false);
+    changeLastRead(read -> read.put("node", node));
+    assertThat(builder.reconcile().rounds().get(1).verdict()).isEqualTo(INCONCLUSIVE);
+  }
+
+  @Test
+  void readOfAPrimaryThatKeptItsRoleFindsItsLoss() {
+    builder.finishRound(builder.createRows(builder.injectFault()), false);
+    changeLastRound(
+        round -> round.withObject("/steps/0").set("start_millis", round.at("/read/start_millis")));
+    assertThat(builder.reconcile().rounds().get(1).counts().lost()).isEqualTo(20);
+  }
+
+  @Test
   void readWithoutRecordedRowsGivesNeitherLossNorCleanRound() {
     builder.addCleanRounds(1).reads.remove(SECOND_READ);
     assertThat(assertVerdicts(ZERO_LOSS, INCONCLUSIVE, ZERO_LOSS).reasons())
@@ -132,6 +178,19 @@ class RoundsTest {
     assertThat(result.lossWindows()).hasSize(10_000).allMatch(window -> window.round() == 2);
     assertThat(result.omittedLossWindows())
         .isEqualTo(new LossWindow.OmittedWindows(10_000, 10_000));
+  }
+
+  private void changeLastRead(Consumer<ObjectNode> change) {
+    changeLastRound(round -> change.accept(round.withObject("/read")));
+  }
+
+  private void changeLastRound(Consumer<ObjectNode> change) {
+    builder.changeLastRound(
+        round -> {
+          ObjectNode json = Json.getMapper().valueToTree(round);
+          change.accept(json);
+          return Json.getMapper().convertValue(json, RoundObservation.class);
+        });
   }
 
   /** Adds a clean last round. */
