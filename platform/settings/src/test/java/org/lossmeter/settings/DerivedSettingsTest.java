@@ -66,6 +66,14 @@ class DerivedSettingsTest {
         "no earlier wait");
   }
 
+  @ParameterizedTest
+  @CsvSource({"builtin, disk-stall, true", "routed, disk-stall, false", "routed, kill-9, true"})
+  void presetAcceptsARecoveryWhereTheToolMayNotFailOver(
+      String database, String preset, boolean expected) {
+    TrialSettings settings = loadOverrides("database.type=" + database, "fault.type=" + preset);
+    assertThat(settings.fault().requiresFailover()).isEqualTo(expected);
+  }
+
   @Test
   void rateIsMeasuredByDefaultOnlyForRealDatabase() {
     assertThat(loadOverrides().load().autoRate()).isFalse();

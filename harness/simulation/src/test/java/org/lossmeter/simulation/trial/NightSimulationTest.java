@@ -9,6 +9,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.lossmeter.recording.LossBounds;
+import org.lossmeter.recording.Reason;
+import org.lossmeter.result.TrialResult;
 import org.lossmeter.result.Verdict;
 import org.lossmeter.rules.campaign.RoundClass;
 import org.lossmeter.rules.campaign.SampleRules;
@@ -83,6 +86,31 @@ class NightSimulationTest {
                 .roundVerdicts())
         .hasSize(ROUND_COUNT)
         .doesNotContain(Verdict.INCONCLUSIVE);
+  }
+
+  /** A primary that is killed at its first ack cannot be read, and that ack is then lost. */
+  @ParameterizedTest
+  @MethodSource("listPresets")
+  void asyncPrimaryIsUnverifiedOnlyInARoundWithLoss(String preset) {
+    List<TrialResult.Round> rounds =
+        LongStream.range(0, SEED_COUNT)
+            .parallel()
+            .mapToObj(
+                seed -> runTrial(preset, seed, ROUND_COUNT, List.of(), "replication.mode=async"))
+            .flatMap(trial -> trial.result().rounds().stream())
+            .toList();
+    List<LossBounds> unverified =
+        rounds.stream()
+            .filter(round -> round.reasons().contains(Reason.UNREAD_PRIMARY))
+            .map(TrialResult.Round::lossBounds)
+            .toList();
+    System.out.printf(
+        "%s, async: %d of %d rounds unverified, %s%n",
+        preset, unverified.size(), rounds.size(), unverified);
+
+    assertThat(rounds).hasSize((int) SEED_COUNT * ROUND_COUNT);
+    assertThat(unverified)
+        .allMatch(bounds -> bounds.lower() > 0 && bounds.upper() > bounds.lower());
   }
 
   static List<String> listPresets() {

@@ -192,7 +192,13 @@ public final class FaultReader {
    */
   static boolean requiresFailover(
       String faultType, DatabaseSettings database, FailoverSettings failover) {
-    return !RESTARTING_PRESETS.contains(faultType)
+    // A real server shows no stalled fsync while its commits wait for a replica.
+    boolean mayGoUndetected =
+        faultType.equals("disk-stall")
+            && failover.hasBuiltinManager()
+            && !database.resolveType().withholdsVoteAfterRestart();
+    return !mayGoUndetected
+        && !RESTARTING_PRESETS.contains(faultType)
         && database.resolveType().listManagerTypes().stream()
             .filter(manager -> manager.name().equals(failover.manager()))
             .noneMatch(manager -> manager.presetsWithoutFailover().contains(faultType));
