@@ -50,6 +50,9 @@ public enum Deficiency {
   UNREAD_SUCCESSOR(
       Reason.UNREAD_PRIMARY,
       "%s served clients as a new primary, and was replaced before it was read"),
+  ACKS_AFTER_READ(
+      Reason.UNREAD_PRIMARY,
+      "a former primary may have acknowledged writes after the last read of its successor %s"),
   UNOBSERVED_PRIMARY(
       Reason.UNREAD_PRIMARY,
       "%s acknowledged writes, but was not observed as a primary during the fault"),

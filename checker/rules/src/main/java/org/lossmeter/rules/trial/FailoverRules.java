@@ -37,7 +37,7 @@ record FailoverRules(RoundRules round, RoleHistory history, Reasons reasons) {
   }
 
   private void checkPromotion(ReadObservation read) {
-    StepObservation reference = round.observed().findReferenceStep().orElseThrow();
+    StepObservation reference = round.findFailoverStep().orElseThrow();
     List<String> succession = history.listSuccession(reference.startMillis(), read.endMillis());
     String node = read.node();
     boolean recovery = succession.indexOf(node) == 0;

@@ -22,7 +22,7 @@ final class PrimaryRules {
   /**
    * A primary that is not verified.
    *
-   * @param laterAcks the round's acks that are known not to precede it
+   * @param laterAcks the acks that it is known not to have lacked
    * @param maxLackedCount how many of the present acks it can have lacked
    */
   record Unverified(
@@ -73,6 +73,9 @@ final class PrimaryRules {
                 Deficiency.UNREAD_SUCCESSOR, tenure.getNode(), findLaterAcks(tenure), lackedCount));
       }
     }
+    for (int index = 1; index < tenures.size() - 1; index++) {
+      findOverlapAfterRead(tenures.get(index), tenures.get(index + 1)).ifPresent(unverified::add);
+    }
     acks.findUnobservedAcks(findCutMillis(), untilMillis).entrySet().stream()
         .filter(entry -> !areInLinearLog(entry.getValue()))
         .map(entry -> Unverified.ofUnobserved(Deficiency.UNOBSERVED_PRIMARY, entry.getKey()))
@@ -81,6 +84,37 @@ final class PrimaryRules {
       unverified.add(Unverified.ofUnobserved(Deficiency.HIDDEN_PRIMARY, ""));
     }
     return unverified;
+  }
+
+  /**
+   * A read verifies only the writes up to its cut. If another primary stayed writable, {@code
+   * tenure} lacked its later acks too, and a failback to it makes them present.
+   */
+  private Optional<Unverified> findOverlapAfterRead(Tenure tenure, Tenure next) {
+    Rounds.Read read =
+        rounds.reads.stream()
+            .filter(candidate -> candidate.round() == round.number())
+            .filter(candidate -> isReadOf(candidate.observation(), tenure))
+            .reduce((first, second) -> second)
+            .orElse(null);
+    if (read == null || isProvenByOwnWrites(tenure)) {
+      return Optional.empty();
+    }
+    IdentitySet overlapping = new IdentitySet();
+    for (String node : history.listNodes()) {
+      if (!node.equals(tenure.getNode())) {
+        history
+            .findWritableEnd(node, read.observation().startMillis(), next.startMillis())
+            .map(millis -> acks.excludeLaterWrites(round.getAcks(node).union(uncovered), millis))
+            .ifPresent(overlapping::addRanges);
+      }
+    }
+    IdentitySet unchecked = overlapping.subtract(read.covered()).subtract(absent);
+    IdentitySet otherWrites = rounds.recording.outcomes().getIssued().subtract(unchecked);
+    return unchecked.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            new Unverified(Deficiency.ACKS_AFTER_READ, tenure.getNode(), otherWrites, UNLIMITED));
   }
 
   /** Groups the tenures that count. The first group is the primary that the round began with. */

@@ -80,6 +80,7 @@ public final class Reconciler {
     for (int number : rounds.listReadRounds()) {
       Counts counts = countsByRound.get(number - 1);
       RoundObservation observed = rounds.observations.getRound(number);
+      RoundRules rules = new RoundRules(rounds, number, observed);
       Reasons reasons = new Reasons();
       if (counts.uncoveredAbsent() > 0) {
         String writes = Numbers.formatCount(counts.uncoveredAbsent(), "absent write");
@@ -91,14 +92,13 @@ public final class Reconciler {
       if (rounds.recording.trial().hasFormat1()) {
         Format1Rules.checkEvidence(rounds.recording.trial(), counts, reasons);
       } else if (rounds.hasFinalRead()) {
-        new RoundRules(rounds, number, observed).checkEvidence(reasons);
+        rules.checkEvidence(reasons);
       } else if (observed.read() != null && observed.findFirstInjection().isPresent()) {
-        new FailoverRules(new RoundRules(rounds, number, observed), rounds.history, reasons)
-            .checkFailover();
+        new FailoverRules(rules, rounds.history, reasons).checkFailover();
       }
       Verdict verdict = VerdictRules.decideVerdict(counts, reasons.listReasons());
       LossBounds bounds = VerdictRules.computeLossBounds(counts, unverified.countInRound(number));
-      Optional<RoleObservation> oldPrimary = rounds.history.findOldPrimary(observed);
+      Optional<RoleObservation> oldPrimary = rules.findOldPrimary();
       results.add(Round.of(number, verdict, reasons, counts, bounds, oldPrimary, observed.read()));
     }
     return results;

@@ -234,6 +234,16 @@ public final class RoleHistory {
             .orElse(Long.MIN_VALUE);
   }
 
+  /** Returns the last time before {@code endMillis} until which {@code node} was seen writable. */
+  Optional<Long> findWritableEnd(String node, long fromMillis, long endMillis) {
+    List<State> interval = states.listInForce(fromMillis, endMillis - 1);
+    return IntStream.range(0, interval.size())
+        .filter(index -> interval.get(index).isWritable(node))
+        .mapToObj(
+            index -> index + 1 < interval.size() ? interval.get(index + 1).millis() : endMillis)
+        .reduce(Math::max);
+  }
+
   /** Returns the first time of the interval at which {@code node} was seen to be writable. */
   Optional<Long> findWritableMillis(String node, long fromMillis, long untilMillis) {
     return states.listInForce(fromMillis, untilMillis).stream()

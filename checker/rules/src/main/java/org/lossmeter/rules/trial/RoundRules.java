@@ -2,11 +2,13 @@ package org.lossmeter.rules.trial;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.recording.FaultEvidence;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.observation.Observations;
+import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.result.Deficiency;
@@ -66,6 +68,24 @@ public record RoundRules(Rounds rounds, int number, RoundObservation observed) {
       reasons.add(Deficiency.STEPS_UNFINISHED);
     }
     fault.unplannedDatabaseFaults().forEach(text -> reasons.add(Deficiency.UNPLANNED_FAULT, text));
+  }
+
+  /**
+   * Returns the step whose primary a failover must replace. That is the reference step, unless an
+   * earlier step had put a node in that role that served no client.
+   */
+  Optional<StepObservation> findFailoverStep() {
+    boolean idlePrimary =
+        rounds
+            .history
+            .findOldPrimary(observed)
+            .filter(primary -> getAcks(primary.node()).isEmpty())
+            .isPresent();
+    return idlePrimary ? observed.findFirstInjection() : observed.findReferenceStep();
+  }
+
+  Optional<RoleObservation> findOldPrimary() {
+    return findFailoverStep().flatMap(step -> rounds.history.findLastPrimary(step.startMillis()));
   }
 
   IdentitySet getAcks(String node) {

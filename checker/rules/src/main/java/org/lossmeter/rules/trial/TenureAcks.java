@@ -47,6 +47,20 @@ record TenureAcks(RoundRules round, RoleHistory history) {
     return writes.subtract(earlier);
   }
 
+  /** Returns {@code writes} without those that were first sent after {@code millis}. */
+  IdentitySet excludeLaterWrites(IdentitySet writes, long millis) {
+    IdentitySet later = new IdentitySet();
+    for (StepObservation step : round.observed().steps()) {
+      for (Marker marker : round.getMarkers(step.name()).values()) {
+        long lastSequence = writes.getRanges(marker.clientId()).getMaximum();
+        if (step.startMillis() >= millis && marker.after() < lastSequence) {
+          later.add(marker.clientId(), marker.after() + 1, lastSequence);
+        }
+      }
+    }
+    return writes.subtract(later);
+  }
+
   /**
    * Returns, by node, the acks of tenures that the role polls missed. The node of such an ack was
    * not seen writable after a step that preceded the write, or after the client's previous primary.

@@ -54,6 +54,20 @@ class PrimaryRulesTest {
     assertBounds(10, 10);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, 0", "true, 4"})
+  void readDoesNotVerifyLaterAcksOfAPrimaryThatStayedWritable(boolean stayedWritable, long upper) {
+    builder.injectFault();
+    if (stayedWritable) {
+      builder.roles.removeIf(role -> role.node().equals(FIRST) && role.millis() == 4_000);
+    }
+    builder.readIntermediatePrimary(builder.createRows(), true);
+    builder.promoteNode(-1);
+    builder.sendWrites(4, ACKNOWLEDGED);
+
+    assertBounds(0, upper);
+  }
+
   @Test
   void readVerifiesNoLaterTenureOfItsNode() {
     builder.injectFault();
