@@ -62,6 +62,7 @@ public final class GtidServer extends SimulatedServer {
   private final Map<String, ReplicaStream> streams = new TreeMap<>();
   private List<String> replicaSet = List.of();
   private Position applied = NO_POSITION;
+  private Position synced = NO_POSITION;
   private long term;
   private String upstream;
   private ReplicaStream source;
@@ -102,7 +103,6 @@ public final class GtidServer extends SimulatedServer {
 
   @Override
   public NodeStatus getStatus() {
-    Position newest = received.isEmpty() ? NO_POSITION : received.last().position();
     return new NodeStatus(
         getName(),
         getName() + "." + incarnation,
@@ -110,8 +110,8 @@ public final class GtidServer extends SimulatedServer {
         term,
         upstream,
         isPrimary() ? replicaSet : List.of(),
-        newest,
-        newest,
+        getNewestPosition(),
+        synced,
         applied,
         false,
         diskIncomplete,
@@ -152,6 +152,7 @@ public final class GtidServer extends SimulatedServer {
       relayLog.clear();
     }
     setApplyStalled(false);
+    synced = getNewestPosition();
     replicaSet = replicas;
     diskIncomplete = false;
     roleIdentity = new Object();
@@ -235,6 +236,7 @@ public final class GtidServer extends SimulatedServer {
   @Override
   void openDatabase() {
     incarnation++;
+    synced = getNewestPosition();
     setApplyStalled(false);
     getScheduler()
         .getProcess()
@@ -319,7 +321,22 @@ public final class GtidServer extends SimulatedServer {
 
   private void runAfterSync(IoTask task) {
     NodeScheduler scheduler = getScheduler();
-    getDiskQueue().startOperation(() -> scheduler.runTask(task));
+    Position position = getNewestPosition();
+    getDiskQueue()
+        .startOperation(
+            () ->
+                scheduler.runTask(
+                    () -> {
+                      synced =
+                          Collections.min(
+                              List.of(
+                                  getNewestPosition(), Collections.max(List.of(synced, position))));
+                      task.run();
+                    }));
+  }
+
+  private Position getNewestPosition() {
+    return received.isEmpty() ? NO_POSITION : received.last().position();
   }
 
   private void confirmTransactions(String holder, List<Transaction> transactions) {

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
+import org.lossmeter.database.runtime.RefusedCommandException;
 import org.lossmeter.settings.Role;
 import org.lossmeter.settings.TrialSettings;
 import org.lossmeter.simulation.kernel.SimulatedNetwork;
@@ -74,8 +75,11 @@ public final class SimulatedCluster<N extends SimulatedServer> {
     return nodes.stream().filter(SimulatedServer::isPrimary).toList();
   }
 
-  /** Makes the first node the primary of term 1. Every node must be running. */
+  /** Makes the first node the primary of term 1. */
   public void startFirstTerm() throws IOException {
+    if (!nodes.stream().allMatch(SimulatedServer::isRunning)) {
+      throw new RefusedCommandException("a node is not running");
+    }
     nodes.get(0).promote(1, nodeNames.subList(1, nodes.size()), true);
     for (N replica : nodes.subList(1, nodes.size())) {
       replica.repoint(1, nodeNames.get(0));

@@ -48,8 +48,13 @@ record RoundChecker(
                 .filter(
                     promotion ->
                         isInRound(promotion.startNanos()) && !end.primaries().contains(promotion))
-                .anyMatch(promotion -> truth.findLastAckIndex(promotion).isPresent()),
+                .anyMatch(promotion -> hasNodeAck(promotion.node())),
         round);
+  }
+
+  /** The ledger names only the node of an ack, and not which of its promotions sent it. */
+  private boolean hasNodeAck(String node) {
+    return countAcks(ack -> ack.primary().node().equals(node) && isInRound(ack.sendNanos())) > 0;
   }
 
   private void checkLoad(long faultNanos) {

@@ -8,7 +8,8 @@ import org.lossmeter.simulation.kernel.Simulator;
 
 /**
  * The true loss of one round: the acks that a new primary lacked for the first time. A primary
- * counts if it ends the round, or if the ledger holds one of its acks.
+ * counts if it ends the round, or if the ledger holds one of its acks. A stale one is not expected
+ * to have its successor's acks.
  */
 record RoundLoss(long endNanos, Set<Integer> writeIds) {
   /** Returns one element for each of {@code ends}. */
@@ -20,7 +21,9 @@ record RoundLoss(long endNanos, Set<Integer> writeIds) {
       Set<Integer> writeIds = new HashSet<>(end.missingWriteIds());
       for (GroundTruth.Promotion promotion : truth.listPromotions()) {
         if (promotion.startNanos() > startNanos && promotion.startNanos() <= end.nanos()) {
-          writeIds.addAll(listLackedIds(truth, promotion));
+          listLackedAcks(truth, promotion).stream()
+              .filter(ack -> !promotion.stale() || ack.primary().term() <= promotion.term())
+              .forEach(ack -> writeIds.add(ack.writeId()));
         }
       }
       writeIds.removeAll(earlierIds);
@@ -34,11 +37,10 @@ record RoundLoss(long endNanos, Set<Integer> writeIds) {
   /**
    * Returns the acks of earlier primaries that {@code promotion} lacked while it served clients.
    */
-  private static List<Integer> listLackedIds(GroundTruth truth, GroundTruth.Promotion promotion) {
+  static List<GroundTruth.Ack> listLackedAcks(GroundTruth truth, GroundTruth.Promotion promotion) {
     return truth.getAcks().subList(0, truth.findLastAckIndex(promotion).orElse(0)).stream()
         .filter(ack -> ack.primary().startNanos() < promotion.startNanos())
-        .map(GroundTruth.Ack::writeId)
-        .filter(id -> !promotion.inheritedWriteIds().contains(id))
+        .filter(ack -> !promotion.inheritedWriteIds().contains(ack.writeId()))
         .toList();
   }
 

@@ -77,7 +77,10 @@ final class SampleChecker {
         counted || loss.writeIds().isEmpty(), description);
     TrialInvariant.RESTORE_HIDES_NO_DAMAGE.check(
         counted || !failures.hasRepairedDamage(round.number()), description);
-    if (failures.precedesMachineFailures(loss.endNanos()) && hasUnplannedFault(round)) {
+    // The poll after the final read cannot tell whether a failure preceded that read.
+    if (round.number() < losses.size()
+        && failures.precedesMachineFailures(loss.endNanos())
+        && hasUnplannedFault(round)) {
       List<TrialResult.Round> expected = reference.get().rounds();
       TrialInvariant.FAILURE_KEEPS_EARLIER_VERDICTS.check(
           expected.get(0).verdict() == Verdict.INVALID

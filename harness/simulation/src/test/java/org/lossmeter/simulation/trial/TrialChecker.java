@@ -114,6 +114,9 @@ final class TrialChecker {
 
   private void checkLostWrites(Classification classes, Set<Integer> missingAtRoundEnds) {
     Set<Integer> missingIds = new HashSet<>(missingAtRoundEnds);
+    for (GroundTruth.Promotion promotion : truth.listPromotions()) {
+      RoundLoss.listLackedAcks(truth, promotion).forEach(ack -> missingIds.add(ack.writeId()));
+    }
     truth
         .listElections()
         .forEach(promotion -> missingIds.addAll(truth.listMissingIds(promotion, 0)));
