@@ -52,3 +52,10 @@ transfers. A copy from the primary converges only under row logging.
   replaced, had implied `read_only`.
 - A `power-cut` round ended as `no_primary` with two healthy replicas. The manager had been killed after its fence stopped
   the receivers and before it stored term 2, and its successor took that state for set-up. A replica now stores the term first.
+
+## Check of the safe defaults
+
+Three varied rounds of each of 19 presets on both servers, with 4 clients at 50 writes/s on a busy machine, gave 102
+`zero_loss` rounds of 114 and no report of missing rows. One MariaDB round lost a write when a restarted replica dropped its
+relay log. Eleven were inconclusive: five had too few acks before the fault, four stalled a replication link that was
+idle, and in two a `disk-stall` behind a cut link caused no failover.

@@ -14,7 +14,7 @@ class MysqlRestoreTrialTest {
 
   @Test
   void rowsThatACrashDestroyedRuleOutZeroLoss() throws IOException {
-    MysqlCases.runCase(directory, "mariadb", "restore-repairs-hole", 4);
+    MysqlCases.runCase(directory, "mariadb", "restore-repairs-hole", 5);
 
     assertThat(directory.resolve("out/recording/trial.json")).content().contains("missing_rows");
   }
