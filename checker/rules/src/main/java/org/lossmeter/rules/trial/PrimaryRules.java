@@ -6,9 +6,11 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.TrialRecord;
+import org.lossmeter.recording.observation.ActionProperties;
 import org.lossmeter.recording.observation.LinearLog;
 import org.lossmeter.recording.observation.ReadObservation;
 import org.lossmeter.recording.observation.RoleObservation;
+import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.result.Deficiency;
 
 /**
@@ -76,6 +78,10 @@ final class PrimaryRules {
     for (int index = 1; index < tenures.size() - 1; index++) {
       findOverlapAfterRead(tenures.get(index), tenures.get(index + 1)).ifPresent(unverified::add);
     }
+    history.listPromotions(fromMillis, untilMillis).stream()
+        .filter(this::mayHaveServedBeforeSuccessor)
+        .map(promotion -> Unverified.ofUnobserved(Deficiency.UNREAD_SUCCESSOR, promotion.node()))
+        .forEach(unverified::add);
     acks.findUnobservedAcks(findCutMillis(), untilMillis).entrySet().stream()
         .filter(entry -> !areInLinearLog(entry.getValue()))
         .map(entry -> Unverified.ofUnobserved(Deficiency.UNOBSERVED_PRIMARY, entry.getKey()))
@@ -115,6 +121,28 @@ final class PrimaryRules {
         ? Optional.empty()
         : Optional.of(
             new Unverified(Deficiency.ACKS_AFTER_READ, tenure.getNode(), otherWrites, UNLIMITED));
+  }
+
+  /**
+   * A restarted primary that is first seen beside its successor starts no tenure. If its restart
+   * began before that successor's tenure, it may have been the only primary between two polls.
+   */
+  private boolean mayHaveServedBeforeSuccessor(RoleObservation promotion) {
+    Tenure successor = history.findLatestTenure(fromMillis, promotion.millis()).orElse(null);
+    if (successor == null || tenures.stream().map(Tenure::promotion).anyMatch(promotion::equals)) {
+      return false;
+    }
+    long restartMillis =
+        round.observed().steps().stream()
+            .filter(step -> step.targets().contains(promotion.node()))
+            .filter(step -> step.hasImpact(ActionProperties.Impact.RESUMPTION))
+            .mapToLong(StepObservation::startMillis)
+            .filter(millis -> millis <= promotion.millis())
+            .max()
+            .orElse(Long.MAX_VALUE);
+    IdentitySet absentAcks = round.getAcks(promotion.node()).intersect(absent);
+    return restartMillis < successor.startMillis()
+        && !acks.excludeEarlierWrites(absentAcks, restartMillis, restartMillis).isEmpty();
   }
 
   /** Groups the tenures that count. The first group is the primary that the round began with. */

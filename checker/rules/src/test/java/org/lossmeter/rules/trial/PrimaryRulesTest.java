@@ -68,6 +68,22 @@ class PrimaryRulesTest {
     assertBounds(0, upper);
   }
 
+  @ParameterizedTest
+  @CsvSource({"3500, 22", "4500, 2"})
+  void restartedPrimaryIsUnreadUnlessItsSuccessorCameFirst(long restartMillis, long upper) {
+    builder.injectFault();
+    builder.restartNode(FIRST, restartMillis);
+    List<RoleObservation> roles = List.copyOf(builder.roles);
+    builder.promoteNode(-1);
+    IdentitySet lost = builder.sendWrites(2, ACKNOWLEDGED);
+    builder.promoteNode(1);
+    builder.roles.retainAll(roles);
+    observeRole(4_600, FIRST, NodeRole.PRIMARY);
+    observeRole(4_700, FIRST, NodeRole.REPLICA);
+
+    assertBounds(2, upper, lost);
+  }
+
   @Test
   void readVerifiesNoLaterTenureOfItsNode() {
     builder.injectFault();

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.lossmeter.common.Json;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Invalidity;
@@ -64,6 +65,7 @@ public final class RoundsBuilder {
   private long sentCount;
   private String previousRead;
   private VerifiedRows verified = VerifiedRows.createEmpty();
+  private final List<StepObservation> laterSteps = new ArrayList<>();
   private StepObservation step;
   private LoadObservation windowStart;
   private LoadObservation faultStart;
@@ -238,7 +240,7 @@ public final class RoundsBuilder {
   private void addRound(ReadObservation read) {
     rounds.add(
         new RoundObservation(
-            List.of(step),
+            Stream.concat(Stream.of(step), laterSteps.stream()).toList(),
             true,
             step.endMillis(),
             windowStart,
@@ -252,6 +254,23 @@ public final class RoundsBuilder {
             List.of()));
     intermediateReads.clear();
     step = null;
+    laterSteps.clear();
+  }
+
+  /** Adds a step that restarts {@code node} after the writes so far. */
+  public void restartNode(String node, long startMillis) {
+    markStep(Marker.qualifyStep(rounds.size() + 1, "restart"));
+    laterSteps.add(
+        new StepObservation(
+            "restart",
+            "restart",
+            List.of(node),
+            List.of(),
+            startMillis,
+            startMillis,
+            StepObservation.Status.APPLIED,
+            "",
+            List.of(StepEffect.ofProcess(node, 1))));
   }
 
   private LoadObservation markStep(String name) {
