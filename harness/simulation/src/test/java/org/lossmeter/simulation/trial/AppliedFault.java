@@ -79,6 +79,7 @@ final class AppliedFault {
       case SNAPSHOT -> getNode(name).takeSnapshot();
       case WIPE -> {
         WipeMode mode = ((DiskActions.Wipe) step.parameters()).wipe();
+        environment.failures().recordWipe(name);
         // Only a power cut tears the tail of a simulated log.
         if (!target.getProcess().isAlive() && mode != WipeMode.TORN_TAIL) {
           Runnable wipe =

@@ -1,6 +1,7 @@
 package org.lossmeter.simulation.trial;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -15,6 +16,7 @@ final class FailureHistory {
   private final AttemptPlan plan;
   private final List<MachineFailure> machineFailures = new ArrayList<>();
   private final Set<Integer> repairedRounds = new TreeSet<>();
+  private final Set<String> wipedNodes = new HashSet<>();
   private long firstFailureNanos = Long.MAX_VALUE;
   private boolean attemptEnded;
 
@@ -29,8 +31,19 @@ final class FailureHistory {
   }
 
   /** The restore after {@code round} copied back rows that a crash had destroyed. */
-  void recordRepair(int round) {
-    repairedRounds.add(round);
+  void recordRepair(int round, String node) {
+    if (!wipedNodes.contains(node)) {
+      repairedRounds.add(round);
+    }
+  }
+
+  /** A step damaged the disk of {@code node} on purpose. */
+  void recordWipe(String node) {
+    wipedNodes.add(node);
+  }
+
+  void recordRoundStart() {
+    wipedNodes.clear();
   }
 
   void recordAttemptEnd() {

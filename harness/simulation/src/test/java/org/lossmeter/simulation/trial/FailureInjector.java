@@ -2,7 +2,9 @@ package org.lossmeter.simulation.trial;
 
 import java.lang.reflect.Method;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.lossmeter.common.Lists;
 import org.lossmeter.recording.observation.UnplannedFault;
@@ -79,6 +81,7 @@ final class FailureInjector {
     SimulatedMachine machine = environment.getMachine(failure.process());
     if (machine.getProcess().isAlive() && !environment.failures().hasAttemptEnded()) {
       environment.failures().recordMachineFailure(failure);
+      environment.truth().recordMachineFailure();
       machine.injectFailure(failure);
       updateLedger();
     }
@@ -110,7 +113,10 @@ final class FailureInjector {
     }
     if (rowReturn == null) {
       GtidServer server = (GtidServer) simulator.drawElement(environment.cluster().getNodes());
+      Set<Integer> hiddenIds = new HashSet<>(server.readLogIds());
       rowReturn = server.hideOldRows(simulator.getRandom().nextInt(1, MAX_HIDDEN_ROWS));
+      server.readLogIds().forEach(hiddenIds::remove);
+      environment.truth().recordHiddenRows(hiddenIds);
     } else {
       rowReturn.run();
       rowReturn = null;

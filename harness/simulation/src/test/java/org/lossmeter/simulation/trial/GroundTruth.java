@@ -58,7 +58,9 @@ final class GroundTruth {
   private final TreeSet<Long> restoreNanos = new TreeSet<>();
   private final Map<String, Set<Integer>> stateByRead = new TreeMap<>();
   private RoundEnd finalRead;
+  private final Set<Integer> hiddenWriteIds = new HashSet<>();
   private boolean roundOpen;
+  private boolean firstStepPending;
   private long loadStartNanos = Long.MAX_VALUE;
 
   GroundTruth(Simulator simulator, SimulatedLedger ledger, List<FaultStep> faultSteps) {
@@ -92,6 +94,24 @@ final class GroundTruth {
 
   void recordRoundStart() {
     roundOpen = true;
+    firstStepPending = true;
+  }
+
+  /**
+   * No observation tells a failure during the delivery of the first step from that step's effect.
+   */
+  void recordMachineFailure() {
+    if (firstStepPending) {
+      recordDisruption();
+    }
+  }
+
+  void recordHiddenRows(Set<Integer> writeIds) {
+    hiddenWriteIds.addAll(writeIds);
+  }
+
+  Set<Integer> getHiddenWriteIds() {
+    return hiddenWriteIds;
   }
 
   /** Must run before each part of a restore changes a node. */
@@ -161,6 +181,7 @@ final class GroundTruth {
   }
 
   void recordDisruption() {
+    firstStepPending = false;
     disruptionNanos.add(simulator.getNowNanos());
   }
 

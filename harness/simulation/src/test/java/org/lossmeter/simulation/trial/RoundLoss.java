@@ -8,8 +8,8 @@ import org.lossmeter.simulation.kernel.Simulator;
 
 /**
  * The true loss of one round: the acks that a new primary lacked for the first time. A primary
- * counts if it ends the round, or if the ledger holds one of its acks. A stale one is not expected
- * to have its successor's acks.
+ * counts if it ends the round, or if the ledger holds one of its acks. A stale one is no new
+ * primary.
  */
 record RoundLoss(long endNanos, Set<Integer> writeIds) {
   /** Returns one element for each of {@code ends}. */
@@ -20,10 +20,10 @@ record RoundLoss(long endNanos, Set<Integer> writeIds) {
     for (GroundTruth.RoundEnd end : ends) {
       Set<Integer> writeIds = new HashSet<>(end.missingWriteIds());
       for (GroundTruth.Promotion promotion : truth.listPromotions()) {
-        if (promotion.startNanos() > startNanos && promotion.startNanos() <= end.nanos()) {
-          listLackedAcks(truth, promotion).stream()
-              .filter(ack -> !promotion.stale() || ack.primary().term() <= promotion.term())
-              .forEach(ack -> writeIds.add(ack.writeId()));
+        if (!promotion.stale()
+            && promotion.startNanos() > startNanos
+            && promotion.startNanos() <= end.nanos()) {
+          listLackedAcks(truth, promotion).forEach(ack -> writeIds.add(ack.writeId()));
         }
       }
       writeIds.removeAll(earlierIds);

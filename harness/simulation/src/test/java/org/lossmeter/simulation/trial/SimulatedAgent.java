@@ -87,6 +87,7 @@ final class SimulatedAgent implements AgentPort, ProgressPort {
         .thenRun(
             () -> {
               faultBegan = true;
+              environment.failures().recordRoundStart();
               environment.truth().recordRoundStart();
             });
   }
@@ -167,7 +168,7 @@ final class SimulatedAgent implements AgentPort, ProgressPort {
   private void repairRows(int round, SimulatedServer node) {
     int rowCount = node instanceof GtidServer server ? server.repairRows() : 0;
     if (rowCount > 0) {
-      environment.failures().recordRepair(round);
+      environment.failures().recordRepair(round, node.getName());
       for (RestoreObservation.Kind kind :
           List.of(RestoreObservation.Kind.MISSING_ROWS, RestoreObservation.Kind.ROWS_CORRECTED)) {
         restoreObservations.add(new RestoreObservation(round, node.getName(), kind, rowCount, ""));

@@ -15,6 +15,7 @@ import org.lossmeter.controller.port.Scheduler;
 import org.lossmeter.load.WorkerApi;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessPlan;
+import org.lossmeter.settings.RoundDraw;
 import org.lossmeter.settings.TrialSettings;
 import org.lossmeter.simulation.database.SimulatedCluster;
 import org.lossmeter.simulation.kernel.IoPath;
@@ -55,7 +56,7 @@ final class SimulatedDeployment {
             new LinkedHashMap<>(),
             new LinkedHashMap<>(),
             ledger,
-            new GroundTruth(simulator, ledger, scenario.settings().fault().steps()),
+            new GroundTruth(simulator, ledger, RoundDraw.drawRound(scenario.settings(), 1).steps()),
             new FailureHistory(simulator, plan));
     recording = new SimulatedRecording(environment, mutation);
     injector = new FailureInjector(environment, scenario);

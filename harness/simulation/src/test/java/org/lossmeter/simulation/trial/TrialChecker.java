@@ -15,6 +15,7 @@ import org.lossmeter.rules.trial.Classification;
 import org.lossmeter.rules.trial.Rounds;
 import org.lossmeter.settings.Action;
 import org.lossmeter.settings.FaultStep;
+import org.lossmeter.settings.RoundDraw;
 import org.lossmeter.settings.TrialSettings;
 import org.lossmeter.simulation.database.SimulatedServer;
 import org.lossmeter.simulation.kernel.Simulator;
@@ -114,6 +115,7 @@ final class TrialChecker {
 
   private void checkLostWrites(Classification classes, Set<Integer> missingAtRoundEnds) {
     Set<Integer> missingIds = new HashSet<>(missingAtRoundEnds);
+    missingIds.addAll(truth.getHiddenWriteIds());
     for (GroundTruth.Promotion promotion : truth.listPromotions()) {
       RoundLoss.listLackedAcks(truth, promotion).forEach(ack -> missingIds.add(ack.writeId()));
     }
@@ -129,7 +131,7 @@ final class TrialChecker {
   }
 
   private void checkOpenEffects() {
-    List<FaultStep> steps = settings.fault().steps();
+    List<FaultStep> steps = RoundDraw.drawRound(settings, 1).steps();
     for (int index = steps.size() - 1;
         index >= 0 && steps.get(index).action() != Action.HEAL;
         index--) {
