@@ -78,7 +78,7 @@ class PrimaryRulesTest {
     IdentitySet lost = builder.sendWrites(2, ACKNOWLEDGED);
     builder.promoteNode(1);
     builder.roles.retainAll(roles);
-    observeRole(4_600, FIRST, NodeRole.PRIMARY);
+    builder.roles.add(new RoleObservation(4_600, FIRST, NodeRole.PRIMARY, 1, "2", null, false));
     observeRole(4_700, FIRST, NodeRole.REPLICA);
 
     assertBounds(2, upper, lost);
