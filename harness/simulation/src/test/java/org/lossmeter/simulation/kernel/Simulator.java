@@ -38,6 +38,10 @@ public final class Simulator {
     return nowNanos;
   }
 
+  public long getNowMillis() {
+    return nowNanos / MILLISECOND;
+  }
+
   public long getEventCount() {
     return scheduledCount - queue.size();
   }

@@ -23,7 +23,7 @@ import org.lossmeter.rules.campaign.SampleRules;
 @Tag("extended")
 class NightSimulationTest {
   private static final long SEED_COUNT = Long.getLong("night.seeds", 2);
-  private static final int NODE_COUNT = Integer.getInteger("night.nodes", 3);
+  private static final int DATABASE_COUNT = Integer.getInteger("night.nodes", 3);
   private static final int ROUND_COUNT = 20;
   private static final double MIN_CONCLUSIVE_SHARE = 0.999;
   private static final MachineFailure LEDGER_LOSS =
@@ -122,7 +122,7 @@ class NightSimulationTest {
     Stream<String> night =
         Stream.of(
             "seed=" + seed,
-            "database.nodes=" + NODE_COUNT,
+            "database.nodes=" + DATABASE_COUNT,
             "replication.mode=semi-sync",
             "load.workers=2",
             "load.clients=2",

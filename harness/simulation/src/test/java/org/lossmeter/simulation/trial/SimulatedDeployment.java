@@ -1,6 +1,5 @@
 package org.lossmeter.simulation.trial;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -11,7 +10,6 @@ import org.lossmeter.controller.port.AgentPort;
 import org.lossmeter.controller.port.ControllerPorts;
 import org.lossmeter.controller.port.LedgerPort;
 import org.lossmeter.controller.port.RecordingPort;
-import org.lossmeter.controller.port.Scheduler;
 import org.lossmeter.load.WorkerApi;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessPlan;
@@ -147,17 +145,5 @@ final class SimulatedDeployment {
             environment.getMachine(ControllerLinks.CONTROLLER).getAgent());
     process.scheduleTask(0, new TrialController(plan, ports)::runAttempt);
     return process;
-  }
-
-  private record ProcessScheduler(SimulatedProcess process) implements Scheduler {
-    @Override
-    public long getNanos() {
-      return process.readClockNanos();
-    }
-
-    @Override
-    public void scheduleTask(Duration delay, Runnable task) {
-      process.scheduleTask(delay.toNanos(), task);
-    }
   }
 }

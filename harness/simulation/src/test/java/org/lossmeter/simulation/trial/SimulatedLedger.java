@@ -17,7 +17,7 @@ import org.lossmeter.simulation.kernel.SimulatedProcess;
 import org.lossmeter.simulation.kernel.Simulator;
 
 /** A ledger whose nodes act as one process. The ledger simulation checks the protocol behind it. */
-final class SimulatedLedger implements LedgerPort, Host {
+public final class SimulatedLedger implements LedgerPort, Host {
   /** The host whose links carry the ledger's traffic. */
   static final String HOST = "ledger-1";
 
@@ -36,7 +36,7 @@ final class SimulatedLedger implements LedgerPort, Host {
   private long lastContactNanos;
   private boolean sealed;
 
-  SimulatedLedger(Simulator simulator, Duration quorumTimeout) {
+  public SimulatedLedger(Simulator simulator, Duration quorumTimeout) {
     this.simulator = simulator;
     majority = new SimulatedProcess(simulator, 0);
     quorumTimeoutNanos = quorumTimeout.toNanos();
@@ -95,6 +95,10 @@ final class SimulatedLedger implements LedgerPort, Host {
         return majorityLoss.thenApplyAsync(Function.identity(), controller::runTask);
       }
     };
+  }
+
+  public Map<String, byte[]> getDecisions() {
+    return decisions;
   }
 
   boolean isAcknowledged(int writeId) {
@@ -161,6 +165,6 @@ final class SimulatedLedger implements LedgerPort, Host {
 
   @Override
   public CompletableFuture<String> awaitMajorityLoss() {
-    return new CompletableFuture<>();
+    return majorityLoss;
   }
 }

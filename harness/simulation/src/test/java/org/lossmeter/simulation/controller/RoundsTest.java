@@ -1,4 +1,4 @@
-package org.lossmeter.controller;
+package org.lossmeter.simulation.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -47,7 +47,9 @@ class RoundsTest {
     trial.agent.restoreListener =
         () ->
             resultCounts.add(
-                trial.decisions.keySet().stream().filter(key -> key.endsWith("/result")).count());
+                trial.ledger.getDecisions().keySet().stream()
+                    .filter(key -> key.endsWith("/result"))
+                    .count());
     trial.runToRecording();
 
     assertThat(resultCounts).containsExactly(1L, 1L, 2L, 2L);
@@ -98,7 +100,7 @@ class RoundsTest {
     FakeTrial trial = createTrial(5);
     trial.rows.absent.add(1, 98, 103);
     trial.runAt(21_000, trial::startController);
-    trial.runAt(40_000, () -> trial.majorityLoss.complete("two nodes are dead"));
+    trial.runAt(40_000, () -> trial.ledger.awaitMajorityLoss().complete("two nodes are dead"));
 
     assertThat(trial.runToAbort().beforeFault()).isFalse();
     assertThat(RoundFindings.mergeByRound(trial.agent.roundFindings))
@@ -211,13 +213,13 @@ class RoundsTest {
     trial.agent.killListener =
         () ->
             trial.electAt(
-                trial.scheduler.getMillis() + 3_000,
+                trial.simulator.getNowMillis() + 3_000,
                 "database-" + (term.get() % 3 + 1),
                 term.incrementAndGet());
     return trial;
   }
 
   private static long countDecisionBytes(FakeTrial trial) {
-    return trial.decisions.values().stream().mapToLong(value -> value.length).sum();
+    return trial.ledger.getDecisions().values().stream().mapToLong(value -> value.length).sum();
   }
 }

@@ -1,4 +1,4 @@
-package org.lossmeter.controller;
+package org.lossmeter.simulation.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -48,7 +48,7 @@ class LoadObservationTest {
   @Test
   void windowIsMarkedAgainAfterAStopOfTheController() {
     FakeTrial trial = new FakeTrial();
-    trial.runAt(6_000, () -> trial.scheduler.stopController(60_000));
+    trial.runAt(6_000, () -> trial.stopController(60_000));
 
     trial.runToRecording();
 
@@ -61,7 +61,7 @@ class LoadObservationTest {
   void windowIsUnobservedIfTheControllerStopsBetweenTheMarkerAndTheInjection() {
     FakeTrial trial = new FakeTrial();
     stopWorker(trial, 9_990, 10_010);
-    trial.runAt(10_010, () -> trial.scheduler.stopController(60_000));
+    trial.runAt(10_010, () -> trial.stopController(60_000));
 
     assertThat(trial.runRound().windowStart()).isNull();
     assertThat(trial.agent.appliedMillis).containsEntry("fault", 60_000L);
@@ -201,7 +201,7 @@ class LoadObservationTest {
   private static TrialRecord runDegradedTrial(FakeTrial trial) {
     TrialRecord record = trial.runToRecording();
     assertThat(record.invalidity()).isNull();
-    assertThat(trial.scheduler.getMillis()).isLessThan(60_000);
+    assertThat(trial.simulator.getNowMillis()).isLessThan(60_000);
     assertThat(trial.agent.appliedMillis).isEmpty();
     assertThat(trial.agent.faultBegan || trial.getObservations().hasFaultBegun()).isFalse();
     return record;

@@ -1,4 +1,4 @@
-package org.lossmeter.controller;
+package org.lossmeter.simulation.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -46,7 +46,7 @@ class TakeoverTest {
   void stopOfTheControllerDoesNotCountTowardsTheSettleTime() {
     FakeTrial trial = new FakeTrial();
     trial.electAt(13_000, "database-2", 2);
-    trial.runAt(14_000, () -> trial.scheduler.stopController(90_000));
+    trial.runAt(14_000, () -> trial.stopController(90_000));
 
     trial.runToRecording();
 
@@ -106,7 +106,7 @@ class TakeoverTest {
     trial.runAt(
         60_005,
         () -> {
-          trial.scheduler.replaceController();
+          trial.killController();
           trial.worker.clearPosition();
         });
     trial.runAt(60_105, trial::startController);

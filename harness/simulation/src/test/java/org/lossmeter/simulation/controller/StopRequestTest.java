@@ -1,4 +1,4 @@
-package org.lossmeter.controller;
+package org.lossmeter.simulation.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,7 +20,7 @@ class StopRequestTest {
     trial.agent.killListener =
         () ->
             trial.electAt(
-                trial.scheduler.getMillis() + 3_000,
+                trial.simulator.getNowMillis() + 3_000,
                 "database-" + (term.get() % 3 + 1),
                 term.incrementAndGet());
     trial.runAt(requestMillis, () -> trial.stopRequest.complete(null));
@@ -30,6 +30,6 @@ class StopRequestTest {
     assertThat(trial.getObservations().rounds())
         .hasSize(expectedRoundCount)
         .allMatch(round -> round.completed() && round.read() != null);
-    assertThat(trial.scheduler.getMillis()).isLessThan(requestMillis + 15_000);
+    assertThat(trial.simulator.getNowMillis()).isLessThan(requestMillis + 15_000);
   }
 }

@@ -1,4 +1,4 @@
-package org.lossmeter.controller;
+package org.lossmeter.simulation.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -52,7 +52,7 @@ class MachineFailureTest {
 
     assertThat(abort.cause()).isEqualTo(expectedCause);
     assertThat(abort.beforeFault()).isFalse();
-    assertThat(trial.scheduler.getMillis()).isLessThan(latestEndMillis);
+    assertThat(trial.simulator.getNowMillis()).isLessThan(latestEndMillis);
   }
 
   @Test

@@ -1,4 +1,4 @@
-package org.lossmeter.controller;
+package org.lossmeter.simulation.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,7 +17,7 @@ class NodeReturnTest {
   void restartsOnlyTheFaultsDeadNodesAndReadsTheNextPrimary(boolean takeover) {
     FakeTrial trial = createTrial(false);
     trial.runAt(20_000, () -> trial.agent.exitedProcesses.add("database-3"));
-    trial.runAt(46_000, () -> trial.agent.exitedProcesses.remove("database-1"));
+    trial.agent.restartListener = () -> trial.agent.exitedProcesses.remove("database-1");
     if (takeover) {
       trial.runAt(47_000, trial::startController);
     }

@@ -1,4 +1,4 @@
-package org.lossmeter.controller;
+package org.lossmeter.simulation.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -16,14 +15,13 @@ import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Event;
 import org.lossmeter.control.AttemptProgress;
+import org.lossmeter.controller.TrialController;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.port.ControllerPorts;
-import org.lossmeter.controller.port.LedgerPort;
 import org.lossmeter.controller.port.NewRows;
 import org.lossmeter.controller.port.ProgressPort;
 import org.lossmeter.controller.port.ReadRequest;
 import org.lossmeter.controller.port.RecordingPort;
-import org.lossmeter.controller.port.Scheduler;
 import org.lossmeter.controller.port.StoredRows;
 import org.lossmeter.load.Checkpoint;
 import org.lossmeter.load.CommittedWrites;
@@ -40,19 +38,23 @@ import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.Role;
 import org.lossmeter.settings.SettingsLoader;
 import org.lossmeter.settings.TrialSettings;
+import org.lossmeter.simulation.kernel.SimulatedProcess;
+import org.lossmeter.simulation.kernel.Simulator;
+import org.lossmeter.simulation.trial.ProcessScheduler;
+import org.lossmeter.simulation.trial.SimulatedLedger;
 
 /**
  * Runs a {@link TrialController} in virtual time. Set-up takes no time, so the scheduler's time is
  * the load's. By default the primary is killed at 10 s of a 12 s load; detection takes 3 s,
  * settling 5 s, and the deadline is 30 s.
  */
-final class FakeTrial implements LedgerPort, RecordingPort, ProgressPort {
-  final FakeScheduler scheduler = new FakeScheduler();
+final class FakeTrial implements RecordingPort, ProgressPort {
+  final Simulator simulator = new Simulator(0);
+  final SimulatedLedger ledger = new SimulatedLedger(simulator, Duration.ofSeconds(2));
   final FakeCluster cluster = new FakeCluster();
   final FakeWorker worker;
   final FakeAgent agent;
   final List<String> readNodes = new ArrayList<>();
-  final CompletableFuture<String> majorityLoss = new CompletableFuture<>();
 
   /** Runs during each read, which takes 1 s. An exception fails the read. */
   Runnable readListener = () -> {};
@@ -65,9 +67,8 @@ final class FakeTrial implements LedgerPort, RecordingPort, ProgressPort {
   boolean streamsReplayed;
   boolean rowsIncluded;
   private final AttemptPlan plan;
-  final Map<String, byte[]> decisions = new TreeMap<>();
   private CompletableFuture<AttemptProgress> result = new CompletableFuture<>();
-  private Scheduler controllerScheduler = scheduler.replaceController();
+  private SimulatedProcess controller = new SimulatedProcess(simulator, 0);
   private @Nullable TrialRecord stagedRecord;
 
   FakeTrial(String... overrides) {
@@ -108,28 +109,38 @@ final class FakeTrial implements LedgerPort, RecordingPort, ProgressPort {
                                     unusedAddress)))
             .toList();
     plan = new AttemptPlan("attempt", "token", labels, settings, processes, List.of(), 0);
-    worker = new FakeWorker(scheduler, cluster, settings.load());
+    worker = new FakeWorker(simulator, cluster, settings.load());
     rows = new FakeRows(settings.load().clients());
-    agent = new FakeAgent(plan, scheduler, cluster);
+    agent = new FakeAgent(plan, simulator, cluster);
   }
 
   void runAt(long millis, Runnable action) {
-    scheduler.runAt(millis, action);
+    simulator.scheduleTask((millis - simulator.getNowMillis()) * Simulator.MILLISECOND, action);
   }
 
   void electAt(long millis, String node, long term) {
     runAt(millis, () -> cluster.electPrimary(node, term));
   }
 
+  void killController() {
+    controller.kill();
+  }
+
+  /** Delays the controller's tasks until {@code resumeMillis}, as SIGSTOP does. */
+  void stopController(long resumeMillis) {
+    controller.pause((resumeMillis - simulator.getNowMillis()) * Simulator.MILLISECOND);
+  }
+
   /** Starts a controller, which replaces the running one. */
   void startController() {
-    controllerScheduler = scheduler.replaceController();
+    killController();
+    controller = new SimulatedProcess(simulator, 0);
     result =
         new TrialController(
                 plan,
                 new ControllerPorts(
-                    controllerScheduler,
-                    this,
+                    new ProcessScheduler(controller),
+                    ledger,
                     cluster,
                     endpoint -> agent,
                     name -> worker,
@@ -162,26 +173,6 @@ final class FakeTrial implements LedgerPort, RecordingPort, ProgressPort {
   }
 
   @Override
-  public CompletableFuture<Map<String, byte[]>> recoverDecisions() {
-    return CompletableFuture.completedFuture(new TreeMap<>(decisions));
-  }
-
-  @Override
-  public CompletableFuture<byte[]> decideValue(String key, byte[] proposal) {
-    return CompletableFuture.completedFuture(decisions.computeIfAbsent(key, unused -> proposal));
-  }
-
-  @Override
-  public CompletableFuture<SealEvidence> sealStreams() {
-    return CompletableFuture.completedFuture(new SealEvidence(1, List.of(), 10_000, 0));
-  }
-
-  @Override
-  public CompletableFuture<String> awaitMajorityLoss() {
-    return majorityLoss;
-  }
-
-  @Override
   public CompletableFuture<Outcomes> replayStreams(SealEvidence seal) {
     streamsReplayed = true;
     return CompletableFuture.completedFuture(new Outcomes());
@@ -191,7 +182,7 @@ final class FakeTrial implements LedgerPort, RecordingPort, ProgressPort {
   public CompletableFuture<Boolean> readRows(String node) {
     readNodes.add(node);
     CompletableFuture<Void> finished = new CompletableFuture<>();
-    controllerScheduler.scheduleTask(Duration.ofSeconds(1), () -> finished.complete(null));
+    controller.scheduleTask(1_000 * Simulator.MILLISECOND, () -> finished.complete(null));
     return finished.thenRun(readListener).thenApply(unused -> true);
   }
 
@@ -252,7 +243,10 @@ final class FakeTrial implements LedgerPort, RecordingPort, ProgressPort {
 
   private AttemptProgress runAttempt() {
     startController();
-    scheduler.runUntil(() -> result.isDone());
+    while (!result.isDone()) {
+      simulator.runNextEvent();
+      assertThat(simulator.getNowMillis()).as("virtual time in milliseconds").isLessThan(3_600_000);
+    }
     return result.join();
   }
 }

@@ -1,4 +1,4 @@
-package org.lossmeter.controller;
+package org.lossmeter.simulation.controller;
 
 import java.util.Map;
 import java.util.Set;
@@ -14,6 +14,7 @@ import org.lossmeter.load.SlotCounters;
 import org.lossmeter.load.WorkerApi;
 import org.lossmeter.load.WorkerStatus;
 import org.lossmeter.settings.LoadSettings;
+import org.lossmeter.simulation.kernel.Simulator;
 
 /** A worker whose counters follow its schedule and the cluster's current primary. */
 final class FakeWorker implements WorkerApi {
@@ -33,7 +34,7 @@ final class FakeWorker implements WorkerApi {
   long lastStartMillis;
   long markerDelayMillis;
   @Nullable String setupFailure;
-  private final FakeScheduler scheduler;
+  private final Simulator simulator;
   private final FakeCluster cluster;
   private final LoadSettings load;
   private final Map<String, Long> acknowledgedByNode = new TreeMap<>();
@@ -43,8 +44,8 @@ final class FakeWorker implements WorkerApi {
   private SlotCounters slots = SlotCounters.ZERO;
   private long elapsedMillis;
 
-  FakeWorker(FakeScheduler scheduler, FakeCluster cluster, LoadSettings load) {
-    this.scheduler = scheduler;
+  FakeWorker(Simulator simulator, FakeCluster cluster, LoadSettings load) {
+    this.simulator = simulator;
     this.cluster = cluster;
     this.load = load;
   }
@@ -89,7 +90,7 @@ final class FakeWorker implements WorkerApi {
       state = WorkerStatus.State.RUNNING;
       elapsedMillis = startMillis;
       lastStartMillis = startMillis;
-      scheduler.runAt(scheduler.getMillis() + TICK_MILLIS, this::handleTick);
+      simulator.scheduleTask(TICK_MILLIS * Simulator.MILLISECOND, this::handleTick);
     }
     return Futures.createCompleted();
   }
@@ -103,9 +104,9 @@ final class FakeWorker implements WorkerApi {
   @Override
   public CompletableFuture<WorkerStatus> markBefore(String step) {
     CompletableFuture<Void> arrival = new CompletableFuture<>();
-    scheduler.runAt(scheduler.getMillis() + markerDelayMillis, () -> arrival.complete(null));
+    simulator.scheduleTask(markerDelayMillis * Simulator.MILLISECOND, () -> arrival.complete(null));
     return arrival
-        .thenRun(() -> markerMillis.put(step, scheduler.getMillis()))
+        .thenRun(() -> markerMillis.put(step, simulator.getNowMillis()))
         .thenCompose(unused -> getStatus());
   }
 
@@ -159,6 +160,6 @@ final class FakeWorker implements WorkerApi {
                 0,
                 sentCount,
                 0));
-    scheduler.runAt(scheduler.getMillis() + TICK_MILLIS, this::handleTick);
+    simulator.scheduleTask(TICK_MILLIS * Simulator.MILLISECOND, this::handleTick);
   }
 }

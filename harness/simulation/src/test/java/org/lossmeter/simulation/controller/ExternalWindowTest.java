@@ -1,4 +1,4 @@
-package org.lossmeter.controller;
+package org.lossmeter.simulation.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -24,7 +24,7 @@ class ExternalWindowTest {
   @Test
   void timeInWhichTheControllerWasStoppedCountsAsBeforeTheFault() {
     FakeTrial trial = createTrial(4_000);
-    trial.runAt(20_000, () -> trial.scheduler.stopController(26_000));
+    trial.runAt(20_000, () -> trial.stopController(26_000));
     trial.runAt(25_000, () -> trial.cluster.removeNode("database-1"));
 
     assertThat(measureIdleMillis(trial)).isGreaterThanOrEqualTo(4_000);

@@ -1,4 +1,4 @@
-package org.lossmeter.controller;
+package org.lossmeter.simulation.controller;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -26,6 +26,7 @@ import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.Role;
 import org.lossmeter.settings.Signal;
 import org.lossmeter.settings.action.ProcessActions;
+import org.lossmeter.simulation.kernel.Simulator;
 
 /** Hosts every process. SIGKILL makes a node unreachable; the test scripts every other effect. */
 final class FakeAgent implements AgentPort {
@@ -54,6 +55,9 @@ final class FakeAgent implements AgentPort {
   /** Runs after each SIGKILL. */
   Runnable killListener = () -> {};
 
+  /** Runs after each restart step. */
+  Runnable restartListener = () -> {};
+
   /** Runs before each restore of a node. */
   Runnable restoreListener = () -> {};
 
@@ -62,13 +66,13 @@ final class FakeAgent implements AgentPort {
 
   @Nullable AttemptProgress progress;
   private final AttemptPlan plan;
-  private final FakeScheduler scheduler;
+  private final Simulator simulator;
   private final FakeCluster cluster;
   private final List<BoundStep> steps = new ArrayList<>();
 
-  FakeAgent(AttemptPlan plan, FakeScheduler scheduler, FakeCluster cluster) {
+  FakeAgent(AttemptPlan plan, Simulator simulator, FakeCluster cluster) {
     this.plan = plan;
-    this.scheduler = scheduler;
+    this.simulator = simulator;
     this.cluster = cluster;
   }
 
@@ -110,7 +114,10 @@ final class FakeAgent implements AgentPort {
     return handleRequest(
         () -> {
           steps.add(bound);
-          appliedMillis.put(bound.step().name(), scheduler.getMillis());
+          if (bound.step().action() == Action.RESTART) {
+            restartListener.run();
+          }
+          appliedMillis.put(bound.step().name(), simulator.getNowMillis());
           if (bound.step().parameters() instanceof ProcessActions.SendSignal send
               && send.signal() == Signal.KILL) {
             bound.targets().forEach(cluster::removeNode);
@@ -127,7 +134,7 @@ final class FakeAgent implements AgentPort {
                 .filter(bound -> bound.id().startsWith(idPrefix))
                 .forEach(
                     bound ->
-                        revertedMillis.putIfAbsent(bound.step().name(), scheduler.getMillis())));
+                        revertedMillis.putIfAbsent(bound.step().name(), simulator.getNowMillis())));
   }
 
   @Override
@@ -154,7 +161,7 @@ final class FakeAgent implements AgentPort {
 
   @Override
   public CompletableFuture<String> takeCursor(String primary, String previousCursor) {
-    return handleRequest(() -> {}).thenApply(unused -> Long.toString(scheduler.getMillis()));
+    return handleRequest(() -> {}).thenApply(unused -> Long.toString(simulator.getNowMillis()));
   }
 
   @Override

@@ -1,4 +1,4 @@
-package org.lossmeter.controller;
+package org.lossmeter.simulation.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -29,7 +29,7 @@ class SetupTest {
     trial.worker.setupFailure = "database-1: no pg_hba.conf entry";
 
     assertThat(trial.runToAbort().detail()).isEqualTo("database-1: no pg_hba.conf entry");
-    assertThat(trial.scheduler.getMillis()).isZero();
+    assertThat(trial.simulator.getNowMillis()).isZero();
   }
 
   @Test
@@ -59,7 +59,7 @@ class SetupTest {
   @ParameterizedTest
   @ValueSource(longs = {9_000, 11_000})
   void abortSaysWhetherTheFaultHadBegun(long lossMillis) {
-    trial.runAt(lossMillis, () -> trial.majorityLoss.complete("two nodes are dead"));
+    trial.runAt(lossMillis, () -> trial.ledger.awaitMajorityLoss().complete("two nodes are dead"));
 
     Invalidity abort = trial.runToAbort();
 
