@@ -3,6 +3,7 @@ package org.lossmeter.systemtests.trial;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -45,7 +46,9 @@ final class DirectPostgresqlCluster implements AutoCloseable {
     }
     for (String name :
         List.of("SERVER_1", "SERVER_2", "API_1", "API_2", "ETCD_CLIENT", "ETCD_PEER")) {
-      ports.put(name, ReservedPorts.reservePort(new InetSocketAddress("127.0.0.1", 0)));
+      ports.put(
+          name,
+          ReservedPorts.reservePort(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)));
     }
     try (Stream<Path> files = Files.walk(templates)) {
       for (Path file : files.filter(Files::isRegularFile).toList()) {
