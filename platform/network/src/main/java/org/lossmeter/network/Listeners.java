@@ -4,6 +4,8 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
@@ -22,8 +24,7 @@ public final class Listeners {
   public static Channel bind(
       EventLoopGroup group, String host, int port, ChannelHandler initializer) throws IOException {
     ChannelFuture bound =
-        new ServerBootstrap()
-            .group(group)
+        createBootstrap(group)
             .channel(EventLoops.getServerChannelClass())
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.TCP_NODELAY, true)
@@ -36,6 +37,23 @@ public final class Listeners {
           bound.cause());
     }
     return bound.channel();
+  }
+
+  /**
+   * Returns a bootstrap that registers an accepted channel only after the current batch of epoll
+   * events. Netty dispatches them by descriptor number, so a socket that reuses the number of one
+   * closed earlier in the batch would get that socket's hang-up.
+   */
+  public static ServerBootstrap createBootstrap(EventLoopGroup group) {
+    return new ServerBootstrap()
+        .group(group)
+        .handler(
+            new ChannelInboundHandlerAdapter() {
+              @Override
+              public void channelRead(ChannelHandlerContext context, Object accepted) {
+                context.executor().execute(() -> context.fireChannelRead(accepted));
+              }
+            });
   }
 
   public static int getPort(Channel listener) {

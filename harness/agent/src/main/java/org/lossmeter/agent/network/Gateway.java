@@ -1,7 +1,6 @@
 package org.lossmeter.agent.network;
 
 import io.netty.bootstrap.Bootstrap;
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.epoll.EpollDomainSocketChannel;
@@ -18,6 +17,7 @@ import org.lossmeter.agent.process.JavaCommands;
 import org.lossmeter.agent.process.JitMode;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.network.EventLoops;
+import org.lossmeter.network.Listeners;
 import org.lossmeter.network.channel.Acceptor;
 import org.lossmeter.network.channel.Channels;
 import org.lossmeter.network.link.Relay;
@@ -40,8 +40,7 @@ public final class Gateway {
     EventLoopGroup group = EventLoops.createGroup(1, "gateway");
     for (String argument : List.of(arguments).subList(1, arguments.length)) {
       Endpoint address = Endpoint.parse(argument);
-      new ServerBootstrap()
-          .group(group)
+      Listeners.createBootstrap(group)
           .channel(EpollServerDomainSocketChannel.class)
           .childHandler(
               Channels.createInitializer(
