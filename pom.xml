@@ -49,6 +49,8 @@
 
   <properties>
     <excludedGroups>extended</excludedGroups>
+    <!-- An adapter's test classes mostly wait for real servers, so one runs for every eight cores. -->
+    <server.forkCount>0.125C</server.forkCount>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- A fixed timestamp makes the jars reproducible. -->
@@ -334,6 +336,30 @@
 
   <build>
     <plugins>
+      <plugin>
+        <!-- The launchers load whole directories, where jars of another version would shadow the new ones. -->
+        <artifactId>maven-clean-plugin</artifactId>
+        <version>3.5.0</version>
+        <executions>
+          <execution>
+            <id>delete-other-versions</id>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>clean</goal>
+            </goals>
+            <configuration>
+              <excludeDefaultDirectories>true</excludeDefaultDirectories>
+              <filesets>
+                <fileset>
+                  <directory>${project.build.directory}</directory>
+                  <includes>lossmeter/lib/lossmeter-*.jar,dependency/lossmeter-*.jar</includes>
+                  <excludes>**/*-${project.version}.jar</excludes>
+                </fileset>
+              </filesets>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
       <plugin>
         <artifactId>maven-compiler-plugin</artifactId>
         <version>3.16.0</version>

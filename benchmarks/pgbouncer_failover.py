@@ -33,9 +33,16 @@ def wait_until(condition):
 
 
 def is_writable(address, password):
-    return subprocess.run(
-        ["psql", f"postgresql://lossmeter@{address}/lossmeter", "-XAtc", "SHOW transaction_read_only"],
-        env=os.environ | {"PGPASSWORD": password}, capture_output=True, text=True, check=False).stdout == "off\n"
+    return (
+        subprocess.run(
+            ["psql", f"postgresql://lossmeter@{address}/lossmeter", "-XAtc", "SHOW transaction_read_only"],
+            env=os.environ | {"PGPASSWORD": password},
+            capture_output=True,
+            text=True,
+            check=False,
+        ).stdout
+        == "off\n"
+    )
 
 
 def write_pooler_file(directory, port, primary):
@@ -72,14 +79,25 @@ def start_pooler(directory, port, primary, password):
 
 def start_trial(directory, nodes, port):
     """The trial's hook creates the file "requested", and returns once the file "applied" exists."""
-    cluster = {"nodes": nodes, "password_file": "cluster/database.token", "ca_file": "database.pem",
-               "endpoints": {"pooler": f"127.0.0.1:{port}"}}
+    cluster = {
+        "nodes": nodes,
+        "password_file": "cluster/database.token",
+        "ca_file": "database.pem",
+        "endpoints": {"pooler": f"127.0.0.1:{port}"},
+    }
     hook = ["sh", "-c", 'cd "$0" && touch requested && until [ -e applied ]; do sleep 0.1; done', str(directory)]
     (directory / "local.yaml").write_text(json.dumps({"clusters": {"held": cluster}, "hooks": {"fail-over": hook}}))
     settings = SETTINGS | {
-        "database.cluster": "held", "database.endpoint": "pooler", "load.workload": "transfer", "load.retries": 3,
-        "load.rate": 100, "load.duration": "7s", "failover.detection_timeout": "3s", "fault.at": "6s",
-        "fault.steps": "[{name: fault, action: external, hook: fail-over, target: primary}]"}
+        "database.cluster": "held",
+        "database.endpoint": "pooler",
+        "load.workload": "transfer",
+        "load.retries": 3,
+        "load.rate": 100,
+        "load.duration": "7s",
+        "failover.detection_timeout": "3s",
+        "fault.at": "6s",
+        "fault.steps": "[{name: fault, action: external, hook: fail-over, target: primary}]",
+    }
     return subprocess.Popen(build_command(directory / "trial", settings, "--local-config", directory / "local.yaml"))
 
 

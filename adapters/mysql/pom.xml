@@ -11,6 +11,10 @@
   <artifactId>lossmeter-adapter-mysql</artifactId>
   <description>The adapters of MySQL and MariaDB.</description>
 
+  <properties>
+    <forkCount>${server.forkCount}</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.lossmeter</groupId>

@@ -11,6 +11,10 @@
   <artifactId>lossmeter-adapter-postgresql</artifactId>
   <description>The adapter of PostgreSQL.</description>
 
+  <properties>
+    <forkCount>${server.forkCount}</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.lossmeter</groupId>

@@ -11,6 +11,10 @@
   <artifactId>lossmeter-adapter-redis</artifactId>
   <description>The adapters of Redis and Valkey.</description>
 
+  <properties>
+    <forkCount>${server.forkCount}</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.lossmeter</groupId>

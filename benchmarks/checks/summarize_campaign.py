@@ -2,7 +2,12 @@
 
 Usage: summarize_campaign.py CAMPAIGN_DIRECTORY
 """
-import collections, json, pathlib, statistics, sys
+
+import collections
+import json
+import pathlib
+import statistics
+import sys
 
 verdicts = collections.Counter()
 figures = collections.defaultdict(list)

@@ -39,5 +39,13 @@
       <version>2.0.0.1</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <!-- Orders the build, because simulations use every core. Adds nothing to the class path. -->
+      <groupId>org.lossmeter</groupId>
+      <artifactId>lossmeter-simulation</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -12,6 +12,7 @@ import java.util.List;
 import org.jsoup.Jsoup;
 import org.jsoup.nodes.Document;
 import org.jsoup.nodes.Element;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,6 +82,7 @@ class HtmlReportTest {
         .doesNotContain("Acks per second, peak");
   }
 
+  @Tag("extended")
   @ParameterizedTest
   @CsvSource({"CLEAN,zero_loss,0", "LOSS,loss,0", "NO_PRIMARY,inconclusive,1"})
   void showsNumbersOfJsonInChromium(
@@ -111,6 +113,7 @@ class HtmlReportTest {
                 .toList());
   }
 
+  @Tag("extended")
   @Test
   void showsEveryClientWindowOfTrialInChromium() throws Exception {
     Document page =

@@ -7,11 +7,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.lossmeter.common.Json;
 
 /** Drives a trial from outside, through its files and the {@code confirm} command. */
+@Tag("extended")
 class OperatorTrialTest {
   private static final String SETTINGS =
       """

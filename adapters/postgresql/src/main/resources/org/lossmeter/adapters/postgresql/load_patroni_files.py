@@ -4,6 +4,7 @@ Arguments: the server's server_version_num, a JSON object that overrides keys of
 and the files, of which a later one overrides an earlier one.
 No error message quotes a file, because it may hold secrets.
 """
+
 import copy
 import inspect
 import json
@@ -48,7 +49,8 @@ def transform_parameters(version, parameters):
     argument_count = len(inspect.signature(transform_postgresql_parameter_value).parameters)
     transformed = {
         name: transform_postgresql_parameter_value(*(version, name, value, [name])[:argument_count])
-        for name, value in parameters.items() if value is not None
+        for name, value in parameters.items()
+        if value is not None
     }
     return {name: str(value) for name, value in transformed.items() if value is not None}
 

@@ -26,6 +26,7 @@ import org.lossmeter.settings.SettingsLoader;
 
 /** In the files of these tests, a semicolon separates lines. */
 @Tag("extended")
+@Tag("postgresql")
 class ConfigurationInspectorTest {
   @TempDir Path directory;
 

@@ -28,6 +28,7 @@ import org.lossmeter.adapters.testkit.ServerCluster;
 import org.lossmeter.settings.ReplicationMode;
 
 @Tag("extended")
+@Tag("postgresql")
 class PostgresqlDialectTest {
   @RegisterExtension final ServerCluster cluster = new ServerCluster();
   private Connection connection;

@@ -34,6 +34,7 @@ import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.settings.AttemptPlan;
 
 @Tag("extended")
+@Tag("postgresql")
 class PostgresqlReplicationTest {
   private static final String WAITING_COMMITS =
       "FROM pg_stat_activity WHERE wait_event = 'SyncRep'";

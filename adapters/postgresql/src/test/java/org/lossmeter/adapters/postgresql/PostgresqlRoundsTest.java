@@ -29,6 +29,7 @@ import org.lossmeter.recording.ProbeCodec;
 import org.lossmeter.recording.observation.RestoreObservation;
 
 @Tag("extended")
+@Tag("postgresql")
 class PostgresqlRoundsTest {
   @RegisterExtension final ServerCluster cluster = new ServerCluster();
 

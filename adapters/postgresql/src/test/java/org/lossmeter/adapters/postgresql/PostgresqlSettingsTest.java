@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assumptions.assumeThatCode;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -53,6 +54,8 @@ class PostgresqlSettingsTest {
     assertThat(ServerParameters.getCommitLevel(loadSettings(override))).isEqualTo(expectedLevel);
   }
 
+  @Tag("extended")
+  @Tag("postgresql")
   @Test
   void serverRefusesUnknownParameterBeforeTheTrial() {
     LocalConfiguration configuration = LocalConfiguration.load(null);

@@ -25,6 +25,7 @@ import org.lossmeter.adapters.testkit.ServerCluster;
 import org.lossmeter.recording.AccountBalance;
 
 @Tag("extended")
+@Tag("postgresql")
 class PostgresqlWorkloadTest {
   private static final String PROBE = "identity-123";
   private static final String[] SETTINGS = {

@@ -10,6 +10,7 @@ import static org.lossmeter.adapters.testkit.ServerCluster.TIMEOUT;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,6 +24,7 @@ import org.lossmeter.settings.SettingsLoader;
 class SentinelAdminTest {
   @RegisterExtension final ServerCluster cluster = new ServerCluster();
 
+  @Tag("extended")
   @Test
   void downVerdictWithoutACandidateIsAnElectionUnderWay(@TempDir Path directory)
       throws IOException {

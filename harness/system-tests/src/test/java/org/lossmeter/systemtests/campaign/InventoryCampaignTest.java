@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.lossmeter.common.Endpoint;
@@ -25,6 +26,7 @@ import org.lossmeter.settings.Role;
 import org.lossmeter.systemtests.LossmeterProcess;
 
 /** Fails machines and the coordinator while a real coordinator schedules simulated trials. */
+@Tag("extended")
 class InventoryCampaignTest {
   private static final String LOAD = "clients: 8, rate: 500, duration: 5s, workers: 2";
 

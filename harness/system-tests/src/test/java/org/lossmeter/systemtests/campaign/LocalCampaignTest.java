@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.lossmeter.coordinator.attempt.JsonFiles;
@@ -36,6 +37,7 @@ class LocalCampaignTest {
     fixture.close();
   }
 
+  @Tag("extended")
   @Test
   void resumesAfterSigkillWithEveryTrialCountedOnce() throws Exception {
     fixture.writeCampaign(2, 0, LOAD + "5s");
@@ -56,6 +58,7 @@ class LocalCampaignTest {
     assertThat(directory.resolve("out/campaign.json")).hasBinaryContent(expectedJson);
   }
 
+  @Tag("extended")
   @Test
   void locksOutputAndLeavesNothingAfterCtrlC() throws Exception {
     fixture.writeCampaign(2, 0, LOAD + "30m");

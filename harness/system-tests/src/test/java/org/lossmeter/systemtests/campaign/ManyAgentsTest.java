@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.lossmeter.agent.process.OsProcesses;
@@ -18,6 +19,7 @@ import org.lossmeter.systemtests.LossmeterProcess;
  * Runs three trials for every ten two-core agents, all at once, and prints what that costs the
  * coordinator. {@code -Dagents=1000} gives the full-size measurement.
  */
+@Tag("extended")
 class ManyAgentsTest {
   private static final int AGENT_COUNT = Integer.getInteger("agents", 50);
   private static final int TRIAL_COUNT = AGENT_COUNT * 3 / 10;

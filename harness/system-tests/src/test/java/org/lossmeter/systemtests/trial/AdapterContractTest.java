@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assumptions.assumeThatCode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -16,6 +17,7 @@ import org.lossmeter.settings.TrialSettings;
 import org.lossmeter.systemtests.LossmeterProcess;
 
 /** Runs the test kit against every adapter. One whose server is not installed is skipped. */
+@Tag("extended")
 class AdapterContractTest {
   private static final String TYPES = "org.lossmeter.adapter.Adapters#listTypes";
 

@@ -10,12 +10,14 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import redis.clients.jedis.Jedis;
 
+@Tag("extended")
 class AttachedClusterTest {
   private static final String KILL_STEP =
       "{name: fault, action: external, hook: kill, target: primary}";
@@ -132,11 +134,10 @@ class AttachedClusterTest {
   @Test
   void refusesToCertifyFsyncOnServersWithoutAnAppendOnlyFile() throws IOException {
     try (RunningTrial trial = startTrial("fault.type=none", "replication.ack_point=fsync")) {
-      trial.awaitResult(4);
-
-      assertThat(trial.process.readStdout())
-          .contains("has appendonly=no")
+      assertThat(trial.process.awaitExit(2).readStderr())
+          .contains("ack_point", "appendonly")
           .doesNotContain("timed out");
+      assertThat(trial.outputDirectory.resolve("result.json")).doesNotExist();
     }
   }
 

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -14,6 +15,7 @@ import org.lossmeter.control.Credentials;
 import org.lossmeter.systemtests.LossmeterProcess;
 
 /** Attaches to a cluster through an agent of an inventory. */
+@Tag("extended")
 class AttachedInventoryTest {
   @TempDir Path directory;
 

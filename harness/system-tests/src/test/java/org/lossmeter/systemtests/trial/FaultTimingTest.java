@@ -7,12 +7,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.lossmeter.cli.VerdictExitCode;
 import org.lossmeter.result.Verdict;
 
 /** Trials whose result depends on when an effect ends, and on when and where the read happens. */
+@Tag("extended")
 class FaultTimingTest {
   private static final String KILL = "{name: fault, action: signal, signal: kill, target: primary}";
 
@@ -104,6 +106,7 @@ class FaultTimingTest {
         "failover.settle_time=9s");
   }
 
+  @Tag("postgresql")
   @Test
   void primaryWithoutAReplicaIsRead() throws IOException {
     AdapterContractTest.assumeInstalled("postgresql");

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -35,6 +36,7 @@ class HarnessFailureTest {
     }
   }
 
+  @Tag("extended")
   @Test
   void killedWorkerLeavesUncoveredWritesAndReturnsUnderNewClientIds() throws Exception {
     // The stall keeps the worker's last acks from the ledger.
@@ -59,6 +61,7 @@ class HarnessFailureTest {
     }
   }
 
+  @Tag("extended")
   @Test
   void successorControllerFinishesTheTrial() throws Exception {
     try (RunningTrial trial = new RunningTrial(directory)) {
@@ -70,6 +73,7 @@ class HarnessFailureTest {
     }
   }
 
+  @Tag("extended")
   @Test
   void takeoverDuringTheFaultKeepsItsStepsAndCountsItsLoss() throws Exception {
     try (RunningTrial trial =
@@ -87,6 +91,7 @@ class HarnessFailureTest {
     }
   }
 
+  @Tag("extended")
   @Test
   void interruptFinishesTheRoundAndLeavesNoProcess() throws Exception {
     try (RunningTrial trial =

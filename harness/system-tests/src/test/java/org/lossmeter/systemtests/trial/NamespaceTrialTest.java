@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,6 +36,7 @@ class NamespaceTrialTest {
     }
   }
 
+  @Tag("extended")
   @Test
   void partitionCountsDroppedPacketsForEachPeer() throws IOException {
     try (RunningTrial trial =
@@ -50,6 +52,8 @@ class NamespaceTrialTest {
     }
   }
 
+  @Tag("extended")
+  @Tag("postgresql")
   @ParameterizedTest
   @CsvSource({
     NETWORK,

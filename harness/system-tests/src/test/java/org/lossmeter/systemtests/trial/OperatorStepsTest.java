@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,6 +49,7 @@ class OperatorStepsTest {
         .hasMessageContaining(expectedMessage);
   }
 
+  @Tag("extended")
   @Test
   void primaryThatRestartsEmptyWithTheTeamsFileLosesWritesAndRecordsNoSecret(
       @TempDir Path directory) throws IOException {

@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Like {@link PostgresqlCasesTest}, for a user's patroni.yml. */
 @Tag("extended")
+@Tag("postgresql")
 class PatroniCasesTest {
   @ParameterizedTest
   @CsvSource(

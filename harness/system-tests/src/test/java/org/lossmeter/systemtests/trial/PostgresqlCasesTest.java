@@ -17,6 +17,7 @@ import org.lossmeter.systemtests.LossmeterProcess;
  * Trials whose verdict follows from the servers' own settings. None states {@code replication.*}.
  */
 @Tag("extended")
+@Tag("postgresql")
 class PostgresqlCasesTest {
   private static final Path CASES = Path.of("src/test/resources/postgresql/cases").toAbsolutePath();
 

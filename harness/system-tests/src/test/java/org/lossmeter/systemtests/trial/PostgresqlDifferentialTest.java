@@ -16,6 +16,7 @@ import org.lossmeter.common.Json;
 
 /** Compares servers that were started directly with a trial's servers from the same files. */
 @Tag("extended")
+@Tag("postgresql")
 class PostgresqlDifferentialTest {
   private static final String SETTINGS_QUERY =
       """

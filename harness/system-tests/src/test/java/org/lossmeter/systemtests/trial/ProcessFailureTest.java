@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,9 +20,11 @@ import org.lossmeter.process.Commands;
 import org.lossmeter.recording.Invalidity;
 
 /** Processes that cannot run end a trial with their cause, and leave no data behind. */
+@Tag("extended")
 class ProcessFailureTest {
   @TempDir Path directory;
 
+  @Tag("postgresql")
   @Test
   void serverThatDiesAtStartEndsTheTrialWithItsMessage() throws IOException {
     AdapterContractTest.assumeInstalled("postgresql");

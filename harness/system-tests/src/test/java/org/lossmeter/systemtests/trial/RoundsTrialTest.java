@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.lossmeter.systemtests.LossmeterProcess;
@@ -29,6 +30,7 @@ class RoundsTrialTest {
     }
   }
 
+  @Tag("extended")
   @Test
   void invalidTrialKeepsTheLossOfWorkersThatDiedBeforeTheRead() throws Exception {
     try (RunningTrial trial =
@@ -56,6 +58,7 @@ class RoundsTrialTest {
     }
   }
 
+  @Tag("extended")
   @Test
   void sentWritesIncludeThoseOfWorkersThatDiedWithTheController() throws Exception {
     try (RunningTrial trial = startTrial()) {

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -23,6 +24,8 @@ class StackTest {
   private static final String PATRONI = "database.type=postgresql failover.manager=patroni ";
   private static final String SENTINELS = "database.type=redis failover.manager=sentinel-quorum ";
 
+  @Tag("extended")
+  @Tag("postgresql")
   @ParameterizedTest
   @ValueSource(
       strings = {

@@ -7,11 +7,13 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.lossmeter.process.Commands;
 
 /** Sends signals that no fault step accounts for. */
+@Tag("extended")
 class UnplannedSignalTest {
   @TempDir Path directory;
 

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,6 +17,7 @@ import org.lossmeter.systemtests.LossmeterProcess;
 class VerdictTest {
   @TempDir Path directory;
 
+  @Tag("extended")
   @ParameterizedTest
   @FieldSource("org.lossmeter.settings.reader.FaultReader#PRESETS")
   void safeSemiSyncLosesNothing(String fault) throws Exception {
@@ -26,6 +28,7 @@ class VerdictTest {
     }
   }
 
+  @Tag("extended")
   @ParameterizedTest
   @CsvSource({
     "split-brain, replication.fallback_timeout=10s",
@@ -62,6 +65,7 @@ class VerdictTest {
     }
   }
 
+  @Tag("extended")
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -76,6 +80,7 @@ class VerdictTest {
     }
   }
 
+  @Tag("extended")
   @Test
   void stepThatMissesOneOfTwoTargetsIsInconclusive() throws Exception {
     // The primary is dead, so only the failover manager receives SIGCONT.
