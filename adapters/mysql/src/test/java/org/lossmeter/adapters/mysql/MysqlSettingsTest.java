@@ -1,5 +1,6 @@
 package org.lossmeter.adapters.mysql;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
@@ -24,6 +25,16 @@ class MysqlSettingsTest {
     assertThatThrownBy(() -> new MariadbAdapter().validate(loadSettings(override)))
         .isInstanceOf(UsageException.class)
         .hasMessageContaining(expectedName);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"disk-stall, false", "kill-9, true"})
+  void diskStallAcceptsARecovery(String preset, boolean expected) {
+    assertThat(
+            loadSettings("database.type=mariadb", "fault.type=" + preset)
+                .fault()
+                .requiresFailover())
+        .isEqualTo(expected);
   }
 
   private static TrialSettings loadSettings(String... overrides) {

@@ -86,6 +86,11 @@ final class PrimaryRules {
         .filter(entry -> !areInLinearLog(entry.getValue()))
         .map(entry -> Unverified.ofUnobserved(Deficiency.UNOBSERVED_PRIMARY, entry.getKey()))
         .forEach(unverified::add);
+    history.listNodes().stream()
+        .filter(node -> acks.hasUnobservedAckRun(node, fromMillis, untilMillis))
+        .filter(node -> mayHidePrimary(round.getAcks(node).union(uncovered)))
+        .map(node -> Unverified.ofUnobserved(Deficiency.UNOBSERVED_PRIMARY, node))
+        .forEach(unverified::add);
     if (hasLongGap() && streamWritesInGaps().anyMatch(this::mayHidePrimary)) {
       unverified.add(Unverified.ofUnobserved(Deficiency.HIDDEN_PRIMARY, ""));
     }
@@ -285,7 +290,8 @@ final class PrimaryRules {
     return tenure.equals(tenures.get(tenures.size() - 1));
   }
 
+  /** An attempt that ended before its fault has no observed round, and is judged as round 1. */
   private boolean isLastRound() {
-    return round.number() == rounds.observations.rounds().size();
+    return round.number() >= rounds.observations.rounds().size();
   }
 }

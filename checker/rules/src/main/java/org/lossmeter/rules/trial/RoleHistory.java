@@ -45,6 +45,12 @@ public final class RoleHistory {
     }
   }
 
+  /** Allows for a reply in transit, and for the offset between two machines' clocks. */
+  private static final long MAX_ACK_DELAY_MILLIS = 250;
+
+  /** A poll that times out, and the next one, precede the observation of a restarted primary. */
+  private static final long MAX_POLL_DELAY_MILLIS = 1_500;
+
   private final Timeline<State> states = new Timeline<>(State::millis);
   private final Timeline<RoleObservation> promotions = new Timeline<>(RoleObservation::millis);
 
@@ -220,6 +226,38 @@ public final class RoleHistory {
   private static boolean isSameProcess(RoleObservation first, RoleObservation second) {
     return first.node().equals(second.node())
         && first.processIdentity().equals(second.processIdentity());
+  }
+
+  /**
+   * Returns whether an ack at {@code millis} may be that of a tenure that no poll saw: {@code node}
+   * was silent, and the primary processes before and after its silence do not account for the ack.
+   */
+  boolean isUnexplainedAck(String node, long millis) {
+    Predicate<State> isOfNode = state -> state.facts().role().node().equals(node);
+    Predicate<State> isReply = isOfNode.and(state -> hasReplied(state.facts().role()));
+    long sentMillis = millis - MAX_ACK_DELAY_MILLIS;
+    if (states.findLast(sentMillis, isOfNode).filter(isReply.negate()).isEmpty()) {
+      return false;
+    }
+    Optional<RoleObservation> before =
+        states.findLast(sentMillis, isReply).map(state -> state.facts().role());
+    RoleObservation after =
+        states.listBetween(sentMillis, Long.MAX_VALUE).stream()
+            .filter(isReply)
+            .map(state -> state.facts().role())
+            .findFirst()
+            .orElse(null);
+    if (after == null) {
+      return true;
+    }
+    Optional<RoleObservation> sameProcess = before.filter(role -> isSameProcess(role, after));
+    return after.role() == NodeRole.PRIMARY
+        ? sameProcess.isEmpty() && after.millis() - millis > MAX_POLL_DELAY_MILLIS
+        : sameProcess.filter(role -> role.role() == NodeRole.PRIMARY).isEmpty();
+  }
+
+  private static boolean hasReplied(RoleObservation role) {
+    return role.role() == NodeRole.PRIMARY || role.role() == NodeRole.REPLICA;
   }
 
   /** A promotion is observed late, but follows the previous observation of its node. */

@@ -9,6 +9,8 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.common.Event;
+import org.lossmeter.common.EventKinds;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Marker;
@@ -17,6 +19,7 @@ import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.observation.LinearLog;
 import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.NodeRole;
+import org.lossmeter.recording.observation.ReadObservation;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.result.Verdict;
@@ -264,6 +267,84 @@ class PrimaryRulesTest {
     Tenure tenure = new Tenure(RoleObservation.ofRole(0, FIRST, NodeRole.PRIMARY), startMillis);
     assertThat(tenure.hasServedAlone(createCounters(5, 5), createCounters(ownCount, otherCount)))
         .isEqualTo(expected);
+  }
+
+  @Test
+  void readWithoutAnOlderRowCountVerifiesNothing() {
+    builder.addCleanRounds(1).injectFault();
+    builder.readIntermediatePrimary(builder.createRows(), false);
+    promoteAndServe(1);
+    builder.finishRound(builder.createRows(), false);
+    builder.changeLastRound(
+        round -> {
+          ReadObservation read = round.intermediateReads().get(0);
+          return round.withIntermediateReads(
+              List.of(
+                  new ReadObservation(
+                      read.node(),
+                      read.startMillis(),
+                      read.endMillis(),
+                      read.name(),
+                      read.since(),
+                      null)));
+        });
+    assertThat(builder.reconcile().lossBounds()).isEqualTo(new LossBounds(0, 30));
+  }
+
+  @Test
+  void tenureOfAnEarlierRoundExplainsNoAck() {
+    builder.addCleanRounds(1).outcomes.add(1, 21, 21, ACKNOWLEDGED, FIRST);
+    builder.injectFault();
+    assertThat(builder.reconcile().lossBounds()).isEqualTo(new LossBounds(0, 41));
+  }
+
+  @Test
+  void positionOfAResumedTenureProvesNothing() {
+    builder.linearLog = new LinearLog(new LinearLog.End(0, 0));
+    builder.injectFault();
+    builder.roles.removeIf(role -> role.node().equals(FIRST));
+    builder.roles.add(
+        new RoleObservation(
+            1_000, FIRST, NodeRole.PRIMARY, 1, "1", null, false, builder.linearLog));
+    observeRole(4_500, SECOND, NodeRole.UNREACHABLE);
+    assertBounds(10, 20, builder.outcomes.getAcks(SECOND));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2999, 3000, 20", "3000, 2999, 12", "3000, 3000, 10"})
+  void secondMarkerPrecedesAnEventOnlyIfItsStepHadEnded(
+      long earliestMillis, long latestMillis, long expectedCount) {
+    builder.injectFault();
+    builder.markers.set(1, new Marker(1, Marker.REFERENCE_STEP, 8, 10));
+    Rounds rounds = new Rounds(builder.build(builder.createRows()));
+    TenureAcks acks =
+        new TenureAcks(new RoundRules(rounds, 1, rounds.observations.getRound(1)), rounds.history);
+    assertThat(
+            acks.excludeEarlierWrites(builder.outcomes.getIssued(), earliestMillis, latestMillis)
+                .getCardinality())
+        .isEqualTo(expectedCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "3400, 3400, false, 20",
+    "3400, 3900, true, 0",
+    "0, 3900, false, 0",
+    "3900, 3400, false, 0"
+  })
+  void acksThatStartAndStopOnASilentNodeRevealATenure(
+      long startMillis, long stopMillis, boolean linear, long upper) {
+    builder.injectFault();
+    builder.roles.removeIf(role -> role.millis() == 4_000 && role.node().equals(FIRST));
+    observeRole(3_100, FIRST, NodeRole.UNREACHABLE);
+    builder.events.add(
+        new Event("worker-1", EventKinds.ACKS_STARTED, FIRST, Map.of()).withMillis(startMillis));
+    builder.events.add(
+        new Event("worker-1", EventKinds.ACKS_STOPPED, FIRST, Map.of()).withMillis(stopMillis));
+    if (linear) {
+      declareLinearLog();
+    }
+    assertBounds(0, upper);
   }
 
   private static LoadObservation createCounters(long firstCount, long secondCount) {

@@ -37,6 +37,7 @@ class RoleHistoryTest {
     "aP1 aX bP2 aP2r, a b, a b",
     "aP0 aX bP0 aP0r, a b, a b",
     "aP0 bP0 cR0, a b, a b",
+    "aP2 bP1, a b, a b",
     "aP0 aR0 bP0 aP0, a b a, a b a"
   })
   void listsTenuresAndSuccession(String roles, String tenures, String succession) {
@@ -123,6 +124,29 @@ class RoleHistoryTest {
   void findsWhenANodeIsNextWritable(String roles, Long expectedMillis) {
     assertThat(parseHistory(roles).findWritableMillis("a", 500, 9_000).orElse(null))
         .isEqualTo(expectedMillis);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"aP1 aX, a", "aP1 bP2, a", "aP1 bP2 aX, b"})
+  void lastPrimaryWasTheOnlyWritableNode(String roles, String expected) {
+    assertThat(parseHistory(roles).findLastPrimary(9_000).map(RoleObservation::node))
+        .contains(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "aP1 aX, 1249, false",
+    "aP1 aX, 1250, true",
+    "aP1 a? bR1 aP1r, 1499, true",
+    "aP1 a? bR1 aP1r, 1500, false",
+    "aR1 aX bR1 aP2, 1300, false",
+    "aP1 aX aR2, 1300, false",
+    "aP1 aX aR2r, 1300, true",
+    "aR1 aX aR3, 1300, true"
+  })
+  void ackOfASilentNodeNeedsAPrimaryProcessBesideTheSilence(
+      String roles, long millis, boolean unexplained) {
+    assertThat(parseHistory(roles).isUnexplainedAck("a", millis)).isEqualTo(unexplained);
   }
 
   private static RoleHistory parseHistory(String text) {

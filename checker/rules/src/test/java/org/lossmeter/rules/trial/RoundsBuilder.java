@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.lossmeter.common.Event;
 import org.lossmeter.common.Json;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Invalidity;
@@ -46,6 +47,7 @@ public final class RoundsBuilder {
   LinearLog linearLog;
 
   String processIdentity = "1";
+  final List<Event> events = new ArrayList<>();
   int retryCount;
   int formatVersion = TrialRecord.FORMAT_VERSION;
   String databaseType = "example";
@@ -213,7 +215,7 @@ public final class RoundsBuilder {
             true,
             null,
             observed);
-    return new Recording(trial, List.of(), outcomes, markers, finalRows.state(), finalRows.log())
+    return new Recording(trial, events, outcomes, markers, finalRows.state(), finalRows.log())
         .withReads(reads);
   }
 

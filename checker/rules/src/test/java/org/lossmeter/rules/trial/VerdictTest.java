@@ -73,6 +73,13 @@ class VerdictTest {
   }
 
   @Test
+  void quorumGapOfExactlyTheTimeoutIsValid() {
+    RecordingBuilder recording = new RecordingBuilder();
+    recording.seal = new SealEvidence(1, List.of(), 2_000, 2_000);
+    assertThat(VerdictRules.findInvalidity(recording.build().trial())).isEmpty();
+  }
+
+  @Test
   void requiresObservationsAfterFormat1() {
     assertThat(builder.reconcile().verdict()).isEqualTo(Verdict.ZERO_LOSS);
 

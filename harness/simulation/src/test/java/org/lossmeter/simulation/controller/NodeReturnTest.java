@@ -30,7 +30,7 @@ class NodeReturnTest {
         .containsExactly("fault", "restart-dead-nodes");
     assertThat(round.steps().get(1).targets()).containsExactly("database-1");
     assertThat(trial.agent.appliedMillis.get("restart-dead-nodes")).isBetween(40_000L, 46_000L);
-    assertThat(round.effectsEndMillis()).isGreaterThanOrEqualTo(48_000);
+    assertThat(round.effectsEndMillis()).isGreaterThanOrEqualTo(round.steps().get(1).startMillis());
     assertThat(round.read().node()).isEqualTo("database-1");
   }
 

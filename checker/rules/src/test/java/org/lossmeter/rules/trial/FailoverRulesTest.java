@@ -1,0 +1,71 @@
+package org.lossmeter.rules.trial;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.lossmeter.recording.observation.LoadObservation;
+import org.lossmeter.recording.observation.ReadObservation;
+import org.lossmeter.recording.observation.RoundObservation;
+import org.lossmeter.result.Reasons;
+
+/** Each test alters the first of two clean rounds, which reads database-2. */
+class FailoverRulesTest {
+  private final RoundsBuilder builder = new RoundsBuilder(2, 1).addCleanRounds(2);
+  private final Rounds rounds = new Rounds(builder.build(builder.createRows()));
+  private final RoundObservation round = rounds.observations.getRound(1);
+  private ReadObservation read = round.read();
+  private LoadObservation promotion = round.promotion();
+  private Long effectsEndMillis = round.effectsEndMillis();
+
+  @Test
+  void settledFailoverHasNoReason() {
+    assertThat(describeReasons()).isEmpty();
+    assertThat(rounds.history.findOldPrimary(round).orElseThrow().node()).isEqualTo("database-1");
+  }
+
+  @Test
+  void newPrimaryNeedsAnAckAfterItsLastPromotion() {
+    promotion = round.end();
+    assertThat(describeReasons()).isEqualTo("database-2 was promoted but acknowledged no write");
+  }
+
+  @Test
+  void effectWithoutAnObservedEndPreventsSettling() {
+    effectsEndMillis = null;
+    assertThat(describeReasons()).startsWith("database-2 was not the only primary");
+  }
+
+  @Test
+  void readMustBeOfTheSettledNode() {
+    read = new ReadObservation("database-3", read.startMillis(), read.endMillis());
+    assertThat(describeReasons()).contains("database-3 was not the only primary");
+  }
+
+  @Test
+  void finalReadServesOnlyTheLastRound() {
+    read = new ReadObservation(read.node(), read.startMillis(), read.endMillis());
+    assertThat(describeReasons()).startsWith("no read of the primary");
+  }
+
+  @Test
+  void readMustHaveBeenComparedWithTheWrites() {
+    rounds.reads.remove(0);
+    assertThat(describeReasons()).startsWith("no read of the primary");
+  }
+
+  private String describeReasons() {
+    RoundObservation altered =
+        new RoundObservation(
+            round.steps(),
+            true,
+            effectsEndMillis,
+            round.windowStart(),
+            round.faultStart(),
+            promotion,
+            round.end(),
+            read);
+    Reasons reasons = new Reasons();
+    new FailoverRules(new RoundRules(rounds, 1, altered), rounds.history, reasons).checkFailover();
+    return String.join("; ", reasons.listDetails());
+  }
+}
