@@ -77,6 +77,8 @@ final class AttemptMonitor {
         poll.findFatalFailure()
             .map(failure -> poll.plan().getProcess(failure.name()).agent())
             .ifPresent(context.fleet()::recordFailure);
+        // The rerun may be placed before the next heartbeat reports the free space.
+        poll.listAgentsWithFullDisk().forEach(context.fleet()::recordFailure);
         return end.get();
       }
       forwardConfirmation();

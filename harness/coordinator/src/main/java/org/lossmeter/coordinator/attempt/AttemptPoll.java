@@ -41,6 +41,17 @@ public record AttemptPoll(
         .toList();
   }
 
+  List<Endpoint> listAgentsWithFullDisk() {
+    return statuses.entrySet().stream()
+        .filter(
+            entry ->
+                entry.getValue().processes().stream()
+                    .anyMatch(
+                        process -> process.getUnplannedCount(UnplannedFault.Kind.DISK_FULL) > 0))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
   public boolean hasFaultBegun() {
     return statuses.values().stream().anyMatch(AttemptStatus::faultBegan);
   }

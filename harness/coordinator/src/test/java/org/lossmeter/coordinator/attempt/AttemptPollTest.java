@@ -16,9 +16,12 @@ import org.lossmeter.common.Endpoint;
 import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.control.Phase;
 import org.lossmeter.control.ProcessFailure;
+import org.lossmeter.control.ProcessStatus;
 import org.lossmeter.network.LoopbackPlans;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.Reason;
+import org.lossmeter.recording.observation.UnplannedFault;
+import org.lossmeter.rules.trial.InvalidityRules;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.SettingsLoader;
@@ -75,6 +78,33 @@ class AttemptPollTest {
 
     assertThat(invalidity.reason()).isEqualTo(expectedReason);
     assertThat(invalidity.cause()).isEqualTo(expectedCause);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"controller,DISK_FULL", "ledger-1,"})
+  void attributesErrorToFullDiskOfRequiredMachine(String name, Invalidity.Cause expectedCause) {
+    ProcessStatus process =
+        new ProcessStatus(
+            name,
+            PLAN.getProcess(name).role(),
+            1,
+            getAgent(name),
+            "",
+            1,
+            true,
+            true,
+            Map.of(UnplannedFault.Kind.DISK_FULL, 1L),
+            0,
+            0,
+            0);
+    statuses.put(
+        getAgent(name),
+        new AttemptStatus(true, null, List.of(process), null, Set.of(), 0, 0, true, List.of(), 0));
+    AttemptPoll poll = createPoll(Phase.LOAD);
+
+    assertThat(poll.listAgentsWithFullDisk()).containsExactly(getAgent(name));
+    assertThat(poll.attributeError(InvalidityRules.describeHarnessError("crash loop")).cause())
+        .isEqualTo(expectedCause);
   }
 
   @Test
