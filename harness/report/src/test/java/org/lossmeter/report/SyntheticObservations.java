@@ -48,7 +48,18 @@ final class SyntheticObservations {
             new RoleObservation(0, "database-1", NodeRole.PRIMARY, 1, "first", null, false),
             RoleObservation.ofRole(30_100, "database-1", NodeRole.UNREACHABLE),
             new RoleObservation(34_000, newPrimary, NodeRole.PRIMARY, 2, "second", null, false)),
-        kind == SyntheticAttempt.DEGRADED_BEFORE_FAULT ? List.of() : List.of(round),
+        List.of(
+            kind == SyntheticAttempt.DEGRADED_BEFORE_FAULT
+                ? new RoundObservation(
+                    List.of(),
+                    true,
+                    null,
+                    round.windowStart(),
+                    round.faultStart(),
+                    round.faultStart(),
+                    round.end(),
+                    round.read())
+                : round),
         List.of(),
         kind == SyntheticAttempt.UNPLANNED_LOSS
             ? List.of(new UnplannedFault(UnplannedFault.Kind.EXITED, "database-3", ""))
