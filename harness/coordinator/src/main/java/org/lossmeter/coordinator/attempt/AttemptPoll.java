@@ -104,9 +104,14 @@ public record AttemptPoll(
     return createFailureRules(Set.of()).attributeError(error);
   }
 
-  /** After set-up, the controller ends an attempt that has lost a machine. */
+  /**
+   * After set-up, the controller ends an attempt that has lost a machine. One that no agent runs
+   * may only have lost its coordinator.
+   */
   Optional<Invalidity> findFailedMachine() {
-    return isInSetup() ? createFailureRules(lostAgents).findFatalFailure() : Optional.empty();
+    return isInSetup() && !listActiveAgents().isEmpty()
+        ? createFailureRules(lostAgents).findFatalFailure()
+        : Optional.empty();
   }
 
   private HarnessFailureRules createFailureRules(Set<Endpoint> confirmedLosses) {
