@@ -3,6 +3,7 @@ package org.lossmeter.rules.trial;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.TrialRecord;
@@ -129,8 +130,9 @@ final class PrimaryRules {
   }
 
   /**
-   * A restarted primary that is first seen beside its successor starts no tenure. If its restart
-   * began before that successor's tenure, it may have been the only primary between two polls.
+   * A restarted primary that is first seen beside its successor starts no tenure. It may have been
+   * the only primary between two polls if its restart preceded that successor's tenure, or if a
+   * step had killed the successor.
    */
   private boolean mayHaveServedBeforeSuccessor(RoleObservation promotion) {
     Tenure successor = history.findLatestTenure(fromMillis, promotion.millis()).orElse(null);
@@ -138,16 +140,23 @@ final class PrimaryRules {
       return false;
     }
     long restartMillis =
-        round.observed().steps().stream()
-            .filter(step -> step.targets().contains(promotion.node()))
-            .filter(step -> step.hasImpact(ActionProperties.Impact.RESUMPTION))
-            .mapToLong(StepObservation::startMillis)
-            .filter(millis -> millis <= promotion.millis())
-            .max()
+        findLastStepMillis(promotion.node(), ActionProperties.Impact.RESUMPTION, promotion.millis())
             .orElse(Long.MAX_VALUE);
+    long killMillis =
+        findLastStepMillis(successor.getNode(), ActionProperties.Impact.EXIT, promotion.millis())
+            .orElse(Long.MIN_VALUE);
     IdentitySet absentAcks = round.getAcks(promotion.node()).intersect(absent);
-    return restartMillis < successor.startMillis()
+    return (restartMillis < successor.startMillis() || killMillis >= successor.startMillis())
         && !acks.excludeEarlierWrites(absentAcks, restartMillis, restartMillis).isEmpty();
+  }
+
+  private OptionalLong findLastStepMillis(
+      String target, ActionProperties.Impact impact, long untilMillis) {
+    return round.observed().steps().stream()
+        .filter(step -> step.targets().contains(target) && step.hasImpact(impact))
+        .mapToLong(StepObservation::startMillis)
+        .filter(millis -> millis <= untilMillis)
+        .max();
   }
 
   /** Groups the tenures that count. The first group is the primary that the round began with. */

@@ -72,10 +72,14 @@ class PrimaryRulesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"3500, 22", "4500, 2"})
-  void restartedPrimaryIsUnreadUnlessItsSuccessorCameFirst(long restartMillis, long upper) {
+  @CsvSource({"3500, false, 22", "4500, false, 2", "4500, true, 22"})
+  void restartedPrimaryIsUnreadUnlessItsSuccessorWasWritableThroughout(
+      long restartMillis, boolean successorKilled, long upper) {
     builder.injectFault();
-    builder.restartNode(FIRST, restartMillis);
+    if (successorKilled) {
+      builder.addStep("power-cut", SECOND, 4_400);
+    }
+    builder.addStep("restart", FIRST, restartMillis);
     List<RoleObservation> roles = List.copyOf(builder.roles);
     builder.promoteNode(-1);
     IdentitySet lost = builder.sendWrites(2, ACKNOWLEDGED);

@@ -259,13 +259,13 @@ public final class RoundsBuilder {
     laterSteps.clear();
   }
 
-  /** Adds a step that restarts {@code node} after the writes so far. */
-  public void restartNode(String node, long startMillis) {
-    markStep(Marker.qualifyStep(rounds.size() + 1, "restart"));
+  /** Adds a step on {@code node} after the writes so far. */
+  public void addStep(String action, String node, long startMillis) {
+    markStep(Marker.qualifyStep(rounds.size() + 1, action));
     laterSteps.add(
         new StepObservation(
-            "restart",
-            "restart",
+            action,
+            action,
             List.of(node),
             List.of(),
             startMillis,
