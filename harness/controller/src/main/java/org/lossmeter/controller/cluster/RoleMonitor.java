@@ -271,6 +271,11 @@ public final class RoleMonitor {
     }
   }
 
+  /** Returns whether a takeover or a stop of the controller ended at {@code millis} or later. */
+  public boolean hasGapSince(long millis) {
+    return lastGapEndMillis > 0 && lastGapEndMillis >= millis;
+  }
+
   private void recordGap(long startMillis) {
     lastGapEndMillis = lastTaskMillis;
     for (NodeState node : nodes) {

@@ -33,7 +33,8 @@ final class LoadWindow {
   /**
    * Marks the window of an injection at {@code injectionMillis}, but not before {@code
    * earliestMillis}, and completes at its end. A window that starts late gets the full length,
-   * because it no longer covers all of the load.
+   * because it no longer covers all of the load. So does one after a takeover, whose length the
+   * clock may omit.
    */
   CompletableFuture<Void> runWindow(long earliestMillis, long injectionMillis) {
     long lengthMillis = Math.min(LENGTH_MILLIS, injectionMillis - earliestMillis);
@@ -44,7 +45,8 @@ final class LoadWindow {
             unused -> {
               boolean late =
                   context.clock().getMillis()
-                      > injectionMillis - lengthMillis + MAX_START_DELAY_MILLIS;
+                          > injectionMillis - lengthMillis + MAX_START_DELAY_MILLIS
+                      || context.monitor().hasGapSince(earliestMillis);
               return cancelled
                   ? Futures.createCompleted()
                   : markAndWait(late ? LENGTH_MILLIS : lengthMillis);
