@@ -69,6 +69,7 @@ public final class GtidServer extends SimulatedServer {
   private Object roleIdentity;
   private int incarnation;
   private boolean applyStalled;
+  private boolean hiddenAsPrimary;
   private boolean diskIncomplete;
 
   public GtidServer(SimulatedCluster<GtidServer> cluster, String name, CrashDamage crashDamage) {
@@ -81,6 +82,7 @@ public final class GtidServer extends SimulatedServer {
   public Runnable hideOldRows(int rowCount) {
     List<Integer> writeIds = executed.stream().limit(rowCount).map(Transaction::writeId).toList();
     hiddenIds.addAll(writeIds);
+    hiddenAsPrimary = isPrimary();
     return () -> writeIds.forEach(hiddenIds::remove);
   }
 
@@ -163,6 +165,7 @@ public final class GtidServer extends SimulatedServer {
     if (newTerm != term || !primary.equals(upstream)) {
       fence(newTerm);
       upstream = primary;
+      hiddenAsPrimary = false;
       connectToUpstream();
     }
   }
@@ -206,9 +209,14 @@ public final class GtidServer extends SimulatedServer {
         .toList();
   }
 
+  /** A primary that only moves to a later term inherits nothing new, so it lacks nothing new. */
   @Override
   public Set<Integer> readInheritedIds() {
-    return readStateIds();
+    Set<Integer> writeIds = readStateIds();
+    if (hiddenAsPrimary) {
+      writeIds.addAll(hiddenIds);
+    }
+    return writeIds;
   }
 
   @Override
@@ -236,6 +244,7 @@ public final class GtidServer extends SimulatedServer {
   @Override
   void openDatabase() {
     incarnation++;
+    hiddenAsPrimary = false;
     synced = getNewestPosition();
     setApplyStalled(false);
     getScheduler()

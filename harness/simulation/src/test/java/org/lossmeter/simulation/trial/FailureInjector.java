@@ -59,8 +59,9 @@ final class FailureInjector {
             failure.delayMillis() * Simulator.MILLISECOND, () -> failMachine(failure));
       }
     }
-    if (scenario.database() == DatabaseModel.GTID_HIDING_OLD_ROWS
-        && Stage.FAULT_START.beginsWith(request)) {
+    if (Stage.FAULT_START.beginsWith(request)) {
+      environment.truth().recordRoundStart();
+      environment.failures().recordRoundStart();
       toggleOldRows();
     }
   }
@@ -80,8 +81,9 @@ final class FailureInjector {
   private void failMachine(MachineFailure failure) {
     SimulatedMachine machine = environment.getMachine(failure.process());
     if (machine.getProcess().isAlive() && !environment.failures().hasAttemptEnded()) {
+      environment.truth().recordMachineFailure(environment.cluster().listPrimaries());
       environment.failures().recordMachineFailure(failure);
-      environment.truth().recordMachineFailure();
+
       machine.injectFailure(failure);
       updateLedger();
     }
@@ -108,7 +110,7 @@ final class FailureInjector {
   }
 
   private void toggleOldRows() {
-    if (simulator.drawBoolean(0.4)) {
+    if (scenario.database() != DatabaseModel.GTID_HIDING_OLD_ROWS || simulator.drawBoolean(0.4)) {
       return;
     }
     if (rowReturn == null) {

@@ -59,6 +59,10 @@ final class GroundTruth {
   private final Map<String, Set<Integer>> stateByRead = new TreeMap<>();
   private RoundEnd finalRead;
   private final Set<Integer> hiddenWriteIds = new HashSet<>();
+
+  /** Ends the round if a machine fails between its last read and its restore. */
+  private RoundEnd endBeforeFailure;
+
   private boolean roundOpen;
   private boolean firstStepPending;
   private long loadStartNanos = Long.MAX_VALUE;
@@ -100,7 +104,10 @@ final class GroundTruth {
   /**
    * No observation tells a failure during the delivery of the first step from that step's effect.
    */
-  void recordMachineFailure() {
+  void recordMachineFailure(List<? extends SimulatedServer> primaries) {
+    if (endBeforeFailure == null) {
+      endBeforeFailure = observeEnd(primaries);
+    }
     if (firstStepPending) {
       recordDisruption();
     }
@@ -119,7 +126,7 @@ final class GroundTruth {
     restoreNanos.add(simulator.getNowNanos());
     if (roundOpen) {
       roundOpen = false;
-      roundEnds.add(observeEnd(primaries));
+      roundEnds.add(endBeforeFailure == null ? observeEnd(primaries) : endBeforeFailure);
     }
   }
 
@@ -142,6 +149,7 @@ final class GroundTruth {
 
   /** Keeps the writes that were in the node's state at every attempt of the read {@code name}. */
   void recordRead(String name, SimulatedServer node) {
+    endBeforeFailure = null;
     Set<Integer> state = node.readStateIds();
     stateByRead.computeIfAbsent(name, unused -> new HashSet<>(state)).retainAll(state);
   }

@@ -46,8 +46,8 @@ class RuleMutationTest {
             new SourceMutant(
                 "checker/rules",
                 "rules.campaign.SampleRules",
-                "hasZeroBounds(round) && hasOnlyReasons(round)",
-                "hasOnlyReasons(round, Reason.UNREAD_PRIMARY)")),
+                "LossBounds.ZERO.equals(bounds) && (explained || hasOnlyReasons())",
+                "hasOnlyReasons(Reason.UNREAD_PRIMARY)")),
         Arguments.argumentSet(
             "restore repairs silently",
             ScenarioFamily.NON_LINEAR_HISTORY,

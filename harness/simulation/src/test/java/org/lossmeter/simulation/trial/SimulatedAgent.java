@@ -82,14 +82,7 @@ final class SimulatedAgent implements AgentPort, ProgressPort {
 
   @Override
   public CompletableFuture<Void> recordFaultStart() {
-    return machine
-        .writeFile()
-        .thenRun(
-            () -> {
-              faultBegan = true;
-              environment.failures().recordRoundStart();
-              environment.truth().recordRoundStart();
-            });
+    return machine.writeFile().thenRun(() -> faultBegan = true);
   }
 
   @Override
