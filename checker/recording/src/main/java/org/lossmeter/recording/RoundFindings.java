@@ -82,6 +82,11 @@ public record RoundFindings(
         details.put(version.reasons.get(index), version.reasonDetails.get(index));
       }
     }
+    if (finished || other.finished) {
+      // The round was read after all, so its failover was only late.
+      details.remove(Reason.NO_PRIMARY);
+      details.remove(Reason.MULTIPLE_PRIMARIES);
+    }
     return new RoundFindings(
         number,
         finished || other.finished,

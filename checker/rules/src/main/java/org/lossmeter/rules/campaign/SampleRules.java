@@ -62,7 +62,12 @@ public final class SampleRules {
     }
 
     private boolean lacksOnlyVerification() {
-      return hasOnlyReasons(Reason.UNCOVERED_ABSENT, Reason.NOT_SETTLED, Reason.UNREAD_PRIMARY);
+      return hasOnlyReasons(
+          Reason.UNCOVERED_ABSENT,
+          Reason.NOT_SETTLED,
+          Reason.UNREAD_PRIMARY,
+          Reason.NO_PRIMARY,
+          Reason.MULTIPLE_PRIMARIES);
     }
 
     private boolean hasOnlyUncoveredWrites() {
@@ -121,6 +126,8 @@ public final class SampleRules {
             .orElse(Integer.MAX_VALUE);
     List<RoundClass> classes =
         result.roundFindings().stream()
+            // Unless the harness failed, the attempt itself counts for its unfinished round.
+            .filter(round -> harnessFailed || round.finished() || round.issued() > 0)
             .map(
                 round -> classifyRound(round, harnessFailed, round.number() >= firstDisturbedRound))
             .toList();

@@ -124,7 +124,7 @@ public record HarnessFailureRules(
                         lastRound,
                         deadlineMillis,
                         Objects.requireNonNull(fault.startMillis()))),
-        attributeToStep(lastRound, failure));
+        attributeToStep(observed.rounds().size(), lastRound, failure));
   }
 
   /**
@@ -207,7 +207,8 @@ public record HarnessFailureRules(
   }
 
   /** A failed step explains a cluster without a single primary, but no failed read of one. */
-  private static Invalidity attributeToStep(RoundObservation round, Invalidity failure) {
+  private static Invalidity attributeToStep(
+      int number, RoundObservation round, Invalidity failure) {
     return findFailedStep(round)
         .filter(step -> failure.reason() != Reason.FINAL_READ_FAILED)
         .map(
@@ -215,7 +216,8 @@ public record HarnessFailureRules(
                 InvalidityRules.describeHarnessError(
                         "step '%s' failed (%s), and %s"
                             .formatted(step.name(), step.detail(), failure.detail()))
-                    .withCause(Invalidity.Cause.STEP_FAILED))
+                    .withCause(Invalidity.Cause.STEP_FAILED)
+                    .withFirstDisturbedRound(number))
         .orElse(failure);
   }
 

@@ -161,6 +161,20 @@ class SampleRulesTest {
         .isEqualTo(expectedCount);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1,1", "2,0"})
+  void missedFailoverOutlastsTheLedgerUnlessItsRoundWasRead(int readRound, int expectedCount) {
+    builder.invalidity =
+        InvalidityRules.describeMajorityLoss("")
+            .withRoundFindings(
+                List.of(
+                    InvalidityRules.describeMissedFailover(2, List.of()),
+                    createRound(readRound, 0, 0).toFindings(List.of())));
+
+    assertThat(AttemptRules.assessAttempt(builder.reconcile(), null).rounds().unresolved())
+        .isEqualTo(expectedCount);
+  }
+
   @Test
   void possibleLossThatFormat2PublishedIsUnresolved() {
     builder.invalidity = InvalidityRules.COORDINATOR_EXIT.withRoundLoss(new LossBounds(0, 1));

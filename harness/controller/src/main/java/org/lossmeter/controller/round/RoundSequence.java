@@ -14,9 +14,11 @@ import org.lossmeter.controller.TrialContext;
 import org.lossmeter.controller.fault.HarnessFaults;
 import org.lossmeter.controller.log.LogKey;
 import org.lossmeter.controller.port.RecordingPort;
+import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.recording.observation.UnplannedFault;
 import org.lossmeter.rules.trial.HarnessFailureRules;
+import org.lossmeter.rules.trial.InvalidityRules;
 import org.lossmeter.settings.RoundSchedule;
 
 /**
@@ -163,6 +165,7 @@ public final class RoundSequence {
 
   /**
    * The checkpoint shows a successor that the machines still worked when the failover was missed.
+   * The finding outlasts the ledger.
    */
   private void watchFailover(RoundObservation round) {
     unread = round;
@@ -178,6 +181,18 @@ public final class RoundSequence {
                   .thenRun(
                       () -> {
                         if (hadMissedFailover(dueMillis)) {
+                          List<String> primaries =
+                              context.monitor().getHistory().listPrimaries(dueMillis).stream()
+                                  .map(RoleObservation::node)
+                                  .toList();
+                          context
+                              .timers()
+                              .superviseTask(
+                                  context
+                                      .agents()
+                                      .recordRoundFindings(
+                                          InvalidityRules.describeMissedFailover(
+                                              finishedRounds.size() + 1, primaries)));
                           context
                               .timers()
                               .superviseTask(context.processWatch().saveCheckpoint(dueMillis));
