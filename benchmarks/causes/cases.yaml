@@ -63,6 +63,7 @@ profiles:
       load: {clients: 8, rate: 1000, duration: 15s, writes_per_commit: 10000, client_skew: 0.8}
     faults:
       - type: all-crash
+        requires_failover: false # With synced commits, the old primary may win the election.
         at: 5s
         steps:
           - {name: fault, action: signal, signal: kill, target: databases}

@@ -4,7 +4,8 @@ Usage: check_causes.py LOSSMETER CAMPAIGN_DIRECTORY... [--jobs N]
 
 The first matching line of expected.csv names the mechanism that a loss must get, and the others
 that it may get. Every suggested fix then runs in a shell, exactly as printed, and must end as
-zero_loss. Run the campaigns from the root of the checkout, user-files.yaml with
+zero_loss. Two results are counted apart: a loss that the report said could remain, and no loss with
+a step that had no effect. Run the campaigns from the root of the checkout, user-files.yaml with
 --local-config benchmarks/causes/files/local.yaml.
 """
 
@@ -39,18 +40,31 @@ def grade_mechanisms(trial, mechanisms):
     return "wrong"
 
 
-def run_fix(launcher, name, command):
+def grade_fix(report, process):
+    """Grades the process that ran the fix in the text `report`."""
+    inferences = re.findall(r"Inferred: (.*)", process.stdout)
+    reasons = re.findall(r"^  ([a-z_]+): ", process.stdout, re.MULTILINE)
+    if process.returncode == 0:
+        return "fixed"
+    if process.returncode == 3 and len(inferences) == 1 and f"Loss can remain: {inferences[0]}" in report:
+        return "announced loss"
+    if process.returncode == 5 and reasons == ["fault_missed"]:
+        return "step without effect"
+    return "not fixed"
+
+
+def run_fix(launcher, name, report, command):
     with tempfile.TemporaryDirectory() as working_directory:
         pathlib.Path(working_directory, "lossmeter").symlink_to(launcher)
         pathlib.Path(working_directory, "benchmarks").symlink_to(BENCHMARKS_DIRECTORY)
         process = subprocess.run(
             command, shell=True, cwd=working_directory, capture_output=True, text=True, check=False
         )
-    if process.returncode == 0:
-        print(name, "with the fix:", *process.stdout.splitlines()[:2], flush=True)
-        return "fixed"
-    print(name, "is not fixed by", command, process.stdout or process.stderr, sep="\n", flush=True)
-    return "not fixed"
+    grade = grade_fix(report, process)
+    print(name, "with the fix:", grade, *process.stdout.splitlines()[1:2], flush=True)
+    if grade != "fixed":
+        print(command, process.stdout or process.stderr, sep="\n", flush=True)
+    return grade
 
 
 def main():
@@ -76,7 +90,7 @@ def main():
                     counts[grade] += 1
                     print(name, explanation["missing_acks"], grade, *mechanisms, flush=True)
                 text = analyze_trial(options.launcher, directory, "text")
-                fixes += {(name, command) for command in re.findall(r"Test the fix: (.*)", text)}
+                fixes += {(name, text, command) for command in re.findall(r"Test the fix: (.*)", text)}
     with concurrent.futures.ThreadPoolExecutor(options.jobs) as executor:
         counts.update(executor.map(lambda fix: run_fix(options.launcher, *fix), fixes))
     print(dict(counts))

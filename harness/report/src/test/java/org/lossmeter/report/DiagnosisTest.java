@@ -378,6 +378,16 @@ class DiagnosisTest {
         .doesNotContain("lossmeter's default");
   }
 
+  @ParameterizedTest
+  @CsvSource({"second,true", "first,false"})
+  void warnsThatFixLeavesLossAtRestart(String newProcess, boolean expected) {
+    failOver(10_000, newProcess);
+    addPossibleCause(LossMechanism.BACKLOG_LOST_AT_RESTART);
+
+    assertThat(TrialText.format(analyzeTrial("replication.mode=async")).contains("Loss can remain"))
+        .isEqualTo(expected);
+  }
+
   private void addStep(String action, String target, String... peers) {
     steps.add(
         new StepObservation(

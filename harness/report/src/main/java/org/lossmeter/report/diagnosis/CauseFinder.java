@@ -57,7 +57,7 @@ final class CauseFinder {
         .map(
             cause ->
                 cause.equals(first)
-                    ? streamOtherFixes()
+                    ? Stream.concat(streamOtherFixes(), streamRemainingLosses())
                         .reduce(cause.addFix(createReplicationFix()), LossCause::addFix)
                     : cause)
         .toList();
@@ -72,6 +72,25 @@ final class CauseFinder {
                 round.history().listNodes().stream()
                     .flatMap(node -> round.findAdapterCause(mechanism, node).stream()))
         .filter(cause -> !cause.overrides().isEmpty());
+  }
+
+  /** Warns of a restart in this round that can lose writes under any settings. */
+  private Stream<LossCause> streamRemainingLosses() {
+    return round.listPromotions().stream()
+        .filter(promotion -> round.findRestart(promotion.node(), promotion.millis()).isPresent())
+        .flatMap(
+            promotion ->
+                round
+                    .findAdapterCause(LossMechanism.BACKLOG_LOST_AT_RESTART, promotion.node())
+                    .stream())
+        .filter(cause -> cause.overrides().isEmpty())
+        .map(
+            cause ->
+                LossCause.of(
+                    cause.mechanism(),
+                    "",
+                    "",
+                    "Loss can remain: " + cause.inferred() + " " + cause.remedy()));
   }
 
   private LossCause createReplicationFix() {
