@@ -1,6 +1,6 @@
-"""Runs each build from build.py under both schedules, until a trial loses a write or the cap is reached.
+"""Runs each build from build.py under both schedules, until a trial rules out "yes" or the cap is reached.
 
-A batch is one trial of each preset, in an order drawn from the seed. The batch with the first loss is completed.
+A batch is one trial of each preset, in an order drawn from the seed. The batch with the first catch is completed.
 A run continues from the *.jsonl files in the output directory, which may come from several machines.
 """
 
@@ -76,10 +76,10 @@ def plan_trials(bugs, failover_caps, seed):
 
 
 def is_needed(trial, records):
-    """Returns False if records hold this trial, or a loss in an earlier batch of its bug and schedule."""
+    """Returns False if records hold this trial, or a catch in an earlier batch of its bug and schedule."""
     return not any(
         (record["batch"], record["index"]) == (trial.batch, trial.index)
-        or (record["batch"] < trial.batch and any(record["lost"]))
+        or (record["batch"] < trial.batch and record["finding"])
         for record in records
         if (record["bug"], record["schedule"]) == (trial.bug, trial.schedule)
     )
@@ -89,17 +89,18 @@ def start_trial(trial, arguments):
     schedule = SCHEDULES[trial.schedule]
     settings = COMMON_SETTINGS | {
         **BUG_SETTINGS.get(trial.bug, {}),
-        "seed": trial.seed,
-        "fault.type": trial.fault,
         "fault.count": schedule.round_count,
         "load.duration": schedule.load_duration,
     }
-    assignments = [f"{name}={value}" for name, value in settings.items()] + arguments.set
+    settings |= dict(assignment.split("=", 1) for assignment in arguments.set)
     directory = arguments.output_directory / trial.format_name()
     shutil.rmtree(directory, ignore_errors=True)
     directory.mkdir(parents=True)
-    command = [arguments.builds_directory / trial.bug / "bin/lossmeter", "trial", "--data-budget=0"]
-    command += [f"--output={directory}/trial", *(f"--set={assignment}" for assignment in assignments)]
+    campaign_file = directory / "campaign.yaml"
+    campaign = {"seed": trial.seed, "faults": [trial.fault], "max_reruns": 0, "settings": settings}
+    campaign_file.write_text(json.dumps(campaign))
+    launcher = arguments.builds_directory / trial.bug / "bin/lossmeter"
+    command = [launcher, "campaign", campaign_file, "--data-budget=0", f"--output={directory}/campaign"]
     with open(directory / "console.log", "w") as log:
         return subprocess.Popen(command, stdout=log, stderr=log)
 
@@ -107,9 +108,11 @@ def start_trial(trial, arguments):
 def collect_record(trial, core_seconds, arguments):
     """Summarizes a finished trial, and deletes its files if its verdict is zero_loss."""
     directory = arguments.output_directory / trial.format_name()
-    result_file = directory / "trial/result.json"
-    result = json.loads(result_file.read_text()) if result_file.exists() else {"verdict": "error", "reasons": []}
+    campaign = json.loads((directory / "campaign/campaign.json").read_text())
+    attempt_directory = directory / "campaign" / campaign["trials"][0]["attempts"][-1]["directory"]
+    result = json.loads((attempt_directory / "result.json").read_text())
     rounds = [entry for entry in result.get("rounds", []) if "counts" in entry]
+    rules_out_yes = campaign["profiles"][0]["answer"] == "no" or campaign["totals"]["unresolved_attempts"] > 0
     if result["verdict"] == "zero_loss":
         shutil.rmtree(directory)
     return trial._asdict() | {
@@ -117,6 +120,7 @@ def collect_record(trial, core_seconds, arguments):
         "core_seconds": round(core_seconds, 1),
         "verdict": result["verdict"],
         "reasons": result["reasons"],
+        "finding": campaign["findings"][0]["message"] if rules_out_yes else None,
         "lost": [entry["counts"]["lost"] for entry in rounds],
     }
 

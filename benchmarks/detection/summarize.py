@@ -58,6 +58,10 @@ def main(output_directory):
             selected = [record for record in records if (record["bug"], record["schedule"]) == (bug, schedule)]
             if selected:
                 print(f"| `{bug}` | {schedule} | {' | '.join(format_cells(selected))} |")
+    print("\n| Bug | Finding that rules out a yes |\n|---|---|")
+    for bug in sorted({record["bug"] for record in records}):
+        findings = [record["finding"] for record in records if record["bug"] == bug and record["finding"]]
+        print(f"| `{bug}` | {findings[0] if findings else 'None'} |")
 
 
 if __name__ == "__main__":

@@ -31,7 +31,7 @@ class DetectionTest(unittest.TestCase):
 
     def test_loss_skips_only_later_batches_of_its_bug_and_schedule(self):
         trials = list(plan_trials(["first", "second"], {"rounds": 240, "single": 24}, seed=1))
-        records = [trials[0]._asdict() | {"lost": [0, 3]}]
+        records = [trials[0]._asdict() | {"finding": "lost 3 writes"}]
         skipped = [trial[:3] for trial in trials if not is_needed(trial, records)]
         self.assertEqual(skipped, [("first", "rounds", 0)] + [("first", "rounds", 1)] * len(PRESETS))
 
