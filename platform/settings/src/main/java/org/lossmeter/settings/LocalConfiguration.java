@@ -130,6 +130,7 @@ public record LocalConfiguration(
                 fields.getList("server", MAX_LIST_SIZE, path -> resolvePath(file, path)),
                 fields.getList("failover_tool", MAX_LIST_SIZE, path -> resolvePath(file, path)),
                 fields.findValue("group_suffix").map(Value::asText).orElse(null),
+                fields.findValue("schema").map(Value::asText).orElse(null),
                 shared
                     ? readMap(fields, "nodes", node -> readFiles(file, node, false))
                     : Map.of()));

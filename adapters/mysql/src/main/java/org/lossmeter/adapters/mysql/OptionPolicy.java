@@ -17,7 +17,9 @@ final class OptionPolicy extends ConfigurationFormat {
               + "|federated|audit|server_audit|validate_|report_|debug|version|proxy_protocol|log_error_services).*|(no|print)_defaults|defaults_.*"
               + "|log_(error|bin|bin_index|basename|tc|isam|ddl_recovery|raw)|relay_log(_index)?|general_log|server_id|gtid_domain_id"
               + "|secure_file_priv|bootstrap|chroot|daemonize|help|grant_tables|networking|name_resolve|offline_mode|(replica|slave)_start"
-              + "|(replicate|binlog)_(do|ignore|wild|rewrite)_.*)");
+              + "|"
+              + ReplicationFilters.NAMES
+              + ")");
 
   private OptionPolicy() {}
 

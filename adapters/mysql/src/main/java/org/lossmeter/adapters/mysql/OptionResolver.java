@@ -79,6 +79,7 @@ final class OptionResolver {
     for (ClusterPlugin plugin : ClusterPlugin.values()) {
       refuseClusterPlugin(fileOptions, plugin);
     }
+    new ReplicationFilters(fileOptions).requireReplicated(files.schema());
     isolation.isolateOptions(fileOptions).forEach(this::addUserOption);
     changes.addAll(isolation.listChanges());
   }
