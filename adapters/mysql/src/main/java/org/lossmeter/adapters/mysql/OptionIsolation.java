@@ -38,7 +38,7 @@ final class OptionIsolation {
       if (isPluginList(option)
           || isBinaryLog(option)
           || option.getVariableName().matches("(super_)?read_only|replica_start")
-          || !isReserved(option)) {
+          || !(isReserved(option) || isUnknownLooseText(option))) {
         isolated.add(option);
       }
     }
@@ -57,19 +57,37 @@ final class OptionIsolation {
    * for.
    */
   boolean isReserved(ServerOption option) {
-    String name =
-        OptionPolicy.INSTANCE.normalizeName(option.name()).replaceFirst(ServerOption.PREFIXES, "");
+    String name = stripPrefixes(option);
     Stream<String> completions =
-        builtinNames.contains(name)
-            ? Stream.empty()
-            : builtinNames.stream()
-                .filter(builtin -> builtin.startsWith(name) || builtin.startsWith("skip_" + name));
+        builtinNames.contains(name) ? Stream.empty() : findCompletions(name);
     return Stream.concat(Stream.of(name), completions)
             .anyMatch(
                 candidate ->
                     OptionPolicy.INSTANCE.isOverridden(
                         candidate, Objects.requireNonNullElse(option.value(), "")))
         || (!builtinNames.contains(name) && droppedPlugins.stream().anyMatch(name::startsWith));
+  }
+
+  private static String stripPrefixes(ServerOption option) {
+    return OptionPolicy.INSTANCE
+        .normalizeName(option.name())
+        .replaceFirst(ServerOption.PREFIXES, "");
+  }
+
+  private Stream<String> findCompletions(String name) {
+    return builtinNames.stream()
+        .filter(builtin -> builtin.startsWith(name) || builtin.startsWith("skip_" + name));
+  }
+
+  /**
+   * The server ignores such an option but logs its value, which may be an absent plug-in's secret.
+   */
+  private boolean isUnknownLooseText(ServerOption option) {
+    String name = stripPrefixes(option);
+    return OptionPolicy.INSTANCE.normalizeName(option.name()).startsWith("loose_")
+        && !name.startsWith("rpl_semi_sync_")
+        && findCompletions(name).findAny().isEmpty()
+        && !Objects.requireNonNullElse(option.value(), "").matches("(?i)\\d*|on|off|true|false");
   }
 
   private ServerOption replaceValue(ServerOption option) {

@@ -89,6 +89,8 @@ class MysqlInspectionTest {
         "mysql > [mysqld.shop]|sync_binlog=0 > set group_suffix",
         "mariadb > !include absent.cnf > absent.cnf",
         "mysql > !include my.cnf > nested",
+        "mariadb > binlog-do-db=shop > line 2: binlog-do-db keeps writes from the replicas; set schema",
+        "mysql > init_connect=SET sql_log_bin=0 > line 2: init_connect changes replication",
         "mysql > require_secure_transport > database.tls must be true"
       })
   void unusableFileIsRefusedWithoutStartingAServer(
@@ -135,7 +137,7 @@ class MysqlInspectionTest {
     ConfigurationInspection inspection =
         inspectFile(
             "mariadb",
-            "init_conn=DO 1|loose-Init-File=a|skip-grant|report_pass=\"a --b\"|log-bin=logs/bin|plugin-load-add=provider_lz4|provider_lz4=force|init_rpl_role=SLAVE");
+            "init_conn=DO 1|loose-vendor-licence=hunter2|loose-Init-File=a|skip-grant|report_pass=\"a --b\"|log-bin=logs/bin|plugin-load-add=provider_lz4|provider_lz4=force|init_rpl_role=SLAVE");
 
     assertThat(inspection.nodes().values())
         .extracting(ConfigurationObservation::lines)

@@ -58,7 +58,7 @@ record PatroniFile(
   /** Patroni ignores the other keys, or they set an address, a path, an account or a command. */
   private static final Pattern APPLIED_KEY =
       Pattern.compile(
-          "/(tags|bootstrap/dcs)/(?!replicatefrom)[\\w-]+|"
+          "/tags/(no(failover|loadbalance|stream|sync)|clonefrom|(failover|sync)_priority)|/bootstrap/dcs/[\\w-]+|"
               + SERVER_SECTION
               + "/(use_pg_rewind|use_slots|remove_data_directory_on_\\w+|pg_ctl_timeout|recovery_conf/recovery_min_apply_delay)");
 

@@ -103,6 +103,7 @@ class ConfigurationInspectorTest {
             "a.yml",
             """
             etcd3: {host: etcd.example}
+            tags: {licence: hunter2}
             postgresql:
               pre_promote: fence-primary
               authentication: {superuser: {password: hunter2}}

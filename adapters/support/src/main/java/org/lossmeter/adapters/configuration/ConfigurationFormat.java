@@ -14,7 +14,7 @@ import org.lossmeter.settings.action.ServerActions;
 public abstract class ConfigurationFormat {
 
   private static final Pattern SECRET_NAME =
-      Pattern.compile("pass|pwd|secret|auth|credential|token$");
+      Pattern.compile("pass|pwd|secret|auth|credential|token$|(access|api|private)_?key$");
 
   /** Finds an absolute path, a parent directory, a URL or a password in any value. */
   private static final Pattern EXTERNAL_VALUE =
