@@ -43,6 +43,10 @@ record RedisInspector(TrialSettings settings, LocalConfiguration machine) {
       Map<String, String> parameters = Objects.requireNonNull(resolved.get(lines));
       RedisConfiguration configuration = new RedisConfiguration(new TreeMap<>(parameters));
       refuseUnsupported(lines, configuration);
+      RenamedCommands.refuseMissingCommands(
+          settings,
+          lines.userLines(),
+          RedisLine.readFiles(machine.findFiles(settings, node).failoverTool()));
       String unsynced = configuration.findUnsyncedParameter(settings);
       if (unsynced != null) {
         unsyncedOrigin = describeOrigin(lines, unsynced, configuration);

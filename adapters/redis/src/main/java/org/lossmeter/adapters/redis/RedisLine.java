@@ -56,6 +56,11 @@ record RedisLine(String text, String location) {
     return SYNTAX.matcher(text).replaceFirst("$3").replaceFirst("^([\"'])([^\"']*)\\1$", "$2");
   }
 
+  /** Returns the arguments without quotes; one with a space counts as several. */
+  List<String> listWords() {
+    return List.of(getValue().replaceAll("[\"']", "").split("\\s+", -1));
+  }
+
   /** Returns whether the directive sets an identity or could reach outside the trial. */
   boolean isIsolated() {
     return RedisFormat.INSTANCE.isOverridden(getName(), getValue());

@@ -103,7 +103,7 @@ record SentinelOptions(
     List<SettingChange> changes = new ArrayList<>();
     Set<String> groups = new TreeSet<>();
     for (RedisLine line : lines) {
-      List<String> words = List.of(line.getValue().replaceAll("[\"']", "").split("\\s+", -1));
+      List<String> words = line.listWords();
       String option = words.get(0).toLowerCase(Locale.ROOT);
       String number = words.get(words.size() - 1);
       boolean monitor = option.equals("monitor") && words.size() == 5;

@@ -2,6 +2,7 @@ package org.lossmeter.adapters.redis;
 
 import io.netty.channel.EventLoopGroup;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.FailoverTool;
@@ -19,6 +20,10 @@ record SentinelTool(String name, int sentinelCount) implements FailoverTool {
 
   /** Sentinels tell each other the servers' addresses, so several cannot use link proxies. */
   static final SentinelTool QUORUM = new SentinelTool("sentinel-quorum", 3);
+
+  static boolean isSelected(TrialSettings settings) {
+    return List.of(SINGLE.name, QUORUM.name).contains(settings.failover().manager());
+  }
 
   @Override
   public ManagerType getType() {

@@ -100,7 +100,7 @@ class RedisFilesTest {
         .isNotEqualTo(nodes.get("database-3").summarizeConfiguration());
     assertThat(
             inspectFile(
-                "\uFEFF# comment\r\ninclude \"included.conf\"\r\nrequirepass two\r\nuser app on >two\r\n"))
+                "# comment\r\ninclude \"included.conf\"\r\nrequirepass two\r\nuser app on >two\r\n"))
         .isEqualTo(nodes);
   }
 
@@ -112,6 +112,10 @@ class RedisFilesTest {
         "redis | apendonly hunter2 | seed=1 | redis.conf, line 2 is refused by the server",
         "valkey | apendonly hunter2 | seed=1 | redis.conf, line 2 is refused by the server",
         "redis | \"\\x6cogfile\" hunter2 | seed=1 | redis.conf, line 2: expected a name",
+        "redis | rename-command config \"\" | failover.manager=sentinel | line 2: CONFIG is disabled",
+        "redis | rename-command WAIT \"\" | seed=1 | line 2: WAIT is disabled",
+        "redis | \uFEFFhz 5 | seed=1 | redis.conf, line 2: expected a name",
+        "redis | '#\rappendfsync always' | replication.ack_point=fsync | by default: appendfsync is everysec",
         "redis | include redis.conf | seed=1 | nested more than 10 deep",
         "redis | cluster-enabled yes | seed=1 | redis.conf, line 2: cluster-enabled",
         "redis | hz 5 | database.settings.hz=many | database.settings.hz is refused by the server",
@@ -127,6 +131,26 @@ class RedisFilesTest {
     assertThatThrownBy(() -> ServerCluster.resolveSettings(machine, type, WITH_FILES, override))
         .isInstanceOf(UsageException.class)
         .hasMessageContaining(expectedMessage)
+        .hasMessageNotContaining("hunter2");
+  }
+
+  @Test
+  void shouldRequireTheSentinelsToKnowARenamedCommand() throws IOException {
+    writeFile("redis.conf", "rename-command CONFIG hunter2");
+    writeFile("sentinel.conf", "sentinel monitor shop 127.0.0.1 6379 1");
+    writeFile("renamed.conf", "sentinel rename-command shop config hunter2");
+    LocalConfiguration machine =
+        LocalConfiguration.load(
+            writeFile(
+                "local.yaml",
+                "configurations: {team: {server: redis.conf, failover_tool: [sentinel.conf, renamed.conf]}}"));
+    String[] overrides = {WITH_FILES, "failover.manager=sentinel"};
+    ServerCluster.resolveSettings(machine, "redis", overrides);
+
+    writeFile("renamed.conf", "");
+
+    assertThatThrownBy(() -> ServerCluster.resolveSettings(machine, "redis", overrides))
+        .hasMessageContaining("redis.conf, line 1: CONFIG is disabled or renamed")
         .hasMessageNotContaining("hunter2");
   }
 

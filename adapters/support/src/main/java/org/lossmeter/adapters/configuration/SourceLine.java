@@ -21,12 +21,10 @@ public record SourceLine(Path file, int number, String text, int depth) {
   public static List<SourceLine> readLines(Path file, int depth) {
     try {
       // Comments may be in any encoding, so malformed input is replaced.
-      List<String> lines =
-          new String(Files.readAllBytes(file), StandardCharsets.UTF_8)
-              .replace("\uFEFF", "")
-              .lines()
-              .toList();
-      if (lines.isEmpty() && depth == 0) {
+      String content = new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
+      // The servers end a line only at a line feed, and do not skip a byte order mark.
+      List<String> lines = List.of(content.split("\n", -1));
+      if (content.isEmpty() && depth == 0) {
         throw new UsageException(file + " is empty");
       }
       return IntStream.range(0, lines.size())
