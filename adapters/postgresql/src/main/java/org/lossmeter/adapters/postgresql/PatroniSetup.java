@@ -13,6 +13,7 @@ import org.lossmeter.adapters.sql.SqlSessionPool;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Json;
 import org.lossmeter.common.Polling;
+import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.ProcessConfiguration;
@@ -121,10 +122,13 @@ final class PatroniSetup {
     boolean readable = isAnswering(pool, request.node().name());
     if (readable) {
       RestoreCheck.reportDamage(request);
+    } else {
+      request.reportObservation(
+          RestoreObservation.Kind.UNREADABLE,
+          0,
+          "Patroni did not start its server within failover.deadline");
     }
-    request.stopForRebuild(
-        new IOException(
-            readable ? "Patroni did not make it a standby" : "Patroni did not start its server"));
+    request.stopForRebuild(new IOException("Patroni did not make it a standby"));
     directory.deleteRecursively(PostgresqlSetup.DATA_DIRECTORY);
     request.process().startOrThrow();
   }
