@@ -42,3 +42,34 @@ a settle time of 100 ms alone broke the bounds at seed 3,100, because other rule
 rules bypassed too, the mutations fail at seeds 2 and 16.
 
 The shared kernel keeps the ledger simulation's order of random draws, so its mutation tests needed no new seeds.
+
+## Failing machines, sets of transactions and campaigns
+
+100,000 clean seeds had missed four wrong answers: one lost ledger machine ended a trial, one stopped node spoiled every round,
+rounds with an unread primary left the sample, and the restore repaired destroyed rows silently. The simulation had no agent that could
+fail, no campaign, and only a database with a linear log. `RuleMutationTest` now puts each defect back into the source. Seeds 74, 288,
+462 and 112 were the first to detect them. A seed costs about 60 ms (30,000 in 1,890 CPU seconds on an overloaded machine).
+
+- **Failures follow stages, not times.** A read or a seal lasts milliseconds of a trial, so a failure starts at a drawn request of the controller.
+- **The coordinator's decisions** moved into `AttemptSupervisor`, which has no I/O. A copy of them in the simulation would have tested nothing.
+- **A lost ledger minority is compared with a second run** without the failure. All randomness comes from one generator, so any shift in timing
+  gives another trial. A ledger machine's failure therefore draws no number, and a refused call takes as long as an answered one. Such runs must
+  have equal verdicts in every scenario. A silent machine does shift the timing, so there only safe presets are compared.
+- **The true loss** first counted every primary that acknowledged a write. That charged a deposed node that restarted beside its successor
+  with that successor's acks. It now counts only if no primary of a later term was writable when it started.
+
+| Defect | Effect | Seed |
+|---|---|---|
+| The running check of a round got only the promotions, so no round had settled | Attempts that lost a machine after a round were unresolved | 133 |
+| A worker's machine was lost during a power cut, which left the nodes frozen | `no_primary` charged to the database | 623 |
+| A former primary kept acknowledging after its successor's read, and then returned | "170, exact" for 219 | 899 |
+| An election that served no client, then a switchover back | `zero_loss` without a failover | 517 |
+| A primary restarted during the election and was the only one between two polls | "74, exact" for 78 | 3,405 |
+| The same beside a successor that had lost power but still looked writable | "68, exact" for 335 | 27,851 |
+| A successor that reached no worker resumed the clock without the gap | `zero_loss` after a short load window | 16,573 |
+
+Two failures changed the truth instead, because no recorded observation tells the cases apart. A machine that pauses while the first step
+is on its way counts as that step's start (seed 7,048). A failure just after the final read may count for the last round (seed 2,423).
+
+The controller's scripted tests moved here and share the kernel and the ledger. Their cluster, worker and agent stay scripted: the tests
+need exact times, and states that the production nodes never reach.
