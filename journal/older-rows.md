@@ -11,15 +11,18 @@ were `zero_loss`. Separately, the restore copied back rows that a crash had dest
 |---|---|---|
 | Read everything | 11 s at 200 million rows (the final read of a real trial), against 0.3 to 0.6 s | It grows with the trial. |
 | Count the table | A scan in SQL | An unanswered write that commits late hides a deleted row. Rejected without a prototype. |
-| Count and sum a hash | A scan with a hash per row | Needs a hash function per dialect, and is exact only with high probability. Not built. |
+| Count and sum a hash | A scan with a hash per row | Needs a hash function per dialect, and is exact only with high probability. Rejected at first, then added for SQL; see below. |
 | **Count only rows that were stored when the cursor was taken** | Built-in and Redis: list lengths. SQL: a scan, and an index probe per gap | Chosen. |
 
 The counted rows are a subset of the verified ones, so an equal count proves equal sets. The SQL cursor therefore lists
 ranges, and one snapshot gives the table's count minus that of the gaps. A count that differs or fails causes a complete
 read, which is recorded as the event `complete_read`. The cost of the SQL count on a large table has not been measured.
 
-A count does not see a row whose bytes changed, or a deleted row beside a new duplicate. The final read does, if its
-primary has that damage.
+A count does not see a row whose bytes changed, or a deleted row beside a new duplicate. Leaving those to the final read was
+wrong: with a byte appended to 20 old rows of round 2's MariaDB primary, three rounds were `zero_loss`, because the last
+primary was another node. The SQL count scans the table anyway, so it now also sums a 32-bit hash of each row, and the
+cursor carries the expected sum. That trial now loses 20 writes in round 2. Redis and the built-in database count list
+lengths without a scan, and still do not see such a change.
 
 ## Which round has the loss
 

@@ -94,8 +94,7 @@ record MysqlRowReader(AdapterContext context, Flavor flavor) implements RowReade
 
   @Override
   public OptionalLong countOlderRows(String node, String cursor) throws IOException {
-    return OptionalLong.of(
-        createIndex().countOlderRows(node, BinlogCursor.parseText(cursor).rows()));
+    return createIndex().countUnchangedRows(node, BinlogCursor.parseText(cursor).rows());
   }
 
   @Override
@@ -108,6 +107,7 @@ record MysqlRowReader(AdapterContext context, Flavor flavor) implements RowReade
         createConnector(),
         context.plan().attemptId(),
         ProbeTable.VALUE_COLUMN,
+        "CRC32(CONCAT(%s, %s))".formatted(ProbeTable.KEY_COLUMN, ProbeTable.VALUE_COLUMN),
         new MysqlDialect(flavor, context.plan()).getBinaryLiteralPrefix());
   }
 

@@ -46,6 +46,27 @@ class OlderRowCountTest {
     }
   }
 
+  @Test
+  void changedRowMakesTheCountUnknown(@TempDir Path directory) throws IOException {
+    cluster.startCluster(directory, "mariadb", "replication.mode=async", "fault.count=2");
+    try (RowReader reader = cluster.createRowReader();
+        SqlSessionPool pool = new SqlSessionPool(MysqlConnector.forAdmin(cluster.getContext()))) {
+      String cursor = RowReader.NO_CURSOR;
+      for (long sequence = 1; sequence <= 4; sequence++) {
+        insertProbe(pool, sequence);
+        cursor = reader.takeCursor(NODE_1, cursor);
+      }
+      assertThat(reader.countOlderRows(NODE_1, cursor)).hasValue(3);
+
+      String update =
+          "UPDATE %s SET %s = 'x' ORDER BY %s LIMIT 1"
+              .formatted(getTableName(), ProbeTable.KEY_COLUMN, ProbeTable.VALUE_COLUMN);
+      pool.runUpdate(NODE_1, TIMEOUT, session -> session.executeStatement(update));
+
+      assertThat(reader.countOlderRows(NODE_1, cursor)).isEmpty();
+    }
+  }
+
   private void insertProbe(SqlSessionPool pool, long sequence) throws IOException {
     byte[] value = new byte[ProbeCodec.HEADER_BYTES];
     new ProbeCodec(cluster.getContext().plan().attemptId())

@@ -83,7 +83,7 @@ record PostgresqlRowReader(SqlConnector connector, String attemptId) implements 
 
   @Override
   public OptionalLong countOlderRows(String node, String cursor) throws IOException {
-    return OptionalLong.of(createIndex().countOlderRows(node, cursor));
+    return createIndex().countUnchangedRows(node, cursor);
   }
 
   @Override
@@ -96,6 +96,8 @@ record PostgresqlRowReader(SqlConnector connector, String attemptId) implements 
         connector,
         attemptId,
         IDENTITY_EXPRESSION,
+        "hashtext(encode(%s || %s, 'hex'))"
+            .formatted(ProbeTable.KEY_COLUMN, ProbeTable.VALUE_COLUMN),
         new PostgresqlDialect().getBinaryLiteralPrefix());
   }
 }

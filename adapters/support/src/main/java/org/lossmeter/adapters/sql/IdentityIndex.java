@@ -7,7 +7,9 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.lossmeter.adapter.RowReader;
@@ -21,19 +23,27 @@ import org.lossmeter.recording.RowSink;
  * Reads a probe table through an index on the first 12 bytes of each value: the client ID and the
  * sequence number.
  *
- * <p>A cursor lists the ranges of the stored identities. A later write has a higher identity than
- * its client's highest, whichever node stores it and in whatever order. A node that lacks such a
- * highest row, or has it twice, differs in older rows too, so the cursor is not valid there.
+ * <p>A cursor holds the hash sum of the rows that a read skips, and the ranges of the stored
+ * identities. A later write has a higher identity than its client's highest, whichever node stores
+ * it and in whatever order. A node that lacks such a highest row, or has it twice, differs in older
+ * rows too, so the cursor is not valid there.
  *
  * @param expression the indexed expression
+ * @param hashExpression a 32-bit hash of a row's key and value that is the same on every node
  * @param literalPrefix see {@link SqlDialect#getBinaryLiteralPrefix}
  */
 public record IdentityIndex(
-    SqlConnector connector, String attemptId, String expression, String literalPrefix) {
+    SqlConnector connector,
+    String attemptId,
+    String expression,
+    String hashExpression,
+    String literalPrefix) {
   private static final HexFormat HEX = HexFormat.of();
   private static final int IDENTITY_BYTES = Integer.BYTES + Long.BYTES;
   private static final String END_OF_INDEX = formatIdentity(-1, -1);
-  private static final int COUNTS_PER_QUERY = 50;
+  private static final int SUMS_PER_QUERY = 50;
+
+  private record RowSums(long rowCount, long hashSum) {}
 
   /**
    * See {@link org.lossmeter.adapter.RowReader#takeCursor}. Only a row with a valid checksum moves
@@ -41,38 +51,79 @@ public record IdentityIndex(
    */
   public String takeCursor(String node, String previousCursor) throws IOException {
     Optional<RowScan> newRows = scanRows(node, previousCursor);
-    IdentitySet stored =
-        newRows.isPresent()
-            ? parseCursor(previousCursor).union(newRows.get().valid())
-            : scanRows(node, RowReader.NO_CURSOR).orElseThrow().valid();
+    if (newRows.isEmpty()) {
+      return takeCursor(node, RowReader.NO_CURSOR);
+    }
+    IdentitySet earlier = parseCursor(previousCursor);
+    IdentitySet stored = earlier.union(newRows.get().valid());
+    List<String> queries =
+        selectOlder(stored)
+            .subtract(selectOlder(earlier))
+            .streamRanges()
+            .map(range -> formatSums("+", formatCondition(range)))
+            .toList();
+    long hashSum = parseHashSum(previousCursor) + addSums(node, queries).hashSum();
     return stored
         .streamRanges()
         .map(range -> range.clientId() + " " + range.firstSequence() + " " + range.lastSequence())
-        .collect(Collectors.joining("\n"));
+        .collect(Collectors.joining("\n", hashSum + "\n", ""));
+  }
+
+  /** See {@link RowReader#countOlderRows}. Empty if the count hides a row whose bytes changed. */
+  public OptionalLong countUnchangedRows(String node, String cursor) throws IOException {
+    RowSums sums = sumOlderRows(node, cursor);
+    boolean hidesChange =
+        sums.rowCount() == selectOlder(parseCursor(cursor)).getCardinality()
+            && sums.hashSum() != parseHashSum(cursor);
+    return hidesChange ? OptionalLong.empty() : OptionalLong.of(sums.rowCount());
+  }
+
+  /** Counts the rows that {@link #readRows} skips and {@code cursor} lists. */
+  public long countOlderRows(String node, String cursor) throws IOException {
+    return sumOlderRows(node, cursor).rowCount();
   }
 
   /**
-   * See {@link RowReader#countOlderRows}. It counts the table, and in the same snapshot the rows
-   * outside the cursor's ranges: a sequential scan is faster than one through the index.
+   * Sums the table, and subtracts the rows outside the cursor's ranges: a sequential scan is faster
+   * than one through the index.
    */
-  public long countOlderRows(String node, String cursor) throws IOException {
-    IdentitySet stored = parseCursor(cursor);
-    List<String> gaps = new ArrayList<>();
+  private RowSums sumOlderRows(String node, String cursor) throws IOException {
+    List<String> queries = new ArrayList<>(List.of(formatSums("+", "")));
     String start = formatIdentity(0, 0);
-    for (IdentityRange range : stored.subtract(selectHighest(stored)).streamRanges().toList()) {
-      gaps.add(formatCondition(start, formatIdentity(range.clientId(), range.firstSequence())));
+    for (IdentityRange range : selectOlder(parseCursor(cursor)).streamRanges().toList()) {
+      String end = formatIdentity(range.clientId(), range.firstSequence());
+      queries.add(formatSums("-", formatCondition(start, end)));
       start = formatIdentity(range.clientId(), range.lastSequence() + 1);
     }
-    gaps.add(formatCondition(start, END_OF_INDEX));
-    String count = "SELECT COUNT(*) FROM " + ProbeTable.forAttempt(attemptId).name();
-    List<String> queries = new ArrayList<>(List.of(count));
-    for (int index = 0; index < gaps.size(); index += COUNTS_PER_QUERY) {
-      queries.add(
-          gaps.subList(index, Math.min(gaps.size(), index + COUNTS_PER_QUERY)).stream()
-              .map(gap -> " - (" + count + " " + gap + ")")
-              .collect(Collectors.joining("", "SELECT 0", "")));
+    queries.add(formatSums("-", formatCondition(start, END_OF_INDEX)));
+    return addSums(node, queries);
+  }
+
+  private String formatSums(String sign, String condition) {
+    return "SELECT %1$sCOUNT(*), %1$sSUM(%2$s) FROM %3$s %4$s"
+        .formatted(sign, hashExpression, ProbeTable.forAttempt(attemptId).name(), condition);
+  }
+
+  /** Adds the results of {@code queries} in one snapshot. */
+  private RowSums addSums(String node, List<String> queries) throws IOException {
+    List<String> batches = new ArrayList<>();
+    for (int index = 0; index < queries.size(); index += SUMS_PER_QUERY) {
+      batches.add(
+          String.join(
+              " UNION ALL ",
+              queries.subList(index, Math.min(queries.size(), index + SUMS_PER_QUERY))));
     }
-    return SqlStateReader.sumCounts(connector, node, queries);
+    LongAdder rowCount = new LongAdder();
+    LongAdder hashSum = new LongAdder();
+    SqlStateReader.querySnapshot(
+        connector,
+        node,
+        batches,
+        row -> {
+          rowCount.add(row.getLong(1));
+          hashSum.add(row.getLong(2));
+        });
+    return new RowSums(rowCount.sum(), hashSum.sum());
   }
 
   /**
@@ -124,6 +175,7 @@ public record IdentityIndex(
     IdentitySet stored = new IdentitySet();
     cursor
         .lines()
+        .skip(1)
         .map(line -> line.split(" ", -1))
         .forEach(
             fields ->
@@ -132,6 +184,14 @@ public record IdentityIndex(
                     Long.parseLong(fields[1]),
                     Long.parseLong(fields[2])));
     return stored;
+  }
+
+  private static long parseHashSum(String cursor) {
+    return cursor.lines().findFirst().map(Long::parseLong).orElse(0L);
+  }
+
+  private static IdentitySet selectOlder(IdentitySet identities) {
+    return identities.subtract(selectHighest(identities));
   }
 
   private static IdentitySet selectHighest(IdentitySet identities) {

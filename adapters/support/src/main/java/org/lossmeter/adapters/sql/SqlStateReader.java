@@ -7,7 +7,6 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.lossmeter.recording.RowSink;
 
@@ -55,17 +54,11 @@ public final class SqlStateReader {
         });
   }
 
-  /** Returns the sum of the single numbers that {@code queries} select from one snapshot. */
-  static long sumCounts(SqlConnector connector, String node, List<String> queries)
+  /** Runs {@code queries} on one snapshot. */
+  static void querySnapshot(
+      SqlConnector connector, String node, List<String> queries, RowConsumer consumer)
       throws IOException {
-    LongAdder sum = new LongAdder();
-    runQueries(
-        connector,
-        node,
-        Connection.TRANSACTION_REPEATABLE_READ,
-        queries,
-        row -> sum.add(row.getLong(1)));
-    return sum.sum();
+    runQueries(connector, node, Connection.TRANSACTION_REPEATABLE_READ, queries, consumer);
   }
 
   static void runQueries(
