@@ -20,4 +20,12 @@ public record RoundTally(
     int unresolved,
     int uncovered) {
   public static final RoundTally NONE = new RoundTally(1, 0, 0, 0, 0, 0, 0, 0, 0);
+
+  public int countClean() {
+    return conclusive - withLoss;
+  }
+
+  public int countCleanFailovers() {
+    return countClean() - (recoveries - recoveriesWithLoss);
+  }
 }

@@ -1,6 +1,9 @@
 package org.lossmeter.rules.campaign;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Lists;
 import org.lossmeter.result.AttemptSummary;
@@ -34,19 +37,38 @@ public final class RowRules {
         trials,
         totals,
         computeBound(
-            totals.countWithLoss() + totals.countAssumedLosses(),
-            totals.countConclusive() - totals.countWithLoss()),
+            totals.countWithLoss() + totals.countAssumedLosses(), countCleanRounds(trials)),
         computeBound(
-            totals.failoversWithLoss() + totals.countAssumedLosses(),
-            totals.failovers() - totals.failoversWithLoss()),
-        computeTrialBound(TrialSummary.listAttempts(trials)));
+            totals.failoversWithLoss() + totals.countAssumedLosses(), countCleanFailovers(trials)),
+        computeTrialBound(trials));
   }
 
-  private static @Nullable Double computeTrialBound(List<AttemptSummary> attempts) {
+  /** Returns the clean rounds that count in the bound of the row of {@code trials}. */
+  public static int countCleanRounds(List<TrialSummary> trials) {
+    return sumOncePerSeed(trials, attempt -> attempt.evidence().rounds().countClean());
+  }
+
+  /** Like {@link #countCleanRounds}, without the recoveries. */
+  public static int countCleanFailovers(List<TrialSummary> trials) {
+    return sumOncePerSeed(trials, attempt -> attempt.evidence().rounds().countCleanFailovers());
+  }
+
+  /** Attempts with one seed draw the same rounds, so only the largest is evidence against loss. */
+  private static int sumOncePerSeed(
+      List<TrialSummary> trials, ToIntFunction<AttemptSummary> counter) {
+    Map<Long, Integer> countsBySeed = new HashMap<>();
+    for (AttemptSummary attempt : TrialSummary.listAttempts(trials)) {
+      countsBySeed.merge(attempt.evidence().seed(), counter.applyAsInt(attempt), Math::max);
+    }
+    return countsBySeed.values().stream().mapToInt(Integer::intValue).sum();
+  }
+
+  private static @Nullable Double computeTrialBound(List<TrialSummary> trials) {
     return computeBound(
-        Lists.countMatches(attempts, RowRules::mayHaveLostWrites),
-        Lists.countMatches(
-            attempts, attempt -> AttemptRules.isComplete(attempt) && !mayHaveLostWrites(attempt)));
+        Lists.countMatches(TrialSummary.listAttempts(trials), RowRules::mayHaveLostWrites),
+        sumOncePerSeed(
+            trials,
+            attempt -> AttemptRules.isComplete(attempt) && !mayHaveLostWrites(attempt) ? 1 : 0));
   }
 
   private static boolean mayHaveLostWrites(AttemptSummary attempt) {

@@ -29,10 +29,12 @@ final class CampaignModel {
   final List<TrialSummary> trials = new ArrayList<>();
   String campaignId = "night-1";
   String fault = "kill-9";
+  private int attemptCount;
 
   /** An attempt whose 100 planned rounds are clean, until a test changes its fields. */
   static final class Attempt {
     String id = "attempt";
+    long seed;
     Verdict verdict = Verdict.ZERO_LOSS;
     int conclusive = 100;
     int withLoss;
@@ -125,7 +127,7 @@ final class CampaignModel {
           calibration == null ? null : new CalibrationOutcome(calibration, 1, 1, 0, 0, 0),
           new AttemptEvidence(
               legacyFormat,
-              0,
+              seed,
               faultBegan,
               stoppedByHarness,
               interrupted,
@@ -159,6 +161,7 @@ final class CampaignModel {
     List<AttemptSummary> attempts = new ArrayList<>();
     for (Consumer<Attempt> change : changes) {
       Attempt attempt = new Attempt();
+      attempt.seed = ++attemptCount;
       change.accept(attempt);
       attempts.add(attempt.summarize(fault));
     }

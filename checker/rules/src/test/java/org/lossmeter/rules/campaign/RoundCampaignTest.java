@@ -34,6 +34,7 @@ class RoundCampaignTest {
   private static final int ROUND_COUNT = 120;
 
   private final List<TrialSummary> trials = new ArrayList<>();
+  private int attemptCount;
 
   @Test
   void inconclusiveRoundsAreNoEvidenceAndDoNotPreventYes() {
@@ -105,11 +106,13 @@ class RoundCampaignTest {
             .map(
                 result -> {
                   ObjectNode summary = Json.getMapper().valueToTree(result);
+                  ObjectNode evidence =
+                      Json.getMapper().valueToTree(AttemptRules.assessAttempt(result, null));
                   summary
                       .retain("verdict", "reasons", "reason_details", "counts", "loss_bounds")
                       .put("build_version", "test")
                       .put("settings_digest", "digest")
-                      .putPOJO("evidence", AttemptRules.assessAttempt(result, null));
+                      .set("evidence", evidence.put("seed", ++attemptCount));
                   return Json.fromBytes(Json.toBytes(summary), AttemptSummary.class);
                 })
             .toList();

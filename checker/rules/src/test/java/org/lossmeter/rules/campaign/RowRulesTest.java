@@ -44,6 +44,26 @@ class RowRulesTest {
   }
 
   @Test
+  void repeatedSeedAddsItsLossesButNoCleanRound() {
+    CampaignModel campaign =
+        new CampaignModel()
+            .addTrial(attempt -> attempt.seed = 7)
+            .addTrial(attempt -> attempt.seed = 7);
+    CampaignRow row =
+        campaign
+            .addTrial(
+                attempt -> {
+                  attempt.seed = 7;
+                  attempt.leaveRoundUncovered();
+                })
+            .getFirstRow();
+
+    assertThat(row.lossProbabilityBound()).isEqualTo(computeUpperBound(1, 101));
+    assertThat(row.failoverLossProbabilityBound()).isEqualTo(computeUpperBound(1, 101));
+    assertThat(row.trialLossProbabilityBound()).isEqualTo(computeUpperBound(1, 2));
+  }
+
+  @Test
   void rowWithoutConclusiveRoundKeepsUncoveredWritesButHasNoBound() {
     CampaignRow row =
         new CampaignModel()

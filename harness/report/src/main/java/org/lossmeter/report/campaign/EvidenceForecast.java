@@ -10,6 +10,7 @@ import org.lossmeter.result.ProfileSummary;
 import org.lossmeter.result.TrialSummary;
 import org.lossmeter.rules.campaign.AnswerRules;
 import org.lossmeter.rules.campaign.ConfidenceBound;
+import org.lossmeter.rules.campaign.RowRules;
 
 /** Estimates the further evidence that a yes needs. No verdict or answer depends on it. */
 public record EvidenceForecast(AnswerRules rules, ProfileSummary profile) {
@@ -35,7 +36,7 @@ public record EvidenceForecast(AnswerRules rules, ProfileSummary profile) {
   /** Returns the further clean rounds that {@code row} needs, or null if no number gives a yes. */
   public @Nullable Long countRoundsNeeded(CampaignRow row) {
     return rules.canReachYes(profile)
-        ? countSamplesNeeded(row, row.totals().countConclusive())
+        ? countSamplesNeeded(row, RowRules.countCleanRounds(listTrials(row)))
         : null;
   }
 
@@ -92,13 +93,15 @@ public record EvidenceForecast(AnswerRules rules, ProfileSummary profile) {
             .equals(Optional.of(row));
     return providesFailovers
         ? countRoundsForFailovers(row)
-        : countSamplesNeeded(row, row.totals().countConclusive());
+        : countSamplesNeeded(row, RowRules.countCleanRounds(listTrials(row)));
   }
 
   private long countRoundsForFailovers(CampaignRow row) {
     CampaignTotals totals = row.totals();
     return divideRoundingUp(
-        countSamplesNeeded(row, totals.failovers()) * totals.countConclusive(), totals.failovers());
+        countSamplesNeeded(row, RowRules.countCleanFailovers(listTrials(row)))
+            * totals.countConclusive(),
+        totals.failovers());
   }
 
   private long countSamplesNeeded(CampaignRow row, int cleanCount) {
@@ -110,15 +113,16 @@ public record EvidenceForecast(AnswerRules rules, ProfileSummary profile) {
 
   private long countNights(CampaignRow row, long roundCount) {
     long startedCount =
-        profile.trials().stream()
-            .filter(
-                trial ->
-                    trial.settingsDigest().equals(row.settingsDigest())
-                        && !trial.attempts().isEmpty())
-            .count();
+        listTrials(row).stream().filter(trial -> !trial.attempts().isEmpty()).count();
     return divideRoundingUp(
         roundCount * startedCount * TrialSummary.listCampaignIds(profile.trials()).size(),
         Math.max(1L, row.totals().plannedTrials()) * row.totals().countConclusive());
+  }
+
+  private List<TrialSummary> listTrials(CampaignRow row) {
+    return profile.trials().stream()
+        .filter(trial -> trial.settingsDigest().equals(row.settingsDigest()))
+        .toList();
   }
 
   private static long divideRoundingUp(long dividend, long divisor) {

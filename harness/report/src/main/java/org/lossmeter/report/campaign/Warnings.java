@@ -32,7 +32,7 @@ public final class Warnings {
     if (repeatCount > 0) {
       warnings.add(
           formatCount(repeatCount, "trial")
-              + " repeated the seed of another, and so its fault timing and load; campaigns that state the same seed do that");
+              + " repeated the seed of another, and so its draws, which count once in the bound; remove seed from the campaign file");
     }
     List<AttemptEvidence> shortfalls =
         profile.listAttempts().stream()
