@@ -1,7 +1,6 @@
 package org.lossmeter.oracle;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -52,9 +51,7 @@ final class CampaignCommand implements Callable<Integer> {
             .toList();
     CampaignSummary summary =
         CampaignSummary.summarizeResults(batch.runJobs(jobs, outputDirectory));
-    String json = OracleJson.MAPPER.valueToTree(summary).toPrettyString();
-    Files.writeString(outputDirectory.resolve("summary.json"), json + "\n");
-    System.out.println(json);
+    System.out.println(summary.writeFile(outputDirectory));
     System.out.println(summary.formatHeadline());
     return summary.violations().isEmpty()
             && (suite == Suite.MAJORITY_LOSS

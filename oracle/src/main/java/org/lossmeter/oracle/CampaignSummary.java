@@ -1,5 +1,8 @@
 package org.lossmeter.oracle;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -26,6 +29,13 @@ record CampaignSummary(
             new TreeMap<>());
     results.forEach(summary::addResult);
     return summary;
+  }
+
+  /** Writes summary.json, and returns its content. */
+  String writeFile(Path directory) throws IOException {
+    String json = OracleJson.MAPPER.valueToTree(this).toPrettyString();
+    Files.writeString(directory.resolve("summary.json"), json + "\n");
+    return json;
   }
 
   String formatHeadline() {

@@ -6,6 +6,8 @@ import com.sun.jna.Platform;
 
 /** The Linux system calls that the JDK does not expose. */
 public final class Libc {
+  public static final int SIGKILL = 9;
+  public static final int SIGTERM = 15;
   public static final int SIGCONT = 18;
   public static final int SIGSTOP = 19;
 

@@ -1,5 +1,6 @@
 package org.lossmeter.oracle;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -7,7 +8,9 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.lossmeter.oracle.campaign.DisturbedCampaign;
 import org.lossmeter.oracle.campaign.LosingCampaign;
 import org.lossmeter.oracle.campaign.Suite;
 import org.lossmeter.oracle.check.Promise;
@@ -23,7 +26,10 @@ final class PromisesCommand implements Callable<Integer> {
   /** Trials per suite. Long ones start first, and those that measure a delay run last. */
   private static final List<Map.Entry<Suite, Integer>> TRIAL_COUNTS =
       List.of(
+          Map.entry(Suite.SERVER_ROUNDS, 4),
           Map.entry(Suite.ROUNDS, 4),
+          Map.entry(Suite.LEDGER_MACHINE, 4),
+          Map.entry(Suite.STALE_PRIMARY, 5),
           Map.entry(Suite.HIDDEN_LOSS, 6),
           Map.entry(Suite.ROLLING_RESTART, 1),
           Map.entry(Suite.CALIBRATION, 1),
@@ -34,6 +40,7 @@ final class PromisesCommand implements Callable<Integer> {
           Map.entry(Suite.SIMULTANEOUS, 3),
           Map.entry(Suite.UNRECORDED_ACKS, 2),
           Map.entry(Suite.MARKERS, 2),
+          Map.entry(Suite.TWO_OUTAGES, 1),
           Map.entry(Suite.SLOW_LEDGER, 1),
           Map.entry(Suite.MISSING_MARKS, 1),
           Map.entry(Suite.WORKER_KILL, 1));
@@ -44,11 +51,18 @@ final class PromisesCommand implements Callable<Integer> {
   @Option(names = "--output", description = "New directory, for one subdirectory per run.")
   private Path outputDirectory = Path.of("out", "promises-" + System.currentTimeMillis());
 
+  @Option(
+      names = "--only",
+      paramLabel = "REGEX",
+      description = "Selects the runs whose name contains a match.")
+  private Pattern namePattern = Pattern.compile("");
+
   @Mixin private CheckBatch batch;
 
   @Override
-  public Integer call() throws InterruptedException, ExecutionException {
+  public Integer call() throws IOException, InterruptedException, ExecutionException {
     List<CheckBatch.JobResult> results = batch.runJobs(planJobs(), outputDirectory);
+    CampaignSummary.summarizeResults(results).writeFile(outputDirectory);
     List<PromiseResult> promises =
         Stream.of(Promise.values())
             .map(promise -> PromiseResult.evaluatePromise(promise, results))
@@ -64,6 +78,15 @@ final class PromisesCommand implements Callable<Integer> {
           new CheckBatch.Job(
               campaign.name().toLowerCase(Locale.ROOT), "builtin", campaign::runCampaign));
     }
+    for (DisturbedCampaign.Disturbance disturbance : DisturbedCampaign.Disturbance.values()) {
+      jobs.add(
+          new CheckBatch.Job(
+              disturbance.name().toLowerCase(Locale.ROOT),
+              "builtin",
+              (launcher, directory) ->
+                  new DisturbedCampaign(disturbance, firstSeed, launcher, directory)
+                      .runCampaign()));
+    }
     for (Map.Entry<Suite, Integer> entry : TRIAL_COUNTS) {
       Suite suite = entry.getKey();
       for (long seed = firstSeed; seed < firstSeed + entry.getValue(); seed++) {
@@ -72,6 +95,6 @@ final class PromisesCommand implements Callable<Integer> {
                 suite.name().toLowerCase(Locale.ROOT) + "-" + seed, suite.createScenario(seed)));
       }
     }
-    return jobs;
+    return jobs.stream().filter(job -> namePattern.matcher(job.name()).find()).toList();
   }
 }

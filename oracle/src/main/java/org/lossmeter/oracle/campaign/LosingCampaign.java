@@ -6,17 +6,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.lossmeter.oracle.OracleJson;
 import org.lossmeter.oracle.check.CheckReport;
 import org.lossmeter.oracle.check.ClusterWatcher;
 import org.lossmeter.oracle.check.Launcher;
+import org.lossmeter.oracle.check.PrimaryLosses;
 import org.lossmeter.oracle.check.Promise;
 import org.lossmeter.oracle.check.TrialFiles;
 import org.lossmeter.oracle.check.WireHistory;
-import org.lossmeter.oracle.check.WritablePeriod;
 import org.lossmeter.oracle.tap.TapServer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,7 +36,7 @@ public enum LosingCampaign {
   /** Runs the campaign in {@code directory}, and measures its first attempt's loss. */
   public CheckReport runCampaign(Launcher launcher, Path directory) throws IOException {
     Path tapFile = Files.createDirectories(directory).resolve("tap.jsonl");
-    Path output = directory.resolve("campaign");
+    TrialFiles output = new TrialFiles(directory.resolve("campaign"));
     CheckReport report = new CheckReport("unchecked", List.of());
     try (TapServer tap = new TapServer(0, 1, tapFile);
         LossmeterProcess process =
@@ -47,16 +45,16 @@ public enum LosingCampaign {
                     "campaign",
                     writeDefinition(tap, directory).toString(),
                     "--output",
-                    output.toString()),
+                    output.directory().toString()),
                 directory,
                 1)) {
-      process.waitUntil("the first attempt", () -> findAttempt(output).isPresent());
+      process.waitUntil("the first attempt", () -> !output.listAttempts().isEmpty());
       long trueLoss =
           measureLoss(
-              new RunningTrial(process, new TrialFiles(findAttempt(output).orElseThrow()), tap),
+              new RunningTrial(process, output.listAttempts().get(0), tap, new Inventory()),
               tapFile);
       int exitCode = process.awaitExitCode();
-      JsonNode campaign = new TrialFiles(output).readJson("campaign.json");
+      JsonNode campaign = output.readJson("campaign.json");
       report = new CheckReport(campaign.required("verdict").asText(), List.of());
       report.figures().put("campaign_loss", trueLoss);
       long attemptCount = campaign.requiredAt("/trials/0/attempts").size();
@@ -64,8 +62,9 @@ public enum LosingCampaign {
       report.expectTrue(Promise.CAMPAIGN_VERDICT, trueLoss > 0, "the scenario lost no write");
       report.expectTrue(
           Promise.CAMPAIGN_VERDICT,
-          this != CLEAN_RERUN || attemptCount == 2,
-          "the scenario had no rerun");
+          this != CLEAN_RERUN
+              || campaign.at("/trials/0/attempts/1/verdict").asText().equals("zero_loss"),
+          "the scenario had no clean rerun");
       report.expectTrue(
           Promise.CAMPAIGN_VERDICT,
           exitCode != 0 && !report.verdict().equals("zero_loss"),
@@ -102,18 +101,16 @@ public enum LosingCampaign {
         switch (this) {
           case CLEAN_RERUN -> {
             settings.putAll(Map.of("replication.mode", "async", "ledger.reservation", "10s"));
-            // Replication must lag at the kill even if a load shortfall postpones the steps.
-            settings.put("conditions.link_latency", "200ms");
             settings.put(
                 "harness_faults",
                 Map.of(
-                    "at",
-                    "2500ms",
                     "steps",
-                    Steps.createStep(
-                        "link-stall",
-                        List.of("clients"),
-                        Map.of("peers", "ledgers", "duration", "3500ms"))));
+                    List.of(
+                        Steps.createWait("500ms"),
+                        Steps.createStep(
+                            "link-stall",
+                            List.of("clients"),
+                            Map.of("peers", "ledgers", "duration", "3500ms")))));
             yield Map.of(
                 "faults",
                 List.of(
@@ -142,24 +139,23 @@ public enum LosingCampaign {
   /** Replication lags for 4 s and catches up before the kill, so these steps lose nothing. */
   private static List<Map<String, Object>> listDrainedKillSteps() {
     return List.of(
-        Steps.createStep(
-            "link-delay",
-            List.of("primary"),
-            Map.of(
-                "peers", "replicas", "direction", "outbound", "delay", "500ms", "duration", "4s")),
+        Steps.markAsFault(
+            Steps.createStep(
+                "link-delay",
+                List.of("primary"),
+                Map.of(
+                    "peers",
+                    "replicas",
+                    "direction",
+                    "outbound",
+                    "delay",
+                    "500ms",
+                    "duration",
+                    "4s"))),
         Steps.createWait("5s"),
         Steps.createStep("link-reset", List.of("clients"), Map.of("peers", "primary")),
         Steps.createWait("1s"),
-        Steps.markAsFault(Steps.createSignal(List.of("primary"), "kill")));
-  }
-
-  private static Optional<Path> findAttempt(Path output) throws IOException {
-    if (!Files.exists(output.resolve("trials"))) {
-      return Optional.empty();
-    }
-    try (Stream<Path> attempts = Files.list(output.resolve("trials"))) {
-      return attempts.findFirst();
-    }
+        Steps.createSignal(List.of("primary"), "kill"));
   }
 
   private long measureLoss(RunningTrial attempt, Path tapFile)
@@ -172,9 +168,10 @@ public enum LosingCampaign {
         }
       }
       attempt.awaitResult();
-      return WritablePeriod.findPromotionLoss(
+      return new PrimaryLosses(
               watcher.listWritablePeriods(),
               WireHistory.readFiles(List.of(tapFile), attempt.files()))
+          .findLoss(0, Long.MAX_VALUE)
           .countIdentities();
     }
   }
@@ -182,7 +179,8 @@ public enum LosingCampaign {
   /** Kills the primary and the workers while replication lags and the ledger is cut off. */
   private static void loseUnrecordedAcks(RunningTrial attempt)
       throws IOException, InterruptedException {
-    Thread.sleep(4500);
+    attempt.awaitActivity("fault step fault");
+    Thread.sleep(2500);
     attempt.findProcesses("database-1").forEach(ProcessHandle::destroyForcibly);
     attempt.findProcesses("worker").forEach(ProcessHandle::destroyForcibly);
   }

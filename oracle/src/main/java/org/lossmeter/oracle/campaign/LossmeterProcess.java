@@ -59,8 +59,19 @@ final class LossmeterProcess implements AutoCloseable {
   }
 
   int awaitExitCode() throws IOException, InterruptedException {
-    waitUntil("its exit", () -> !process.isAlive());
+    waitUntil("its exit", this::hasExited);
     return process.exitValue();
+  }
+
+  boolean hasExited() {
+    return !process.isAlive();
+  }
+
+  /** Returns the command's process, followed by its descendants. Empty once it has exited. */
+  List<ProcessHandle> listProcesses() {
+    return hasExited()
+        ? List.of()
+        : Stream.concat(Stream.of(process.toHandle()), process.descendants()).toList();
   }
 
   boolean isAncestorOf(ProcessHandle candidate) {
@@ -76,8 +87,7 @@ final class LossmeterProcess implements AutoCloseable {
     if (!process.isAlive()) {
       return;
     }
-    List<ProcessHandle> processes =
-        Stream.concat(Stream.of(process.toHandle()), process.descendants()).toList();
+    List<ProcessHandle> processes = listProcesses();
     process.destroy();
     try {
       CompletableFuture.allOf(

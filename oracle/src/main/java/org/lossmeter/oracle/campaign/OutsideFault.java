@@ -44,6 +44,16 @@ interface OutsideFault {
     };
   }
 
+  /** Fails the machine of {@code processName}, {@code delayMillis} after round 2 has begun. */
+  static OutsideFault failMachine(String processName, MachineFault fault, int delayMillis) {
+    return trial -> {
+      trial.awaitActivity("round 2 of");
+      Thread.sleep(delayMillis);
+      fault.injectFault(trial.findMachine(processName));
+      return true;
+    };
+  }
+
   static OutsideFault deleteMarkFiles() {
     return trial -> {
       if (!trial.awaitPhase("load")) {
@@ -107,7 +117,7 @@ interface OutsideFault {
     };
   }
 
-  private static void sendSignal(List<ProcessHandle> processes, int signal) {
+  static void sendSignal(List<ProcessHandle> processes, int signal) {
     processes.stream()
         .filter(ProcessHandle::isAlive)
         .forEach(process -> Libc.kill(Math.toIntExact(process.pid()), signal));

@@ -54,7 +54,27 @@ final class RoundScenario {
     }
   }
 
-  private static void applySettings(Scenario scenario, int roundCount, String detectionTimeout) {
+  /** Four consecutive seeds cover each failure of a machine that holds only a ledger node. */
+  static void drawMachineFault(Scenario scenario, long seed) {
+    int roundCount = 5;
+    applySettings(scenario, roundCount, "1s");
+    scenario.settings.putAll(
+        Map.of(
+            "replication.mode", scenario.drawElement(List.of("async", "semi-sync")),
+            "fault.type",
+                scenario.drawElement(List.of("power-cut", "full-partition", "replica-lag"))));
+    MachineFault fault =
+        MachineFault.values()[Math.floorMod(seed - 1, MachineFault.values().length)];
+    scenario.settings.put("fault.varied", false);
+    scenario.machineFault = fault;
+    scenario.outsideFaults.add(
+        OutsideFault.failMachine(
+            "ledger-" + scenario.random.nextInt(1, 4), fault, scenario.random.nextInt(8000)));
+    scenario.expectFigure(Promise.LEDGER_MACHINE, "rounds", roundCount, roundCount);
+    scenario.expectFigure(Promise.LEDGER_MACHINE, "rounds_with_fault_missed", 0, 0);
+  }
+
+  static void applySettings(Scenario scenario, int roundCount, String detectionTimeout) {
     scenario.settings.putAll(
         Map.of(
             "fault.count",

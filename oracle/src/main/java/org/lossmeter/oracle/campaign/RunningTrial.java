@@ -1,13 +1,17 @@
 package org.lossmeter.oracle.campaign;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import org.lossmeter.oracle.check.TrialFiles;
 import org.lossmeter.oracle.tap.TapServer;
 
 /** One attempt of a running lossmeter command. Its waits may run concurrently. */
-record RunningTrial(LossmeterProcess process, TrialFiles files, TapServer tap) {
+record RunningTrial(
+    LossmeterProcess process, TrialFiles files, TapServer tap, Inventory inventory) {
   private static final List<String> PHASES =
       List.of("setup", "load", "seal", "final_read", "recording", "done");
 
@@ -46,7 +50,33 @@ record RunningTrial(LossmeterProcess process, TrialFiles files, TapServer tap) {
     return !hasResult();
   }
 
-  /** Matches only descendants of the command, so that a reused PID is never returned. */
+  /** Waits until the controller has logged {@code text}. */
+  void awaitActivity(String text) throws IOException, InterruptedException {
+    process.waitUntil("the controller's activity " + text, () -> hasLoggedActivity(text));
+  }
+
+  boolean hasLoggedActivity(String text) throws IOException {
+    Optional<Path> log =
+        findProperty("controller", "data_directory")
+            .map(data -> Path.of(data, "../../runtime/controller/output.log").normalize())
+            .filter(Files::exists);
+    return log.isPresent() && Files.readString(log.get()).contains(text);
+  }
+
+  LocalMachine findMachine(String processName) throws IOException {
+    return inventory.getMachine(findProperty(processName, "agent").orElseThrow());
+  }
+
+  private Optional<String> findProperty(String processName, String property) throws IOException {
+    return files.listProcesses().stream()
+        .filter(entry -> entry.required("name").asText().equals(processName))
+        .map(entry -> entry.required(property).asText())
+        .findFirst();
+  }
+
+  /**
+   * Matches only descendants of the command and its agents, so that a reused PID is never returned.
+   */
   List<ProcessHandle> findProcesses(String nameOrRole) throws IOException {
     return files.listProcesses().stream()
         .filter(entry -> entry.required("running").asBoolean())
@@ -55,7 +85,7 @@ record RunningTrial(LossmeterProcess process, TrialFiles files, TapServer tap) {
                 entry.required("name").asText().equals(nameOrRole)
                     || entry.required("role").asText().equals(nameOrRole))
         .flatMap(entry -> ProcessHandle.of(entry.required("pid").asLong()).stream())
-        .filter(process::isAncestorOf)
+        .filter(handle -> process.isAncestorOf(handle) || inventory.hostsProcess(handle))
         .toList();
   }
 

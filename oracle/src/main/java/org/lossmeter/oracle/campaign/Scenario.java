@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.oracle.OracleJson;
 import org.lossmeter.oracle.check.CheckReport;
 import org.lossmeter.oracle.check.Promise;
@@ -28,6 +29,10 @@ public final class Scenario {
   final SplittableRandom random;
   boolean losesMajority;
   boolean restoresDisk;
+
+  /** If set, the trial runs on an {@link Inventory}. */
+  @Nullable MachineFault machineFault;
+
   private final List<Map<String, Object>> harnessFaults = new ArrayList<>();
 
   Scenario(long seed) {
@@ -150,8 +155,15 @@ public final class Scenario {
         Collections.disjoint(
             report.reasons(), List.of("harness_failed", "final_read_failed", "recording_damaged")),
         "no count because of " + report.reasons());
+    report.expectTrue(
+        Promise.LEDGER_MACHINE,
+        machineFault == null || report.hasCounts(),
+        "no count because of " + report.reasons());
     if (!report.hasCounts()) {
       return;
+    }
+    if (machineFault != null) {
+      report.figures().put("machine_faults", 1L);
     }
     if (restoresDisk) {
       report.figures().put("restored_disks", 1L);

@@ -43,9 +43,10 @@ public final class ScenarioRunner {
     CheckReport report = new CheckReport("unchecked", List.of());
     try (TapServer tap =
             new TapServer(WireProtocol.forDatabase(scenario.getDatabaseType()), 0, 1, tapFile);
-        LossmeterProcess process = startTrial(scenario, tap, directory);
+        Inventory inventory = new Inventory();
+        LossmeterProcess process = startTrial(scenario, tap, inventory, directory);
         ClusterWatcher watcher = new ClusterWatcher(files)) {
-      RunningTrial trial = new RunningTrial(process, files, tap);
+      RunningTrial trial = new RunningTrial(process, files, tap, inventory);
       Future<Optional<FaultObservation>> primaryFault = executor.submit(() -> observeFault(trial));
       List<Future<Boolean>> outsideFaults =
           scenario.outsideFaults.stream()
@@ -80,7 +81,8 @@ public final class ScenarioRunner {
   }
 
   /** Writes settings.json, console.log and the output directory "trial" into {@code directory}. */
-  LossmeterProcess startTrial(Scenario scenario, TapServer tap, Path directory) throws IOException {
+  LossmeterProcess startTrial(Scenario scenario, TapServer tap, Inventory inventory, Path directory)
+      throws IOException, InterruptedException {
     if (scenario.usesTls()) {
       tap.setCertificateFile(directory.resolve("trial/database.pem"));
     }
@@ -95,6 +97,11 @@ public final class ScenarioRunner {
                 "--output",
                 directory.resolve("trial").toString()));
     arguments.addAll(scenario.extraArguments);
+    if (scenario.machineFault != null) {
+      arguments.addAll(
+          inventory.startMachines(
+              launcher, directory, scenario.machineFault == MachineFault.FULL_DISK));
+    }
     scenario.overrides.forEach(
         (key, value) -> arguments.addAll(List.of("--set", key + "=" + value)));
     arguments.addAll(List.of("--set", "load.tap=" + tap.getAddress()));

@@ -26,7 +26,10 @@ public enum Suite {
   OLD_DISK,
   HIDDEN_LOSS,
   ROUNDS,
-  SERVER_ROUNDS;
+  SERVER_ROUNDS,
+  STALE_PRIMARY,
+  LEDGER_MACHINE,
+  TWO_OUTAGES;
 
   private static final List<String> HIDDEN_LOSS_CASES =
       List.of(
@@ -48,6 +51,9 @@ public enum Suite {
       }
       case ROUNDS -> RoundScenario.drawBuiltinRounds(scenario, seed);
       case SERVER_ROUNDS -> RoundScenario.drawServerRounds(scenario, seed);
+      case STALE_PRIMARY -> StalePrimaryScenario.drawScenario(scenario, seed);
+      case LEDGER_MACHINE -> RoundScenario.drawMachineFault(scenario, seed);
+      case TWO_OUTAGES -> addTwoOutages(scenario);
       case RANDOM -> new RandomFaults(scenario).drawScenario();
       case SIMULTANEOUS -> {
         selectLosingProfile(scenario);
@@ -107,6 +113,22 @@ public enum Suite {
             "fault.type",
             scenario.drawElement(RandomFaults.PROCESS_FAULTS)));
     scenario.expectFigure(Promise.DOWNTIME, "max_downtime_error_millis", 0, 100);
+  }
+
+  private static void addTwoOutages(Scenario scenario) {
+    List<String> primary = List.of("primary");
+    scenario.setFault(
+        "3s",
+        List.of(
+            Steps.createStep(
+                "signal",
+                primary,
+                Map.of("signal", "stop", "duration", scenario.drawDuration(800, 1500))),
+            Steps.createWait("3s"),
+            Steps.markAsFault(Steps.createSignal(primary, "kill"))));
+    scenario.expectFigure(Promise.DOWNTIME, "ack_gaps", 2, Long.MAX_VALUE);
+    scenario.expectFigure(Promise.DOWNTIME, "max_downtime_error_millis", 0, 100);
+    scenario.expectFigure(Promise.DOWNTIME, "max_total_downtime_error_per_gap_millis", 0, 100);
   }
 
   private static void addWorkerKill(Scenario scenario) {

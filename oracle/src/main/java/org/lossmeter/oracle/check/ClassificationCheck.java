@@ -68,7 +68,7 @@ final class ClassificationCheck {
         wire.acknowledged.subtractSet(expected.present()).subtractSet(outcomes.findPossibleAcks()),
         "absent ack in neither bound");
     for (String name : ExpectedClasses.CLASS_NAMES) {
-      ListedClass listing = ListedClass.readClass(launcher, files, name);
+      ListedClass listing = ListedClass.readClass(launcher, files, name, /* valid= */ true);
       expectEqual(expected.findClass(name), listing.members(), "class " + name);
       expectNone(Promise.CLASSIFICATION, listing.listedTwice(), "listed twice");
       listing

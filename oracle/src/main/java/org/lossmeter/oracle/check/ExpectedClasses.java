@@ -33,8 +33,17 @@ record ExpectedClasses(RecordedOutcomes outcomes, IdentitySet present, IdentityS
     };
   }
 
-  /** Compares the counts, bounds and verdict of {@code result}, which covers {@code writes}. */
-  void checkCounts(JsonNode result, IdentitySet writes, WireHistory wire, CheckReport report) {
+  /**
+   * Compares the counts, bounds and verdict of {@code result}, which covers {@code writes}.
+   *
+   * @param primaryLoss the acks that its primaries lacked, whether or not lossmeter read them
+   */
+  void checkCounts(
+      JsonNode result,
+      IdentitySet writes,
+      IdentitySet primaryLoss,
+      WireHistory wire,
+      CheckReport report) {
     listCells()
         .forEach(
             (pointer, cell) -> {
@@ -46,21 +55,16 @@ record ExpectedClasses(RecordedOutcomes outcomes, IdentitySet present, IdentityS
                   actual == expected,
                   "wrong count: " + pointer + " is " + actual + ", expected " + expected);
             });
-    long trueLoss = wire.acknowledged.intersectWith(writes).subtractSet(present).countIdentities();
-    long lower = result.at("/loss_bounds/lower").asLong();
-    long upper = result.at("/loss_bounds/upper").asLong();
-    report.expectTrue(
-        Promise.LOSS_BOUNDS,
-        lower <= trueLoss && trueLoss <= upper,
-        "true loss outside the bounds: " + trueLoss + " is not in " + lower + ".." + upper);
-    report.expectTrue(
-        Promise.TRIAL_VERDICT,
-        !report.verdict().equals("zero_loss") || (trueLoss == 0 && upper == 0),
-        "false zero_loss: true loss " + trueLoss + ", upper bound " + upper);
-    report.expectTrue(
-        Promise.TRIAL_VERDICT,
-        report.verdict().equals("loss") == (lower > 0),
-        "wrong verdict: " + report.verdict() + " with lower bound " + lower);
+    BoundsCheck.checkBounds(
+        result,
+        wire.acknowledged
+            .intersectWith(writes)
+            .subtractSet(present)
+            .unionWith(primaryLoss)
+            .countIdentities(),
+        outcomes.findPossibleAcks().subtractSet(present).intersectWith(writes).countIdentities(),
+        outcomes.findPossibleAcks().countIdentities(),
+        report);
   }
 
   private Map<String, IdentitySet> listCells() {
@@ -76,7 +80,6 @@ record ExpectedClasses(RecordedOutcomes outcomes, IdentitySet present, IdentityS
       }
     }
     cells.put("/loss_bounds/lower", findClass("lost"));
-    cells.put("/loss_bounds/upper", outcomes.findPossibleAcks().subtractSet(present));
     return cells;
   }
 }

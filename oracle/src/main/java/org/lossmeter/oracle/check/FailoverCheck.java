@@ -33,7 +33,9 @@ final class FailoverCheck {
    */
   static void checkIntermediatePrimaries(
       List<WritablePeriod> periods, WireHistory wire, IdentitySet present, CheckReport report) {
-    IdentitySet hidden = WritablePeriod.findPromotionLoss(periods, wire).intersectWith(present);
+    PrimaryLosses losses = new PrimaryLosses(periods, wire);
+    IdentitySet hidden = losses.findLoss(0, Long.MAX_VALUE).intersectWith(present);
+    report.figures().put("primaries_dumped", losses.countPrimaries());
     report.figures().put("promotions", periods.stream().filter(WritablePeriod::promoted).count());
     report.recordSize("intermediate_loss", hidden);
     if (!report.reasons().contains("unread_primary")) {

@@ -8,7 +8,8 @@ import java.util.Map;
 /** The output of {@code lossmeter writes --class NAME}. */
 record ListedClass(
     IdentitySet members, IdentitySet listedTwice, Map<Integer, IdentitySet> membersByRound) {
-  static ListedClass readClass(Launcher launcher, TrialFiles files, String name)
+  /** {@code valid} is false for an invalid trial, which lists what its finished rounds lost. */
+  static ListedClass readClass(Launcher launcher, TrialFiles files, String name, boolean valid)
       throws IOException, InterruptedException {
     ProcessBuilder command =
         launcher.createCommand("writes", files.directory().toString(), "--class", name);
@@ -29,7 +30,7 @@ record ListedClass(
             listing.listedTwice.addRange(clientId, sequence, sequence);
           }
         });
-    if (process.waitFor() != 0) {
+    if (process.waitFor() != (valid ? 0 : ReprocessingCheck.INVALID_EXIT_CODE)) {
       throw new IOException(command.command() + " exited with code " + process.exitValue());
     }
     return listing;

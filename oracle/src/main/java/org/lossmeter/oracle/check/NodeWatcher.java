@@ -11,10 +11,10 @@ import org.slf4j.LoggerFactory;
 /** Polls one node's role, and dumps the node whenever it has become writable. Thread-safe. */
 final class NodeWatcher {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeWatcher.class);
-  private static final int POLL_INTERVAL_MILLIS = 100;
+  private static final int POLL_INTERVAL_MILLIS = 50;
 
   /** A connection that stayed open would block PostgreSQL's smart shutdown. */
-  private static final int POLLS_PER_CONNECTION = 20;
+  private static final int POLLS_PER_CONNECTION = 40;
 
   /** The pause after a dump, as a multiple of its duration. */
   private static final int DUMP_PAUSE_FACTOR = 2;

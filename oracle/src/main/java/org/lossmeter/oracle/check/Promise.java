@@ -18,10 +18,17 @@ public enum Promise {
       "zero_loss_checked"),
   CAMPAIGN_VERDICT(
       "No rerun, control or calibration turns a campaign's loss into zero_loss", "campaign_loss"),
+  FINDINGS(
+      "A round's loss stays in the campaign's bounds and sample through lost machines, signals, reruns and --resume",
+      "campaign_rounds_with_loss"),
+  LEDGER_MACHINE(
+      "The failure of a machine with only a ledger minority costs no round", "machine_faults"),
   OLD_DISK(
       "A built-in node with an old or empty disk never votes before it catches up",
       "restored_disks"),
-  LOSS_BOUNDS("The true loss lies within the bounds", "true_loss"),
+  LOSS_BOUNDS(
+      "The true loss on every primary that served clients lies within its round's and its trial's bounds",
+      "true_loss"),
   TIMEOUTS(
       "A worker that survives leaves nothing uncovered, so timeouts keep the bounds equal",
       "unanswered_with_equal_bounds"),
@@ -33,7 +40,8 @@ public enum Promise {
       "Each round's writes are classified by that round's primary, and stay lost if they reappear",
       "reappeared"),
   DOWNTIME(
-      "The write downtime is within 100 ms of the gap in acks on the wire", "downtimes_checked"),
+      "The longest and the total write downtime are within 100 ms per gap of those on the wire",
+      "downtimes_checked"),
   COMPLETION(
       "A trial ends with a result and leaves no process, whichever harness process fails",
       "harness_faults");

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 
 /** Reprocesses a copy of a recording, first intact and then damaged. */
 public final class ReprocessingCheck {
-  private static final int INVALID_EXIT_CODE = 4;
+  static final int INVALID_EXIT_CODE = 4;
   private static final Map<String, Integer> EXIT_CODES =
       Map.of("zero_loss", 0, "loss", 3, "invalid", INVALID_EXIT_CODE, "inconclusive", 5);
 

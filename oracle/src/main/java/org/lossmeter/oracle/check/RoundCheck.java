@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.oracle.tap.ConnectionRecord;
 
 /** Checks each round's counts, loss windows and verdict. Pass it the rounds in order. */
 final class RoundCheck {
@@ -12,21 +13,25 @@ final class RoundCheck {
   private final JsonNode downtimes;
   private final WireHistory wire;
   private final ReadCheck reads;
+  private final PrimaryLosses losses;
   private final ExpectedClasses expected;
   private final IdentitySet finalRows;
   private IdentitySet earlierLoss = new IdentitySet();
   private IdentitySet sentEarlier = new IdentitySet();
+  private long previousCutMillis;
 
   /** {@code downtimes} is the reported write downtime of each round. */
   RoundCheck(
       JsonNode result,
       JsonNode downtimes,
       ReadCheck reads,
+      PrimaryLosses losses,
       ExpectedClasses expected,
       IdentitySet finalRows) {
     this.result = result;
     this.downtimes = downtimes;
     this.reads = reads;
+    this.losses = losses;
     this.expected = expected;
     this.finalRows = finalRows;
     settings = result.at("/trial/settings");
@@ -39,6 +44,9 @@ final class RoundCheck {
   CheckReport checkRound(RecordedRound round, Optional<FaultObservation> primaryFault) {
     CheckReport report = CheckReport.forResult(round.result());
     report.figures().put("rounds", 1L);
+    report
+        .figures()
+        .put("rounds_with_fault_missed", report.reasons().contains("fault_missed") ? 1L : 0L);
     report.figures().put("rounds_" + report.verdict(), 1L);
     report
         .figures()
@@ -46,8 +54,11 @@ final class RoundCheck {
             "undumped_intermediate_reads",
             round.intermediateReads().stream().filter(read -> !reads.hasUsableDump(read)).count());
     if (result.path("rounds").size() > 1) {
-      expected.checkCounts(round.result(), round.writes(), wire, report);
-      checkRead(round, report);
+      if (round.read() != null) {
+        reads.checkPrimary(round.read(), report);
+      }
+      expected.checkCounts(
+          round.result(), round.writes(), collectNewLoss(round, report), wire, report);
     }
     if (!result.has("omitted_loss_windows")) {
       LossWindowCheck.checkWindows(
@@ -64,26 +75,29 @@ final class RoundCheck {
     return report;
   }
 
-  /** A round whose primary is the first to lack an ack is not clean, however old the write is. */
-  private void checkRead(RecordedRound round, CheckReport report) {
+  /** Returns the acks, however old, that a primary of {@code round} is the first to lack. */
+  private IdentitySet collectNewLoss(RecordedRound round, CheckReport report) {
     RecordedRead read = round.read();
-    if (read != null) {
-      reads.checkPrimary(read, report);
-    }
-    IdentitySet loss =
+    boolean isLast = round.number() == result.path("rounds").size();
+    long cutMillis =
+        (read == null || isLast)
+            ? Long.MAX_VALUE
+            : read.cutMillis() + ConnectionRecord.TIME_RESOLUTION_MILLIS;
+    IdentitySet settledLoss =
         read == null
             ? wire.acknowledged.subtractSet(finalRows)
             : wire.acknowledged.intersectWith(reads.findMissingWrites(read));
-    IdentitySet newLoss = loss.subtractSet(earlierLoss);
-    earlierLoss = earlierLoss.unionWith(loss);
+    IdentitySet newLoss =
+        settledLoss
+            .unionWith(losses.findLoss(previousCutMillis, cutMillis))
+            .subtractSet(earlierLoss);
+    earlierLoss = earlierLoss.unionWith(newLoss);
+    previousCutMillis = cutMillis;
     report.recordSize("lost_in_later_round", newLoss.intersectWith(sentEarlier));
     if (read != null) {
       sentEarlier = read.beforeCut();
     }
-    if (report.verdict().equals("zero_loss")) {
-      report.expectEmpty(
-          Promise.ROUNDS, newLoss, "zero_loss although its primary lost acknowledged writes");
-    }
+    return newLoss;
   }
 
   private void checkFault(
@@ -111,12 +125,12 @@ final class RoundCheck {
     JsonNode downtime = downtimes.path(round.number() - 1);
     if (downtime.isNumber()) {
       RecordedRead read = round.read();
-      DowntimeMeter.recordError(
-          downtime.asLong(),
-          wire,
-          fault.get().startMillis(),
-          read == null ? Long.MAX_VALUE : read.cutMillis(),
-          report);
+      new DowntimeMeter(
+              wire, fault.get().startMillis(), read == null ? Long.MAX_VALUE : read.cutMillis())
+          .recordErrors(
+              downtime.asLong(),
+              result.at("/diagnosis/total_downtime_millis").path(round.number() - 1),
+              report);
     }
   }
 

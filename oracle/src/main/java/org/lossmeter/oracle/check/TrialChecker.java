@@ -68,8 +68,11 @@ public final class TrialChecker {
     ExpectedClasses expected =
         applyReads(classification.checkFinalRead(files, stored), rounds, reads);
     classification.checkListings(launcher, files, expected, rounds);
+    PrimaryLosses losses = new PrimaryLosses(cluster.periods(), wire);
+    expected.checkCounts(result, outcomes.issued, losses.findLoss(0, Long.MAX_VALUE), wire, report);
     checkTotals(expected, stored, cluster);
-    RoundCheck roundCheck = new RoundCheck(result, readDowntimes(), reads, expected, stored);
+    RoundCheck roundCheck =
+        new RoundCheck(result, readDowntimes(), reads, losses, expected, stored);
     for (RecordedRound round : rounds) {
       report.addReport(
           rounds.size() > 1 ? "round " + round.number() + ": " : "",
@@ -93,7 +96,6 @@ public final class TrialChecker {
 
   private void checkTotals(ExpectedClasses expected, IdentitySet stored, ClusterObservation cluster)
       throws IOException {
-    expected.checkCounts(result, expected.outcomes().issued, wire, report);
     FailoverCheck.checkIntermediatePrimaries(cluster.periods(), wire, expected.present(), report);
     if (settings.at("/database/calibration_loss").asDouble() > 0) {
       CalibrationCheck.checkPlantedWrites(

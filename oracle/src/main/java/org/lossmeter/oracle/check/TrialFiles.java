@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -25,6 +26,16 @@ public record TrialFiles(Path directory) {
     return hasFile("processes.json")
         ? readJson("processes.json").required("processes").valueStream().toList()
         : List.of();
+  }
+
+  /** Returns the attempts so far, in order, if this is the directory of a campaign of one trial. */
+  public List<TrialFiles> listAttempts() throws IOException {
+    if (!hasFile("trials")) {
+      return List.of();
+    }
+    try (Stream<Path> attempts = Files.list(directory.resolve("trials"))) {
+      return attempts.sorted().map(TrialFiles::new).toList();
+    }
   }
 
   public boolean hasFile(String relativePath) {

@@ -70,6 +70,21 @@ public final class WireHistory {
     return sent.subtractSet(later);
   }
 
+  /**
+   * Returns the acks of {@code node} on the connections whose acks ended before {@code timeMillis}.
+   */
+  IdentitySet findAcknowledgedBefore(String node, long timeMillis) {
+    return new WireHistory(
+            connections.stream()
+                .filter(connection -> connection.node().equals(node))
+                .filter(
+                    connection ->
+                        connection.ackPeriods().stream()
+                            .allMatch(period -> period.lastMillis() < timeMillis))
+                .toList())
+        .acknowledged;
+  }
+
   /** Returns a time before the last write under {@code markers} was sent, or 0 if there is none. */
   long findMarkerMillis(Map<Integer, Marker> markers) {
     return streamRanges()

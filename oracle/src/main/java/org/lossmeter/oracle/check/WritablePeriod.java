@@ -22,15 +22,6 @@ public record WritablePeriod(
   /** The identities that a stock client read from the node. */
   public record Dump(long startMillis, long endMillis, IdentitySet stored) {}
 
-  /** Returns the acknowledged writes that a promoted node lacked. */
-  public static IdentitySet findPromotionLoss(List<WritablePeriod> periods, WireHistory wire) {
-    return periods.stream()
-        .filter(WritablePeriod::promoted)
-        .map(period -> period.findMissingEarlierWrites(wire))
-        .reduce(new IdentitySet(), IdentitySet::unionWith)
-        .intersectWith(wire.acknowledged);
-  }
-
   /** Returns the writes from before this period that its first usable dump lacks. */
   IdentitySet findMissingEarlierWrites(WireHistory wire) {
     return findFirstUsableDump(wire)

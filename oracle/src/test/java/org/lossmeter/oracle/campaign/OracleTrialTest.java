@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.lossmeter.oracle.check.CheckReport;
@@ -24,6 +25,7 @@ import org.lossmeter.oracle.check.WireHistory;
 import org.lossmeter.oracle.tap.TapServer;
 
 /** Runs real trials with the distribution that the cli module packages. */
+@Tag("extended")
 class OracleTrialTest {
   private static final Launcher LAUNCHER =
       new Launcher(List.of("../harness/cli/target/lossmeter/bin/lossmeter"));
@@ -52,9 +54,10 @@ class OracleTrialTest {
     ClusterObservation cluster;
     try (TapServer tap = new TapServer(0, 1, tapFile);
         LossmeterProcess process =
-            new ScenarioRunner(LAUNCHER).startTrial(createSmallScenario(), tap, directory);
+            new ScenarioRunner(LAUNCHER)
+                .startTrial(createSmallScenario(), tap, new Inventory(), directory);
         ClusterWatcher watcher = new ClusterWatcher(files)) {
-      new RunningTrial(process, files, tap).awaitResult();
+      new RunningTrial(process, files, tap, new Inventory()).awaitResult();
       watcher.startWatching("builtin");
       cluster = watcher.awaitSettledCluster();
     }
@@ -85,6 +88,7 @@ class OracleTrialTest {
   }
 
   @Test
+  @Tag("postgresql")
   void reportsATornTransferOverTls() throws Exception {
     assumeThatCode(() -> new ProcessBuilder("postgres", "--version").start().waitFor())
         .doesNotThrowAnyException();

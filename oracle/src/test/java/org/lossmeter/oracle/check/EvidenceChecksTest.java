@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -182,6 +183,61 @@ class EvidenceChecksTest {
     IdentitySet missing = new ReadCheck(List.of(period), wire).findMissingWrites(read);
 
     assertThat(missing.getSequences(1).stream()).containsExactly(400);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "unread_primary, 660, 900, ",
+    "unread_primary, 660, 307, true loss outside the bounds",
+    "unread_primary, 660, 1001, wrong count",
+    "under_load, 307, 900, wrong count"
+  })
+  void requiresTheBoundsToHoldTheLossOfAnUnreadPrimary(
+      String reason, long trueLoss, long upper, @Nullable String violation) throws IOException {
+    CheckReport loss = new CheckReport("loss", List.of(reason));
+
+    BoundsCheck.checkBounds(
+        parseJson("{'loss_bounds': {'lower': 307, 'upper': " + upper + "}}"),
+        trueLoss,
+        307,
+        1000,
+        loss);
+
+    assertThat(loss.listMessages())
+        .hasSize(violation == null ? 0 : 1)
+        .allMatch(message -> message.startsWith(String.valueOf(violation)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"database-2, 1", "database-1, 0"})
+  void requiresOnlyItsOwnAcksOfAPrimaryThatReturns(String earlierPrimary, long lostCount) {
+    WireHistory wire =
+        new WireHistory(
+            List.of(createAcks(earlierPrimary, 0, 1000), createAcks("database-2", 3000, 4000)));
+    WritablePeriod.Dump dump = new WritablePeriod.Dump(3100, 3200, createIdentities(1, 399));
+    WritablePeriod period =
+        new WritablePeriod("database-2", false, 2000, 2100, 5000, List.of(dump));
+
+    PrimaryLosses losses = new PrimaryLosses(List.of(period), wire);
+
+    assertThat(losses.findLoss(0, 2100).countIdentities()).isEqualTo(lostCount);
+    assertThat(losses.findLoss(2100, Long.MAX_VALUE).isEmpty()).isTrue();
+  }
+
+  @Test
+  void detectsADowntimeThatOmitsTheSecondOutage() throws IOException {
+    WireHistory wire =
+        new WireHistory(
+            List.of(
+                createAcks("database-1", 0, 1000),
+                createAcks("database-2", 3000, 4000),
+                createAcks("database-3", 5000, 6000)));
+
+    new DowntimeMeter(wire, 1000, 6000).recordErrors(2000, parseJson("2000"), report);
+
+    assertThat(report.figures())
+        .containsEntry("max_downtime_error_millis", 0L)
+        .containsEntry("max_total_downtime_error_per_gap_millis", 500L);
   }
 
   private static WritablePeriod createPromotion(WritablePeriod.Dump... dumps) {
