@@ -1,55 +1,35 @@
 """Inputs on which version 0.1.0 miscounted, hid a loss or reported a false zero_loss."""
 
 import json
-import os
 import re
 import signal
 import sys
 import time
 
-from fixture import COMMAND_TIMEOUT_SECONDS, ORACLE_DIRECTORY, read_json, require_scenario, wait_until
-
-ZERO_LOSS, USAGE_ERROR, LOSS, INVALID, INCONCLUSIVE = 0, 2, 3, 4, 5
-CASES = ORACLE_DIRECTORY / "regressions/cases"
-HIDDEN_LOSS_CASES = ORACLE_DIRECTORY / "src/main/resources/hidden-loss"
-LIGHT_SETTINGS = {
-    "load.clients": 8,
-    "load.rate": 500,
-    "load.duration": "4s",
-    "load.timeout": "1s",
-    "failover.detection_timeout": "2s",
-    "failover.deadline": "8s",
-    "ledger.quorum_timeout": "10s",
-}
-ASYNC = {"replication.mode": "async"}
-ATTACHED = {"database.cluster": "attached", "replication.ack_point": "receive"}
-ATTACHED_REDIS = ATTACHED | ASYNC | {"database.type": "redis"}
-ATTACHED_MYSQL = ATTACHED | {"database.type": "mysql", "load.rate": 200}
-KILL_PRIMARY = {"name": "fault", "action": "signal", "signal": "kill", "target": "primary"}
-RESTART_PRIMARY = {"action": "restart", "target": "primary"}
-STALL_REPLICATION = {"action": "link-stall", "target": "primary", "peers": "replicas"}
-
-
-def create_wait(duration):
-    return {"action": "wait", "duration": duration}
-
-
-def run_steps(fixture, steps, settings=None):
-    fault = {"seed": 1, "fault.at": "3s", "fault.steps": steps}
-    return fixture.run_lossmeter("trial", LIGHT_SETTINGS | fault | (settings or {}))
-
-
-def run_campaign(fixture, steps, settings, while_running=None):
-    fault = {"type": "steps", "at": "3s", "steps": steps}
-    campaign = {"seed": 1, "max_reruns": 1, "faults": [fault], "settings": LIGHT_SETTINGS | settings}
-    return fixture.run_lossmeter("campaign", campaign, while_running)
-
-
-def list_redis_failover_steps(fixture, servers):
-    return [
-        fixture.add_hook_step("kill", "primary", f"kill -9 {servers[0].pid}", name="fault"),
-        fixture.add_hook_step("promote", "database-2", f"{servers[1].client_command} REPLICAOF NO ONE"),
-    ]
+from fixture import COMMAND_TIMEOUT_SECONDS, ORACLE_DIRECTORY, require_scenario
+from scenarios import (
+    ASYNC,
+    ATTACHED_MYSQL,
+    ATTACHED_REDIS,
+    CASES,
+    HIDDEN_LOSS_CASES,
+    INCONCLUSIVE,
+    INVALID,
+    KILL_PRIMARY,
+    LOSS,
+    RESTART_PRIMARY,
+    STALL_REPLICATION,
+    USAGE_ERROR,
+    ZERO_LOSS,
+    assert_campaign_inconclusive,
+    assert_inconclusive,
+    assert_loss,
+    assert_refused,
+    create_wait,
+    list_redis_failover_steps,
+    run_campaign,
+    run_steps,
+)
 
 
 def run_mysql_switchover(fixture, settings, *server_options):
@@ -63,23 +43,6 @@ def run_mysql_switchover(fixture, settings, *server_options):
         {new.client_command} 'SET GLOBAL read_only = 0'"""
     step = fixture.add_hook_step("switch", "primary", script, name="fault")
     return run_steps(fixture, [step], ATTACHED_MYSQL | settings)
-
-
-def assert_loss(run, min_lost_count=1):
-    assert run.exit_code == LOSS and run.count_lost() >= min_lost_count
-
-
-def assert_inconclusive(run, reason):
-    assert run.exit_code == INCONCLUSIVE and run.has_reason(reason)
-
-
-def assert_campaign_inconclusive(run):
-    assert run.exit_code == INCONCLUSIVE
-    assert re.search("<error|<failure", (run.output_directory / "junit.xml").read_text())
-
-
-def assert_refused(run, server_setting):
-    assert run.exit_code in (USAGE_ERROR, INVALID) and server_setting in run.console_text
 
 
 def check_sole_survivor(fixture):
@@ -163,23 +126,22 @@ def check_plain_restart(fixture):
 def check_clean_rerun(fixture):
     """In the first attempt only, the primary and the workers die with unreplicated, unrecorded acks."""
 
-    def kill_processes(output_directory):
-        path = wait_until("an attempt", lambda: next(output_directory.glob("trials/*/processes.json"), None))
-        wait_until("the load", lambda: read_json(path)["phase"] == "load")
-        time.sleep(5.5)
-        for process in read_json(path)["processes"]:
-            if process["name"] == "database-1" or process["role"] == "worker":
-                os.kill(process["pid"], signal.SIGKILL)
+    def kill_processes(command):
+        attempt = command.await_attempt()
+        attempt.await_activity("fault step fault")
+        time.sleep(2.5)
+        attempt.send_signal(signal.SIGKILL, "database-1", "worker")
 
+    delay = {"name": "fault", "action": "link-delay", "direction": "outbound", "delay": "500ms", "duration": "4s"}
     steps = [
-        STALL_REPLICATION | {"action": "link-delay", "direction": "outbound", "delay": "500ms", "duration": "4s"},
+        STALL_REPLICATION | delay,
         create_wait("5s"),
         {"action": "link-reset", "target": "clients", "peers": "primary"},
         create_wait("1s"),
-        KILL_PRIMARY,
+        KILL_PRIMARY | {"name": "kill"},
     ]
     ledger_stall = {"action": "link-stall", "target": "clients", "peers": "ledgers", "duration": "3500ms"}
-    settings = {"ledger.reservation": "10s", "harness_faults": [{"at": "3500ms", "steps": [ledger_stall]}]}
+    settings = {"ledger.reservation": "10s", "harness_faults": [{"steps": [create_wait("500ms"), ledger_stall]}]}
     run = run_campaign(fixture, steps, ASYNC | settings, kill_processes)
     attempts = run.list_attempts()
     require_scenario(
@@ -237,7 +199,8 @@ def check_cancelled_wait(fixture):
 
 def check_fallback_without_replicas(fixture):
     options = ("source-enabled=1", "replica-enabled=1", "source-timeout=100000000", "source-wait-no-replica=0")
-    run = run_mysql_switchover(fixture, {}, *(f"--rpl-semi-sync-{option}" for option in options))
+    stated = {"replication.mode": "semi-sync", "replication.fallback_timeout": "never"}
+    run = run_mysql_switchover(fixture, stated, *(f"--rpl-semi-sync-{option}" for option in options))
     assert_refused(run, "wait_no_replica")
 
 
@@ -247,7 +210,7 @@ def check_fsync_without_append_only_file(fixture):
 
 
 def check_server_change_between_campaigns(fixture):
-    directories = []
+    runs = []
     for replica_count in (1, 0):
         servers = fixture.start_redis_cluster()
         for server in servers:
@@ -257,8 +220,8 @@ def check_server_change_between_campaigns(fixture):
         step = fixture.add_hook_step("failover", "primary", script, name="fault")
         run = run_campaign(fixture, [step], ATTACHED_REDIS)
         require_scenario(run.exit_code in (ZERO_LOSS, LOSS), "the campaign is inconclusive")
-        directories.append(str(run.output_directory))
-    report = json.loads(fixture.run_shell(f"{fixture.launcher} report --format json {' '.join(directories)} || true"))
+        runs.append(run)
+    report = fixture.pool_campaigns(runs)
     fixture.summaries.append(f"pooled rows: {len(report['rows'])}")
     assert len(report["rows"]) == 2
     assert "external" in report["headline"] and "most-received" not in report["headline"], report["headline"]

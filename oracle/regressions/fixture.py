@@ -3,7 +3,9 @@
 import contextlib
 import getpass
 import json
+import os
 import shutil
+import signal
 import socket
 import subprocess
 import time
@@ -37,6 +39,7 @@ def read_json(path):
 
 def stop_process(process):
     process.terminate()
+    process.send_signal(signal.SIGCONT)
     try:
         process.wait(5)
     except subprocess.TimeoutExpired:
@@ -62,6 +65,9 @@ class Run:
     def list_attempts(self):
         return [attempt for trial in self.result.get("trials", []) for attempt in trial["attempts"]]
 
+    def list_round_verdicts(self):
+        return [entry["verdict"] for entry in self.result["rounds"]]
+
     def format_summary(self):
         parts = [f"exit code {self.exit_code}"]
         for result in filter(None, self.list_attempts() or [self.result]):
@@ -69,6 +75,79 @@ class Run:
             words = [result["verdict"], bounds and "{lower}..{upper}".format(**bounds), *result["reasons"]]
             parts.append(" ".join(filter(None, words)))
         return ", ".join(parts)
+
+
+@dataclass
+class Attempt:
+    """A running attempt."""
+
+    directory: Path
+
+    def list_processes(self):
+        return read_json(self.directory / "processes.json")["processes"]
+
+    def find_process(self, name):
+        return next((process for process in self.list_processes() if process["name"] == name), None)
+
+    def await_activity(self, text):
+        controller = wait_until("the controller", lambda: self.find_process("controller"))
+        log_path = Path(controller["data_directory"]).parent.parent / "runtime/controller/output.log"
+        wait_until(f"{text!r} in {log_path}", lambda: log_path.exists() and text in log_path.read_text())
+
+    def send_signal(self, signal_number, *names_or_roles):
+        for process in self.list_processes():
+            if process["running"] and {process["name"], process["role"]} & set(names_or_roles):
+                os.kill(process["pid"], signal_number)
+
+
+@dataclass
+class Command:
+    """A running trial or campaign."""
+
+    process: subprocess.Popen
+    output_directory: Path
+
+    def await_attempt(self, profile=""):
+        def find_file():
+            patterns = ("processes.json", f"trials/*{profile}-*/processes.json")
+            return next((path for pattern in patterns for path in self.output_directory.glob(pattern)), None)
+
+        return Attempt(wait_until("an attempt", find_file).parent)
+
+
+class Agent:
+    """An agent on loopback, which stands for one machine of an inventory."""
+
+    def __init__(self, fixture, options):
+        self.fixture = fixture
+        self.options = options
+        self.address = f"127.0.0.1:{fixture.reserve_port()}"
+        self.data_directory = fixture.create_path("agent")
+        self.data_directory.mkdir()
+        fixture.run_shell(f"mount -t tmpfs -o size=30g tmpfs {self.data_directory}")
+        fixture.callback(fixture.run_shell, f"umount --lazy {self.data_directory}")
+        self.start_process()
+
+    def start_process(self):
+        arguments = ["agent", "--data-directory", self.data_directory, "--listen", self.address, *self.options]
+        self.process, log_path = self.fixture.start_process([self.fixture.launcher, *arguments])
+        wait_until(f"the address in {log_path}", lambda: self.address in log_path.read_text())
+
+    def kill_process(self):
+        self.process.kill()
+        self.process.wait()
+
+    def restart_process(self):
+        self.kill_process()
+        self.start_process()
+
+    def pause_process(self):
+        self.process.send_signal(signal.SIGSTOP)
+
+    def fill_disk(self):
+        size = shutil.disk_usage(self.data_directory).used + 2**24
+        self.fixture.run_shell(f"mount -o remount,size={size} {self.data_directory}")
+        self.fixture.run_shell(f"! head -c 1G /dev/zero > {self.data_directory}/filler")
 
 
 @dataclass
@@ -87,6 +166,8 @@ class Fixture(contextlib.ExitStack):
         self.launcher = launcher
         self.directory = directory
         self.local_configuration = {}
+        self.agents = {}
+        self.timeout_seconds = COMMAND_TIMEOUT_SECONDS
         self.summaries = []
         self.path_count = 0
         directory.mkdir()
@@ -107,21 +188,38 @@ class Fixture(contextlib.ExitStack):
         self.callback(stop_process, process)
         return process, log_path
 
-    def run_lossmeter(self, command, settings, while_running=None):
+    def run_lossmeter(self, command, settings, while_running=None, options=(), resumed_run=None):
         """Runs a trial or a campaign. `settings` is a file or its content."""
-        output_directory = self.create_path(command)
+        output_directory = resumed_run.output_directory if resumed_run else self.create_path(command)
         settings_file = settings if isinstance(settings, Path) else self.write_json("settings.json", settings)
-        arguments = [command, settings_file, "--output", output_directory, "--data-budget", 0]
+        arguments = [command, settings_file, "--output", output_directory, "--data-budget", 0, *options]
+        if resumed_run:
+            arguments.append("--resume")
+        if self.agents:
+            arguments += ["--inventory", self.write_json("inventory.json", {"hosts": list(self.agents)})]
         if self.local_configuration:
             arguments += ["--local-config", self.write_json("local.json", self.local_configuration)]
         process, log_path = self.start_process([self.launcher, *arguments])
         if while_running:
-            while_running(output_directory)
-        exit_code = process.wait(COMMAND_TIMEOUT_SECONDS)
+            while_running(Command(process, output_directory))
+        exit_code = process.wait(self.timeout_seconds)
         result = read_json(output_directory / ("result.json" if command == "trial" else "campaign.json"))
         run = Run(exit_code, log_path.read_text(), output_directory, result)
         self.summaries.append(run.format_summary())
         return run
+
+    def pool_campaigns(self, runs, options=""):
+        """Returns the JSON report on all of `runs`."""
+        directories = " ".join(str(run.output_directory) for run in runs)
+        return json.loads(self.run_shell(f"{self.launcher} report --format json {options} {directories} || true"))
+
+    def start_agents(self, agent_count, *options):
+        """Later commands run on these agents."""
+        agents = [Agent(self, options) for _ in range(agent_count)]
+        self.agents = {agent.address: agent for agent in agents}
+
+    def find_agent(self, attempt, process_name):
+        return self.agents[attempt.find_process(process_name)["agent"]]
 
     def run_oracle(self, settings_file):
         """Returns the trial's check.json."""
