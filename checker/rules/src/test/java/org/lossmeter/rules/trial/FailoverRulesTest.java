@@ -2,9 +2,17 @@ package org.lossmeter.rules.trial;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Comparator;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.recording.Outcome;
+import org.lossmeter.recording.observation.ActionProperties;
 import org.lossmeter.recording.observation.LoadObservation;
+import org.lossmeter.recording.observation.NodeRole;
 import org.lossmeter.recording.observation.ReadObservation;
+import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.result.Reasons;
 
@@ -51,6 +59,33 @@ class FailoverRulesTest {
   void readMustHaveBeenComparedWithTheWrites() {
     rounds.reads.remove(0);
     assertThat(describeReasons()).startsWith("no read of the primary");
+  }
+
+  /** A step at 500 ms precedes the promotion of database-1, and the reference step follows it. */
+  @ParameterizedTest
+  @CsvSource({"ACKNOWLEDGED, database-1", "UNANSWERED, database-3"})
+  void primaryThatServedNoClientIsNotTheOldPrimary(Outcome outcome, String expectedNode) {
+    RoundsBuilder trial = new RoundsBuilder(1, 1);
+    trial.roles.add(0, RoleObservation.ofRole(0, "database-3", NodeRole.PRIMARY));
+    trial.sendWrites(1, outcome);
+    RoundObservation observed =
+        RoundObservation.NONE.withFurtherSteps(
+            List.of(
+                StepFixture.createStep(ActionProperties.Impact.EXIT, "database-3", 500, 500),
+                round.steps().get(0)),
+            null);
+    RoundRules rules = new RoundRules(new Rounds(trial.build(trial.createRows())), 1, observed);
+    assertThat(rules.findOldPrimary().map(RoleObservation::node)).contains(expectedNode);
+  }
+
+  @Test
+  void restartOfThePrimaryDuringItsReadDiscardsTheRead() {
+    builder.roles.add(
+        new RoleObservation(read.endMillis(), read.node(), NodeRole.PRIMARY, 2, "2", null, false));
+    builder.roles.sort(Comparator.comparingLong(RoleObservation::millis));
+    assertThat(new Rounds(builder.build(builder.createRows())).reads)
+        .extracting(Rounds.Read::round)
+        .containsExactly(2);
   }
 
   private String describeReasons() {

@@ -67,17 +67,38 @@ class PrimaryRulesTest {
     builder.readIntermediatePrimary(builder.createRows(), true);
     builder.promoteNode(-1);
     builder.sendWrites(4, ACKNOWLEDGED);
-
     assertBounds(0, upper);
   }
 
-  @ParameterizedTest
-  @CsvSource({"3500, false, 22", "4500, false, 2", "4500, true, 22"})
-  void restartedPrimaryIsUnreadUnlessItsSuccessorWasWritableThroughout(
-      long restartMillis, boolean successorKilled, long upper) {
+  @Test
+  void overlapStartsAtTheLastReadOfTheSuccessor() {
     builder.injectFault();
-    if (successorKilled) {
-      builder.addStep("power-cut", SECOND, 4_400);
+    builder.roles.removeIf(role -> role.node().equals(FIRST) && role.millis() == 4_000);
+    builder.readIntermediatePrimary(builder.createRows(), true);
+    builder.outcomes.add(1, 21, 23, ACKNOWLEDGED, FIRST);
+    builder.readIntermediatePrimary(builder.createRows(), true);
+    builder.promoteNode(-1);
+    builder.sendWrites(4, ACKNOWLEDGED);
+    builder.finishRound(builder.createRows(), true);
+    assertBounds(0, 4);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "3500,, 22",
+    "4000,, 2",
+    "4500,, 2",
+    "4500, 3999, 2",
+    "4500, 4000, 22",
+    "4500, 4400, 22",
+    "4500, 4600, 22",
+    "4500, 4601, 2"
+  })
+  void restartedPrimaryIsUnreadUnlessItsSuccessorWasWritableThroughout(
+      long restartMillis, Long killMillis, long upper) {
+    builder.injectFault();
+    if (killMillis != null) {
+      builder.addStep("power-cut", SECOND, killMillis);
     }
     builder.addStep("restart", FIRST, restartMillis);
     List<RoleObservation> roles = List.copyOf(builder.roles);
@@ -320,13 +341,32 @@ class PrimaryRulesTest {
       long earliestMillis, long latestMillis, long expectedCount) {
     builder.injectFault();
     builder.markers.set(1, new Marker(1, Marker.REFERENCE_STEP, 8, 10));
-    Rounds rounds = new Rounds(builder.build(builder.createRows()));
-    TenureAcks acks =
-        new TenureAcks(new RoundRules(rounds, 1, rounds.observations.getRound(1)), rounds.history);
     assertThat(
-            acks.excludeEarlierWrites(builder.outcomes.getIssued(), earliestMillis, latestMillis)
+            createTenureAcks()
+                .excludeEarlierWrites(builder.outcomes.getIssued(), earliestMillis, latestMillis)
                 .getCardinality())
         .isEqualTo(expectedCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3000, 10, 10", "3001, 10, 20", "3000, 19, 19", "3000, 20, 20"})
+  void writesAfterTheSecondMarkerFollowTheStartOfItsStep(
+      long millis, long markedSequence, long expectedCount) {
+    builder.injectFault();
+    builder.markers.set(1, new Marker(1, Marker.REFERENCE_STEP, 8, markedSequence));
+    assertThat(
+            createTenureAcks()
+                .excludeLaterWrites(builder.outcomes.getIssued(), millis)
+                .getCardinality())
+        .isEqualTo(expectedCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3399, 3900, true", "3400, 3900, false", "3399, 3899, false"})
+  void ackRunCountsOnlyInItsRound(long fromMillis, long untilMillis, boolean expected) {
+    recordAcksOfSilentNode(3_400, 3_900);
+    assertThat(createTenureAcks().hasUnobservedAckRun(FIRST, fromMillis, untilMillis))
+        .isEqualTo(expected);
   }
 
   @ParameterizedTest
@@ -338,13 +378,7 @@ class PrimaryRulesTest {
   })
   void acksThatStartAndStopOnASilentNodeRevealATenure(
       long startMillis, long stopMillis, boolean linear, long upper) {
-    builder.injectFault();
-    builder.roles.removeIf(role -> role.millis() == 4_000 && role.node().equals(FIRST));
-    observeRole(3_100, FIRST, NodeRole.UNREACHABLE);
-    builder.events.add(
-        new Event("worker-1", EventKinds.ACKS_STARTED, FIRST, Map.of()).withMillis(startMillis));
-    builder.events.add(
-        new Event("worker-1", EventKinds.ACKS_STOPPED, FIRST, Map.of()).withMillis(stopMillis));
+    recordAcksOfSilentNode(startMillis, stopMillis);
     if (linear) {
       declareLinearLog();
     }
@@ -386,5 +420,21 @@ class PrimaryRulesTest {
     assertThat(List.of(result.lossBounds(), result.rounds().get(0).lossBounds()))
         .containsOnly(new LossBounds(lower, upper));
     assertThat(result.reasons().contains(Reason.UNREAD_PRIMARY)).isEqualTo(lower < upper);
+  }
+
+  private void recordAcksOfSilentNode(long startMillis, long stopMillis) {
+    builder.injectFault();
+    builder.roles.removeIf(role -> role.millis() == 4_000 && role.node().equals(FIRST));
+    observeRole(3_100, FIRST, NodeRole.UNREACHABLE);
+    builder.events.add(
+        new Event("worker-1", EventKinds.ACKS_STARTED, FIRST, Map.of()).withMillis(startMillis));
+    builder.events.add(
+        new Event("worker-1", EventKinds.ACKS_STOPPED, FIRST, Map.of()).withMillis(stopMillis));
+  }
+
+  private TenureAcks createTenureAcks() {
+    Rounds rounds = new Rounds(builder.build(builder.createRows()));
+    return new TenureAcks(
+        new RoundRules(rounds, 1, rounds.observations.getRound(1)), rounds.history);
   }
 }

@@ -149,6 +149,13 @@ class RoleHistoryTest {
     assertThat(parseHistory(roles).isUnexplainedAck("a", millis)).isEqualTo(unexplained);
   }
 
+  @ParameterizedTest
+  @CsvSource({"aP1 bP2 aR2, 2000", "aP1 bP2, 9000", "aP1 aX aP1 aR2, 3000", "bP1 aR1,"})
+  void findsUntilWhenANodeWasLastWritable(String roles, Long expectedMillis) {
+    assertThat(parseHistory(roles).findWritableEnd("a", 500, 9_000).orElse(null))
+        .isEqualTo(expectedMillis);
+  }
+
   private static RoleHistory parseHistory(String text) {
     List<RoleObservation> roles = new ArrayList<>();
     for (String word : text.split(" ", -1)) {
