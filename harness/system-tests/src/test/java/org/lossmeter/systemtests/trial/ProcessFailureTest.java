@@ -67,11 +67,27 @@ class ProcessFailureTest {
   }
 
   @Test
-  void terminationAfterTheFaultBeganIsNotRecordedAsBeforeIt() throws Exception {
+  void terminationAfterTheFaultBeganFinishesTheRound() throws Exception {
     try (RunningTrial trial = new RunningTrial(directory, "load.duration=200s")) {
       ProcessHandle primary = trial.awaitLoad().get("database-1");
       trial.process.waitUntil(() -> !primary.isAlive());
       trial.process.getHandle().destroy();
+      JsonNode result = trial.awaitResult(5);
+
+      assertThat(result.get("reasons"))
+          .extracting(JsonNode::asText)
+          .containsExactly("fault_interrupted");
+      assertThat(result.at("/counts/present").asLong()).isPositive();
+    }
+  }
+
+  @Test
+  void lossOfTheAgentAfterTheFaultBeganIsNotRecordedAsBeforeIt() throws Exception {
+    try (RunningTrial trial = new RunningTrial(directory, "load.duration=200s")) {
+      ProcessHandle primary = trial.awaitLoad().get("database-1");
+      ProcessHandle agent = primary.parent().orElseThrow();
+      trial.process.waitUntil(() -> !primary.isAlive());
+      agent.destroyForcibly();
       trial.awaitResult(4);
 
       assertThat(readInvalidity(trial).beforeFault()).isFalse();
