@@ -81,7 +81,13 @@ record RoundChecker(
                 > 0,
         "no other node was promoted after the fault and acknowledged a write");
     TrialInvariant.ZERO_LOSS_NEEDS_FAILOVER.check(
-        countAcks(ack -> ack.primary().equals(last) && ack.sendNanos() > faultNanos) > 0,
+        truth.hasAckSince(last)
+            && countAcks(
+                    ack ->
+                        ack.primary().node().equals(last.node())
+                            && ack.sendNanos() > faultNanos
+                            && ack.primary().startNanos() <= last.startNanos())
+                > 0,
         last + " acknowledged no write after the fault");
   }
 
