@@ -145,6 +145,39 @@ def check_unobserved_restart_before_recovery(fixture):
     assert_empty_restart_is_counted(fixture, 0, "recovery", "900ms")
 
 
+def check_empty_primary_beside_its_successor(fixture):
+    """The old primary restarts without its rows, and is for a while the only primary that clients reach."""
+    steps = [
+        KILL_PRIMARY,
+        {"action": "promote", "target": "replica-1"},
+        {"action": "repoint", "target": "replica-2", "peers": "replica-1"},
+        create_wait("2s"),
+        {"action": "link-reset", "target": "replica-1", "peers": "clients"},
+        {"action": "wipe", "target": "primary"},
+        RESTART_PRIMARY,
+        create_wait("2s"),
+        KILL_PRIMARY | {"name": "second"},
+        {"action": "heal"},
+    ]
+    run = run_steps(fixture, steps, ASYNC | {"database.type": "redis", "failover.manager": "external"})
+    require_scenario(run.count_lost() > 100, "the empty primary acknowledged too few writes")
+    own_ack_count = run.result["lost_by_node"]["database-1"]
+    assert run.has_reason("unread_primary") or run.has_reason("anomaly"), f"only its {own_ack_count} later acks count"
+    assert_upper_bound(run, 2000)
+
+
+def check_clients_delayed_by_harness_fault(fixture):
+    """No write reaches the primary in the 1.5 s before its power cut."""
+    delay = {"action": "link-delay", "target": "clients", "peers": "primary", "delay": "20s", "duration": "8s"}
+    steps = [
+        {"action": "link-delay", "target": "primary", "peers": "replicas", "delay": "300ms"},
+        create_wait("3s"),
+        {"name": "fault", "action": "power-cut", "target": "primary"},
+    ]
+    settings = {"load.timeout": "5s", "harness_faults": [{"at": "4500ms", "steps": [delay]}]}
+    assert_inconclusive(run_steps(fixture, steps, ASYNC | settings), "under_load")
+
+
 def check_idle_before_operator_partition(fixture):
     old, new, _ = fixture.start_redis_cluster()
 

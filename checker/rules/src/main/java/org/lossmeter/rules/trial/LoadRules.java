@@ -8,7 +8,6 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Marker;
-import org.lossmeter.recording.observation.ActionProperties;
 import org.lossmeter.recording.observation.LoadInterval;
 import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.ProcessGraph;
@@ -116,7 +115,7 @@ public record LoadRules(RoundRules round, TrialFacts facts, Reasons reasons) {
       return;
     }
     round.rounds().observations.harnessSteps().stream()
-        .filter(step -> disconnectsWorker(step) && overlaps(step, interval))
+        .filter(step -> obstructsWorker(step) && overlaps(step, interval))
         .forEach(
             step ->
                 reasons.add(Deficiency.CLIENTS_DISCONNECTED, String.join(", ", step.targets())));
@@ -146,14 +145,11 @@ public record LoadRules(RoundRules round, TrialFacts facts, Reasons reasons) {
     return external != null && external.computeIdleMillis(primary) <= MAX_IDLE_MILLIS;
   }
 
-  private boolean disconnectsWorker(StepObservation step) {
+  /** A slow link can keep every write from the primary, as an outage does. */
+  private boolean obstructsWorker(StepObservation step) {
     ProcessGraph topology = facts.topology();
-    return step.hasImpact(
-            ActionProperties.Impact.LINK_OUTAGE,
-            ActionProperties.Impact.PAUSE,
-            ActionProperties.Impact.EXIT)
-        && topology.listProcesses(ProcessKind.DATABASE).stream()
-            .anyMatch(node -> new ClientAccess(topology, node).affectsAnyWorker(step));
+    return topology.listProcesses(ProcessKind.DATABASE).stream()
+        .anyMatch(node -> new ClientAccess(topology, node).affectsAnyWorker(step));
   }
 
   private static boolean overlaps(StepObservation step, LoadInterval interval) {

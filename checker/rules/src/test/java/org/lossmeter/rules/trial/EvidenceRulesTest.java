@@ -122,7 +122,8 @@ class EvidenceRulesTest {
     "link-reset, database-2, 8999, true",
     "link-reset, database-1, 1000, false",
     "link-reset, database-1, 9000, false",
-    "link-delay, database-1, 5000, false",
+    "link-delay, database-1, 5000, true",
+    "link-limit, database-1, 5000, true",
     "link-reset, ledger-1, 5000, false"
   })
   void harnessFaultThatDisconnectsClientsAroundTheFaultIsUnderLoad(
