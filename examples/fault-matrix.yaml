@@ -1,4 +1,4 @@
-# Which fault exposes which setting: the matrix in docs/faults.md. Its verdict is loss by design.
+# Which fault exposes which setting. Its verdict is loss by design.
 seed: 1
 repeats: 5
 settings:

@@ -1,4 +1,4 @@
-# PostgreSQL under Patroni in strict synchronous mode, with etcd, behind HAProxy. See docs/stacks.md.
+# PostgreSQL under Patroni in strict synchronous mode, with etcd, behind HAProxy. See docs/patroni.md.
 database: {type: postgresql, tls: true}
 failover: {manager: patroni, detection_timeout: 20s} # Patroni's ttl
 replication: {mode: semi-sync, fallback_timeout: never}

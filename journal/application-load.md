@@ -65,3 +65,40 @@ With one write per commit, MySQL's replicas under `sync_relay_log=1` confirmed a
 released settings files ask for, so those trials could only end as `loss` or `insufficient_acks`. Pinning batches in the
 tests hid that from everything but the users' own files. Plain appends at a fixed rate above 200/s therefore keep
 batches by default on that configuration. The recorded settings and the report's "Tested" line name them.
+
+## Figures up to commit df14437
+
+These were not measured again. Their commands are those of that commit.
+
+### Commit rate
+
+Commits per second with 400 connections and the same single-row `INSERT`, on one semi-sync cluster. Cells are the median and
+range of three runs of `benchmarks/commit_rate.py DATABASE --pairs 1`, without TLS, on a 32-vCPU AMD EPYC virtual machine
+whose host was busy. `mysqlslap`'s time includes its connects.
+
+| Server | Reference | Its rate | lossmeter | Ratio |
+|---|---|--:|--:|--:|
+| PostgreSQL | `pgbench` | 16,257 (14,209–18,416) | 15,113 (14,846–22,484) | 1.06 (0.81–1.38) |
+| MySQL, `ack_point: receive` | `mysqlslap` | 8,599 (6,576–10,300) | 7,820 (7,262–10,780) | 1.05 (0.91–1.10) |
+
+`load.rate: auto` chooses far less on MySQL and MariaDB, because their replicas set the limit.
+An idle 32-core machine gave these writes/s (`benchmarks/checks/auto-rate out/auto 1400 --set database.type=...`):
+
+| `replication.ack_point` | Figure | MySQL 9.6 | MariaDB 10.11 |
+|---|---|--:|--:|
+| `fsync`, which syncs the relay log after each event | `auto` | 234 | 234 |
+| | Acknowledged of 1,400 offered | 308 | 218 |
+| `receive` | `auto` | 469 | 469 |
+
+The search can end slightly above a cluster's capacity, as for MariaDB here. If trials report `insufficient_acks`, state a
+lower `load.rate`.
+
+### Retries
+
+A duplicate key shows only that the primary has the row, and waits for no replica. In
+examples/retries.yaml, PostgreSQL 18.6 with `synchronous_commit=on` lost 8 of 3,868
+acknowledged writes that way. The oracle found the same 8:
+
+```sh
+oracle/run trial --file examples/retries.yaml --set database.tls=true --output out/retries
+```

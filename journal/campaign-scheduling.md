@@ -67,10 +67,32 @@ Real processes found two bugs that simulated agents had hidden:
 
 An attempt is blocking code on its own thread, and a request to its agents is one asynchronous fan-out. A single
 event-driven state machine would save 300 mostly sleeping threads; it was not built, because the figures in
-docs/campaigns.md leave nothing to gain. Failure detection counts missed heartbeats instead of elapsed time, so a
+the last section leave nothing to gain. Failure detection counts missed heartbeats instead of elapsed time, so a
 coordinator that was paused does not declare 1,000 machines lost.
 
 ## The launcher
 
 Maven rewrites jars in place, and a campaign starts JVMs from them all night. `./lossmeter` therefore runs each build
 from its own copy, named by a checksum of the sources and protected by a shared lock while in use.
+
+## Figures up to commit df14437
+
+These were not measured again. Their commands are those of that commit.
+
+### Coordinator load
+
+Measured on version 0.1.0 with 1,000 TLS agents in one JVM and 300 simulated trials at once, on a 32-core machine that other work had
+saturated. The agents are the production service, but start no processes.
+
+```sh
+mvn -pl harness/system-tests -am test -Dtest=ManyAgentsTest -Dagents=1000 -Dsurefire.failIfNoSpecifiedTests=false
+```
+
+| Phase | Elapsed, three runs | Coordinator's cores | Threads at its end |
+|---|---|---|---|
+| Start and preflight | 12 to 16 s | 0.79 to 0.96 | 17 |
+| Placing and starting 300 trials | 5 to 11 s | 0.65 to 0.94 | 318 |
+| Monitoring | 20 s sample | 0.39 to 0.48 | 317 |
+| Collecting, as the test ends the trials one by one | 61 to 104 s | 0.42 to 0.51 | 231 to 332 |
+
+The first two phases are bursts of about 12 and 6 CPU seconds. On an idle machine they can take more than one core.

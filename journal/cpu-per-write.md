@@ -140,3 +140,124 @@ Longer group commits and ledger batches save CPU at the cost of latency.
 Three alternating 90 s trials put `a792730` at 1.05 times the CPU per write of 0.1.0, inside that version's range. The part outside
 workers and primary was 1.12 times, outside it. The controller accounts for half of that difference (0.82 against 0.37 µs).
 Its role polling is the likely reason; it was not profiled.
+
+## Figures up to commit df14437
+
+These were not measured again. Their commands are those of that commit.
+
+### Method
+
+Unless a section says otherwise, figures are for the built-in database under safe semi-sync with a killed primary, 400
+clients and 60,000 writes/s. All processes were pinned with `taskset` to 8 cores of an idle 32-vCPU AMD EPYC virtual machine
+(OpenJDK 17). A cell with a range is the median of three runs. Each figure names its commit; version 0.1.0 is `1a0fc0f`.
+Two commits in one table ran alternately.
+
+```sh
+taskset -c 0-7 benchmarks/run trial    # one trial's CPU, latency and memory
+taskset -c 0-7 benchmarks/run cpu      # beside an echo pair and Redis; needs redis-server, -cli and -benchmark
+taskset -c 0-7 benchmarks/run ledger   # beside etcd; needs etcd
+taskset -c 0-7 benchmarks/run verdict  # beside DuckDB; about 5 minutes a round and 26 GB of disk
+```
+
+Every run checks its counts. `--lossmeter` selects another checkout's launcher, and `--help` lists the other options. Each
+trial also records its own costs in `metrics.json`. See also the cost of a round and
+results on many machines.
+
+### Targets
+
+| Figure | Required | Goal | Commit | Result |
+|---|---|---|---|---|
+| CPU per write | 0.75 times 0.1.0 | 0.5 times | `a792730` | requirement missed |
+| Its part outside workers and primary | 0.5 times 0.1.0 | 0.25 times | `a792730` | requirement missed |
+| End of load to verdict, 200 million writes | 0.5 times DuckDB's anti-join | 0.25 times | 0.1.0 | requirement missed |
+| Memory to reconcile them | 1 GiB | 512 MiB | 0.1.0 | met |
+| Memory of a full-size trial | 1.4 GB | 1 GB | `887bef4` | requirement missed |
+| Its disk | 18 GB | 12 GB | `887bef4` | requirement missed |
+| Its set-up plus teardown | 3 s | 1.5 s | 0.1.0 | requirement missed |
+| CPU per write, 8 shared connections | 0.5 times the default | 1.45 times an echo pair | 0.1.0 | goal missed; requirement missed in 3-minute trials |
+| Ledger capacity | 2 times etcd | 6 times | 0.1.0 | goal missed |
+
+### CPU per write
+
+From `benchmarks/run trial --trial-seconds 90`, JIT warm-up included. The highest CPU and latency values of `a792730` are from
+one run in which the virtual machine waited 38 s for its host's CPUs.
+
+| Figure | `a792730` | 0.1.0 |
+|---|---|---|
+| All processes (µs per write) | 28.3 (27.6 to 35.1) | 27.0 (25.5 to 28.5) |
+| Workers | 12.5 (12.3 to 15.7) | 11.9 (11.3 to 12.8) |
+| Three database nodes | 10.4 (10.1 to 12.7) | 10.3 (9.6 to 10.5) |
+| Ledger nodes | 3.2 (3.1 to 4.2) | 3.1 (2.9 to 3.3) |
+| Agent | 1.16 (1.16 to 1.28) | 1.05 (1.03 to 1.12) |
+| Controller | 0.82 (0.80 to 1.03) | 0.37 (0.36 to 0.41) |
+| Everything outside workers and primary | 8.8 (8.4 to 10.9) | 7.8 (7.3 to 8.1) |
+| Write latency, p50 (ms) | 20.0 (19.6 to 22.9) | 20.1 (19.2 to 20.2) |
+| Set-up plus teardown (s) | 2.5 (2.4 to 3.5) | 2.4 (2.2 to 3.0) |
+| Sum of the processes' peak memory (GB) | 1.60 (1.52 to 1.61) | 1.49 (1.45 to 1.57) |
+
+### Beside other systems
+
+Version 0.1.0, with one round of `benchmarks/run cpu` and 180 s trials on each of three 8-core virtual machines. lossmeter's figure
+includes JIT warm-up and the echo pair's does not. The echo pair uses its connections in turn, while lossmeter's busy
+clients send several writes per system call, so the table also has an echo pair with lossmeter's client skew.
+
+| Measurement | µs per write | lossmeter's ratio within a round |
+|---|---|---|
+| lossmeter, all processes | 31.4 (30.5 to 33.7) | |
+| Echo pair | 27.5 (22.9 to 29.8) | 1.14 (1.13 to 1.33) |
+| Echo pair with client skew | 21.8 (20.2 to 25.3) | 1.44 (1.33 to 1.51) |
+| Redis 8.8, two replicas, `appendfsync always`, with `redis-benchmark` | 53.5 (43.0 to 57.5) | 0.59 (0.57 to 0.73) |
+| lossmeter on 8 connections, sending every 5 ms | 15.9 (13.9 to 18.7) | |
+| Echo pair on 8 connections, sending every 1 ms | 7.6 (6.0 to 7.8) | 2.3 (2.1 to 2.5) |
+| The same, sending every 5 ms | 3.5 (3.5 to 3.8) | 4.5 (3.9 to 4.9) |
+
+### Shared connections
+
+With the built-in database, a shared connection sends every 5 ms and a client's own connection every 1 ms. That
+difference saves about 2 µs per write. Database nodes, ledger nodes and the link proxy wake up and fsync at the same rate however
+the clients connect, which is 6.5 µs per write at full size. JIT warm-up costs both modes about the same, so their ratio depends
+on the length of the trial. These figures are for version 0.1.0.
+
+| Trial length | CPU with 8 connections, relative to a connection per client | Method |
+|---|---|---|
+| 3 minutes | 0.52 (0.44 to 0.55) | One after the other |
+| 15 minutes | 0.40 (0.40 to 0.41) | At once, on four cores each of the same three machines |
+| 56 minutes | 0.37 | At once, one run |
+
+### Headroom
+
+```sh
+./lossmeter trial --output out/headroom --set load.clients=4000 --set load.rate=600000 \
+  --set load.clients_per_connection=100 --set load.duration=40s --set fault.at=38s
+```
+
+With version 0.1.0 on an 8-core virtual machine, this trial held its rate with no ledger stall, at 8.3 µs of CPU per write (one run). It
+issued 22,724,239 writes and gave `zero_loss` with none uncovered. The issued and acknowledged counts equal the workers'
+own counters.
+
+There, reconciling 2 billion synthetic rows took 19.9 s (19.2 to 21.6), and 200 million took 3.0 s (2.7 to 3.3)
+(method).
+
+### Settings that trade CPU for latency
+
+None of these settings changes the measured loss by more than 4%. The table shows version 0.1.0 in 9 s trials of `replica-lag` under
+async on an 8-core virtual machine, where 2 s of lag holds 120,000 writes. Each row changes one setting. CPU and latency
+are medians, and JIT warm-up dominates both in trials this short.
+
+| Setting | Lost, over three seeds | CPU per write (µs) | Ack to commit, p99 (ms) |
+|---|---|--:|--:|
+| Defaults | 115,174 (114,853 to 116,783) | 78 | 30 |
+| `load.clients_per_connection: 50` | 117,777 (117,577 to 118,153) | 56 | 24 |
+| `ledger.batch_interval: 2ms` | 115,571 (115,442 to 117,706) | 88 | 24 |
+| `ledger.batch_interval: 100ms` | 117,829 (116,220 to 119,206) | 69 | 110 |
+| `database.group_commit_interval: 0` | 116,398 (116,223 to 117,149) | 97 | 35 |
+| `database.group_commit_interval: 50ms` | 118,014 (117,018 to 118,283) | 71 | 32 |
+
+A worker that carries 30,000 writes/s and is killed at 5 s leaves these uncovered writes, with a 10 ms group commit
+interval. The count depends on where in a batch the kill falls, so three runs do not show the worst case.
+
+| `ledger.batch_interval` | Uncovered writes |
+|---|---|
+| `2ms` | 1,798 (1,750 to 2,234) |
+| `15ms` (default) | 2,683 (2,162 to 3,144) |
+| `100ms` | 2,767 (1,817 to 2,995) |

@@ -3,7 +3,7 @@
 A night without loss says little unless the faults would expose a faulty database. Async replication is too easy a
 control, so I seeded fifteen bugs. The aim was to catch each within 36,000 rounds, at a median of a tenth of the CPU time
 of single-fault trials. Both aims were missed: 11 were caught, at a median ratio of at most 0.35.
-[docs/detection.md](../docs/detection.md) has the tables.
+The last section has the tables.
 
 ## Choosing the bugs
 
@@ -46,8 +46,8 @@ simulation does not prove a miss in a real night.
 ## Adding the two missing variants
 
 Commit e9c4b8d added `replicas-partitioned` and `all-disks-slow`, after both bugs were seen and with their patches at hand.
-The unbiased result stays 11 of 15. Everything above (1350b58) and every figure in docs/faults.md (8172e60 and 0.1.0)
-predates them. docs/detection.md has the new catches.
+The unbiased result stays 11 of 15. Everything above (1350b58) and every figure in fault-schedules.md (8172e60 and 0.1.0)
+predates them. The last section has the new catches.
 
 - The step file kills the new primary during the partition. The former primary then wins, and a correct database gets
   `unread_primary`. In the variant the partition ends by itself and the fault awaits an ack. A correct primary acknowledges
@@ -70,3 +70,112 @@ Without a bug, `NightSimulationTest` gave:
 The other two rounds were `unread_primary`; I did not trace their variants. With two nodes only `cluster-power-cut` draws
 anything new. There, `kill-9`, `power-cut` and `pause` had no conclusive round, because the quorum needs both nodes.
 With `require_quorum: false`, `kill-9` and `cluster-power-cut` had none either (`no_failover`, 40 rounds each).
+
+## Figures up to commit df14437
+
+These were not measured again. Their commands are those of that commit.
+
+### The bugs
+
+Each bug is a patch to the built-in database or its failover manager, and its first
+paragraph says what a loss needs. `build.py` compiles it into a copy of the distribution, so the product has no switch
+for it. No patch knows about faults. CI checks that every patch applies.
+
+A model chose the bugs from the database's source. It knew the presets' names and the kinds of fault, and had not read
+the schedules. Every third name in alphabetical order is held out (†). No schedule has been tuned to a held-out bug.
+No bug needs a wiped disk or more than three nodes.
+
+### Results
+
+Cost until the first catch. `>` means no catch: the figure is all that ran.
+
+| Bug | Rounds: failovers | Core-seconds | With loss | Single faults: failovers | Core-seconds | With loss |
+|---|--:|--:|--:|--:|--:|--:|
+| `failed-primary-counts-as-fenced` | 1 | 18 | 13 of 120 | 1 | 51 | 2 of 23 |
+| `ack-confirms-sent-offset` | 2 | 24 | 71 of 120 | 2 | 88 | 6 of 19 |
+| `ack-from-earlier-term` † | 9 | 123 | 10 of 120 | 9 | 436 | 2 of 22 |
+| `fsync-covers-later-appends` | 12 | 150 | 2 of 120 | > 120 | > 3,890 | 0 of 120 |
+| `recovery-drops-last-batch` | 24 | 285 | 9 of 120 | 12 | 560 | 2 of 23 |
+| `fence-keeps-replica-link` † | 22 | 297 | 3 of 120 | > 84 | > 3,290 | 0 of 84 |
+| `promotion-discards-backlog` | 27 | 313 | 7 of 120 | 3 | 130 | 2 of 23 |
+| `election-ranks-by-applied` | 27 | 354 | 6 of 120 | 3 | 176 | 2 of 23 |
+| `election-ignores-term` † | 29 | 379 | 2 of 120 | > 84 | > 3,211 | 0 of 84 |
+| `implicit-fallback-timeout` | 45 | 533 | 2 of 120 | 9 | 405 | 2 of 23 |
+| `promotion-before-fence-reply` † | 126 | 1,809 | 2 of 440 | > 84 | > 3,233 | 0 of 84 |
+| `checkpoint-records-log-end` | > 38 | > 1,227 | 0 of 38 | > 24 | > 1,063 | 0 of 24 |
+| `rejoin-keeps-divergent-state` † | > 120 | > 1,648 | 0 of 120 | > 24 | > 1,105 | 0 of 24 |
+| `commit-before-first-replica` | > 480 | > 4,976 | 0 of 480 | > 120 | > 3,853 | 0 of 120 |
+| `ack-before-fsync-at-checkpoint` | > 480 | > 5,596 | 0 of 480 | > 120 | > 4,028 | 0 of 120 |
+| No bug (`control`) | > 120 | > 1,343 | 0 of 120 | > 24 | > 980 | 0 of 24 |
+
+These figures are one sample (seed 1) of commit 1350b58, on 8-vCPU AMD EPYC virtual machines near full load, whose speeds
+can differ by a factor of 2. A first catch is a random event, so the share of failovers with loss is the steadier figure.
+
+- A batch is one trial of each preset. Its trials count as running side by side, as in a night: round 1 of each, then
+  round 2 of each. A trial's CPU time, over all its processes, is divided evenly among its rounds.
+- Trials have 10 rounds instead of the night's 120. A round cost 12 core-seconds, and a single-fault trial 37.
+  Both include JVM starts without a class data archive, which each build creates anew on each machine.
+- Both schedules use the same build and a light load: 10 clients, 1,000 writes/s and a 1.5 s detection timeout. The two
+  checkpoint bugs get 1,896-byte payloads, so that checkpoints are as frequent as in the night.
+- Where a plain preset already exposes a bug, as `apply-lag` does, rounds can be slower: only some of their draws do.
+
+### Bugs without a loss verdict
+
+| Bug | What lossmeter reports |
+|---|---|
+| `rejoin-keeps-divergent-state` | 9 of 12 trials with rounds are inconclusive (`anomaly`). The missing writes are still in the log, so they raise only the upper bound. |
+| `checkpoint-records-log-end` | 9 of 12 are invalid or inconclusive. The read fails, because the state does not have the row count that the node reports. |
+| `commit-before-first-replica` | Nothing before e9c4b8d. No preset separated a new primary from its replicas before they connected. |
+| `ack-before-fsync-at-checkpoint` | Nothing before e9c4b8d. No preset slowed all disks at once, so the nodes were rarely all in a checkpoint when they lost power. |
+
+Single-fault trials reported `zero_loss` for all four. The last two do lose writes under faults written for them:
+
+| Steps | Lost with the bug | Without it |
+|---|--:|---|
+| `isolated-new-primary.yaml` | 1,208 | 0, inconclusive (`unread_primary`) |
+| `power-cut-in-checkpoint.yaml` | 885 | 0, `zero_loss` |
+
+```sh
+out/bugs/commit-before-first-replica/bin/lossmeter trial benchmarks/detection/isolated-new-primary.yaml --output out/isolated
+```
+
+### A whole night in simulation
+
+The simulation runs the patched classes in virtual time, with the default timeouts and 100 writes/s.
+It reaches the night's 36,000 rounds in about 30 core-minutes per bug. Its disks and links are models, and its
+memtable holds only 1,000 bytes, so its rates are not those of real trials.
+
+```sh
+benchmarks/detection/simulate out/bugs 10 36000 control commit-before-first-replica   # rounds
+benchmarks/detection/simulate out/bugs 1 3600 control commit-before-first-replica     # single faults
+```
+
+| Failovers until the first catch | Rounds | Single faults |
+|---|--:|--:|
+| `ack-confirms-sent-offset` | 2 | 4 |
+| `election-ignores-term` † | 2 | > 3,600 |
+| `election-ranks-by-applied`, `promotion-discards-backlog` | 8 | 8 |
+| `failed-primary-counts-as-fenced` | 11 | 11 |
+| `fence-keeps-replica-link` † | 42 | > 3,600 |
+| `implicit-fallback-timeout` | 54 | 6 |
+| `recovery-drops-last-batch` | 108 | 12 |
+| `ack-from-earlier-term` † | 294 | 628 |
+| `promotion-before-fence-reply` † | 460 | > 3,600 |
+| `fsync-covers-later-appends` | none when stopped after about 22,000 | > 3,600 |
+| `commit-before-first-replica`, `ack-before-fsync-at-checkpoint`, no bug | > 36,000 | > 3,600 |
+
+The two bugs that damage only the state were not simulated.
+
+### Variants added for two bugs
+
+| Bug | Variant | Simulated failovers until the first catch | Real trial | The variant's rounds with loss | Lost writes |
+|---|---|--:|---|--:|--:|
+| `commit-before-first-replica` | `replicas-partitioned` | 2 | `kill-9`, seed 245 | 3 of 3 | 402 |
+| `ack-before-fsync-at-checkpoint` | `all-disks-slow` | 1,632 | `cluster-power-cut`, seed 449 | 2 of 8 | 604 |
+
+Each real trial had 10 rounds and the settings of `measure.py`, on 6 shared cores. Without the bug, all 20 rounds were
+`zero_loss`. The seeds were selected for drawing the variants often. On average, 1 in 18 rounds of `kill-9` draws the first,
+and 5 in 18 of `cluster-power-cut` the second. Neither has run at full rate.
+
+The simulated figures include commit 660fc24, after which a slow disk delays each fsync of a checkpoint. Before it, 340
+simulated rounds of `cluster-power-cut` missed the second bug.

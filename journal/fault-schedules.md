@@ -27,7 +27,7 @@ These were compared by reasoning, and only the chosen ones were built.
 
 ## Results
 
-docs/faults.md has the table by fault. Async rounds with loss by drawn variant, over all twelve presets; the variants
+The last section has the table by fault. Async rounds with loss by drawn variant, over all twelve presets; the variants
 overlap with others, so this does not isolate them. The effect of the ack trigger alone was not measured.
 
 | Variant | Rounds with loss |
@@ -54,3 +54,78 @@ overlap with others, so this does not isolate them. The effect of the ack trigge
   after the agent had listed the process tree. The agent now signals such children 500 ms later.
 - PostgreSQL with semi-sync lost writes in two of four `kill-9` rounds, both after stalled replication. With the same seed
   and `load.on_timeout: close` it lost none: a stall past the client's timeout exposes cancelled commits under any preset.
+
+## Figures up to commit df14437
+
+These were not measured again. Their commands are those of that commit.
+
+### Which fault exposes which setting
+
+Every figure on this page predates commit `e9c4b8d`, which added the partition between replicas and the slow disks on
+all nodes after the presets had missed two seeded bugs.
+
+Rounds on the built-in database at commit `8172e60`, from fault-strength.yaml
+(10 clients, 1,000 writes/s, detection in 1.5 s) and
+fault-strength-full-rate.yaml (400 clients, 60,000 writes/s, default timeouts):
+
+| Fault | Async: rounds with loss | The same at full rate | Safe semi-sync: rounds with loss | Safe semi-sync: `zero_loss` rounds |
+|---|--:|--:|--:|--:|
+| `kill-9` | 37 of 55 | 8 of 12 | 0 | 302 of 303 |
+| `power-cut` | 37 of 55 | 9 of 12 | 0 | 301 of 303 |
+| `pause` | 35 of 55 | 8 of 12 | 0 | 312 of 312 |
+| `one-way-partition` | 55 of 55 | 12 of 12 | 0 | 309 of 312 |
+| `full-partition` | 54 of 55 | 12 of 12 | 0 | 312 of 312 |
+| `split-brain` | 60 of 60 | 12 of 12 | 0 | 311 of 312 |
+| `replica-lag` | 53 of 55 | 11 of 12 | 0 | 303 of 303 |
+| `apply-lag` | 27 of 55 | 7 of 12 | 0 | 312 of 312 |
+| `disk-stall` | 30 of 55 | 10 of 12 | 0 | 312 of 312 |
+| `crash-restart` | 40 of 55 | 9 of 12 | 0 | 303 of 303 |
+| `double-failure` | 34 of 60 | 5 of 12 | 0 | 312 of 312 |
+| `cluster-power-cut` | 47 of 60 | 5 of 12 | 0 | 312 of 312 |
+
+- The other 7 of the 3,708 semi-sync rounds were `unread_primary`. In six, a manager that was killed after a switchover
+  skipped a term. In one, an overloaded machine let a disturbance cause a failover.
+- 128 semi-sync rounds of `double-failure` and 83 of `cluster-power-cut` were recoveries.
+- A round at full rate took 21 s on average, from 18 s for `crash-restart` to 28 s for `double-failure`.
+- Each trial ran as a campaign of its own, with its own seed, on 8-core virtual machines: eight at once, or three at full
+  rate. One slow machine was stopped before 13 of its trials had ended. Its four semi-sync ones ran again on a 32-core
+  machine, with 17 rounds instead of 26.
+
+Under extended.yaml, all 20 semi-sync rounds of each further preset were `zero_loss`. Async lost
+writes in 4 to 10 of 10 rounds of six of them. It lost none in `rolling-restart`, whose links heal before the replicas miss
+anything, or in `stale-replica-first`, where the manager waits for the up-to-date replica.
+
+Plain steps on version 0.1.0: trials with loss, of five, on the built-in database with 40 clients at 4,000 writes/s, from
+`lossmeter campaign examples/fault-matrix.yaml`. Every other trial was `zero_loss` under that version's rules.
+
+| Fault | `semi-sync` | `sync` | `async` | `async-remote` | Semi-sync with an unsafe setting |
+|---|--:|--:|--:|--:|---|
+| `kill-9` | 0 | 0 | 0 | 0 | |
+| `power-cut` | 0 | 0 | 0 | 0 | `ack_point: receive` 0 |
+| `pause` | 0 | 0 | 5 | 5 | |
+| `one-way-partition` | 0 | 0 | 5 | 5 | `fallback_timeout: 10s` 0 |
+| `full-partition` | 0 | 0 | 5 | 5 | |
+| `split-brain` | 0 | 0 | 5 | 5 | `fallback_timeout: 10s` 5 |
+| `replica-lag` | 0 | 0 | 5 | 5 | `fallback_timeout: 10s` 0 |
+| `apply-lag` | 0 | 0 | 0 | 0 | `promotion: most-applied` 5, `first-reachable` 2, `apply_backlog: false` 5 |
+| `disk-stall` | 0 | 0 | 0 | 5 | |
+| `crash-restart` | 0 | 0 | 0 | 1 | `ack_point: receive` 0, and with `restart_as_primary: true` 5 |
+| `double-failure` | 0 | 0 | 0 | 5 | `require_quorum: false` 5, `promotion: first-reachable` 1 |
+| `cluster-power-cut` | 0 | 0 | 2 | 5 | `ack_point: receive` 5 (SIGKILL of all three nodes instead: 0) |
+
+`async-remote` is async with `ack_point: receive` and 20 ms of link latency.
+
+### Real faults
+
+Real faults on version 0.1.0, on ten virtual machines at 5,000 writes/s, beside the presets (one trial per cell):
+
+| Fault | Safe semi-sync, real and emulated | Unsafe profile | Lost, real | Lost, emulated |
+|---|---|---|--:|--:|
+| Power loss on all database machines | `zero_loss` | `ack_point: receive`, `fsync_interval: 1m` | 27,104 | 20,009 |
+| One-way partition | `zero_loss` | async | 36,438 | 21,552 |
+| Full partition, `load.timeout: 30s` | `zero_loss` | async | 51 | 16,197 |
+| Full partition, `load.timeout: 5s` | `zero_loss` | async | 0 | 16,653 |
+
+The real partitions lasted 4.5 to 7 s. `full-partition` is harsher than a real one: when it heals,
+it delivers the held requests to the deposed primary at once, while TCP waits for its next
+retransmission, and by then the clients may have timed out.

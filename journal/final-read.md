@@ -109,3 +109,29 @@ each take roughly a quarter of the read's CPU time, so no single change can halv
 A cold read on 2 cores took 41 s with packed frames, against 13 s before (one run each). The later trial
 started on 8 cores and was pinned to two when its load ended, so the runs are not comparable, and the
 cause of the difference was not established.
+
+## Figures up to commit df14437
+
+These were not measured again. Their commands are those of that commit.
+
+### Time to verdict
+
+`benchmarks/run verdict --rows N` writes the rows at 1,000,000 writes/s over 8 connections. DuckDB gets two tables of the
+same row count and 8 threads. Both read from the page cache. The last column is a separate measurement.
+
+| Figure | 50 million, `a792730` | 50 million, 0.1.0 | 200 million, 0.1.0 |
+|---|---|---|---|
+| lossmeter, end of load to verdict (s) | 2.7 (2.6 to 3.1) | 2.6 (2.3 to 2.7) | 5.7 (5.5 to 5.7) |
+| DuckDB, anti-join (s) | 1.3 (1.2 to 2.9) | 1.3 (1.2 to 1.4) | 5.8 (4.8 to 6.4) |
+| Their ratio within a round | 2.05 (1.04 to 2.13) | 1.95 (1.66 to 2.32) | 0.98 (0.90 to 1.15) |
+| DuckDB, tuned bitmap query (s) | 0.36 (0.36 to 0.40) | 0.36 (0.33 to 0.43) | 1.4 (1.1 to 1.5) |
+| Peak memory of agent plus controller (MiB) | 264 (264 to 267) | 247 (246 to 253) | 306 (304 to 313) |
+| Disk per write, largest database node (bytes) | 37.4 | 37.4 | 38.0 |
+| Set-up plus teardown (s) | 3.1 (2.7 to 3.3) | 3.0 (2.8 to 4.1) | |
+
+For 200 million writes, 0.1.0 read 7.6 GB of log and state through the database's sockets and verified the checksum of each
+row in both. DuckDB joins two integer columns that are already loaded. Decoding, checksums and the bitset each take
+about a quarter of the read (journal/final-read.md).
+
+On 2 cores, with the database's files evicted from the page cache, that verdict took 41 s (one run, pinned to those
+cores when the load ended). The hypervisor may have cached the virtual disk, so expect at least the node's size divided by your disk's read rate.

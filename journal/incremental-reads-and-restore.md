@@ -49,3 +49,25 @@ at 1 million rows; 0.217, 0.561, 0.277, 0.222, 0.273 and 0.204 s at 200 million.
 - The refusal of link faults under Sentinel took the list of all possible steps for a sequence, and refused five of eleven presets.
 - Dropping a restored node's binary log seemed harmless once every replica had caught up. With `sync_binlog=0` and `cluster-power-cut`,
   a MariaDB replica fell back behind it, and 4 of 8 rounds had `no_failover`. Syncing the replicas' logs after the restore is untried.
+
+## Figures up to commit df14437
+
+These were not measured again. Their commands are those of that commit.
+
+### Rounds
+
+Two nodes under async, on a busy 32-core AMD EPYC virtual machine, with the two sizes run alternately. Times are medians and ranges.
+A rejoin includes the JVM's start and runs under 60,000 writes/s, of which the primary sustained at least 58,300.
+
+| What | Runs | 1 million rows | 200 million rows |
+|---|--:|---|---|
+| Read of 600,000 new rows, state and log | 6 | 0.28 s (0.17 to 0.46) | 0.25 s (0.20 to 0.56) |
+| Rejoin after kill -9 | 3 | 1.4 s (1.3 to 1.9), 2.7 core-seconds | 1.6 s (1.5 to 1.7), 2.7 core-seconds |
+| Rejoin without the last 16 MiB of the log | 3 | 2.3 s (1.7 to 2.4), 3.8 core-seconds | 1.9 s (1.9 to 2.9), 3.8 core-seconds |
+| Rejoin with an empty disk | 1 | 1.8 s, 3.8 core-seconds | 36 s, 52 core-seconds |
+
+Core-seconds are those of the rejoining node. With the class path of Measurements and 16 GB of disk:
+
+```sh
+java -cp "$CLASS_PATH" org.lossmeter.adapters.builtin.benchmark.RoundsBenchmark benchmark-data 6 1000000 200000000
+```

@@ -47,3 +47,29 @@ commands ran as printed, and 42 ended as `zero_loss`, including the six on users
   run the old primary won the election and nothing was lost, so the case now accepts a recovery. The check counts an announced loss and a
   step without effect apart from failures; both exceptions were added after these results.
 - Wrong guess: an emptied successor was also blamed on async replication, whose fix still lost 5,182 writes. It is now the only cause.
+
+## Figures up to commit df14437
+
+These were not measured again. Their commands are those of that commit.
+
+### Reproduce the results
+
+```sh
+for name in mysql postgresql redis higher-rate cases; do
+  ./lossmeter campaign benchmarks/causes/$name.yaml --parallel 2 --output out/causes/$name
+done
+python3 benchmarks/checks/check_causes.py ./lossmeter out/causes/* --fix postgresql-on/split-brain
+```
+
+The campaigns ran on a busy 32-core machine, the first three with their data on tmpfs. All 42 losses got the cause that
+the model-labelled expected.csv names. With `--fix`, the check also runs the report's
+suggested command:
+
+| `--fix` | Suggested change | Lost before | After |
+|---|---|--:|--:|
+| `mysql-relay-log-recovery/restart-with-backlog` | `relay_log_recovery=OFF` | 129 | 0 |
+| `mariadb-fallback/split-brain` | No fallback and no cancel | 178 | 0 |
+| `mariadb-no-wait/replicas-first` | `wait_no_slave=ON`, no fallback and no cancel | 316 | 0 |
+| `postgresql-on/split-brain` | No cancel | 3 | 0 |
+| `postgresql-local/replica-lag` | `synchronous_commit=on` and no cancel | 199 | 0 |
+| `redis-sentinel/replica-lag` | `WAIT` | 199 | 0 |

@@ -41,7 +41,7 @@ The rejected options in this table were rejected by reasoning. None was built or
 
 ## Results and wrong guesses
 
-The tables in docs/databases.md come from the 43 oracle-checked trials after these fixes: no misclassified write, no
+The tables in the last section come from the 43 oracle-checked trials after these fixes: no misclassified write, no
 anomaly between table and binary log, and no ack whose delivery the tap could not decide.
 
 - `sync_relay_log=1` does not make MariaDB safe. `double-failure` lost 680 writes in an earlier run and 260 in the final one.
@@ -66,3 +66,45 @@ identities. A close now shuts down only the driver's output, so the driver reads
 forwarder passed on, and a forwarder that drops input resets its connection to the tap. The same
 three trials then had none, and the undecidable acks stayed at about 400 each. The two parts were
 not measured separately.
+
+## Figures up to commit df14437
+
+These were not measured again. Their commands are those of that commit.
+
+### Rates
+
+One 20 s `kill-9` trial each on version 0.1.0, under semi-sync, with 400 clients offering 60,000 writes/s, three trials at once on a 32-core
+machine. The oracle checked each and found no misclassified write. The workers offered every scheduled write and the ledger
+never stalled them, so the server set each lower rate. Each SQL commit took all of its connection's queued writes, as with a high
+`load.writes_per_commit`. For the default of one, see the commit rate.
+
+| Server | Connections | Acknowledged writes/s before the fault | Final read | Workers' CPU per write, with the tap's relays |
+|---|--:|--:|---|--:|
+| MySQL 9.6, `ack_point: receive` | 16 | 53,200 | 1.01 million rows in 2.7 s | 28 µs |
+| MariaDB 10.11 | 16 | 39,300 | 0.82 million in 1.5 s | 24 µs |
+| PostgreSQL 18.6 | 16 | 60,000 | 1.11 million in 1.7 s | 30 µs |
+| Redis 8.8 | 400 | 60,100 | 1.10 million in 0.6 s | 28 µs |
+| Valkey 9.1 | 400 | 60,100 | 1.11 million in 0.6 s | 30 µs |
+
+With the default `ack_point: fsync`, MySQL could not keep up at this rate and nearly every write timed out. The default
+`load.rate: auto` finds what your servers sustain.
+
+### MySQL and MariaDB results
+
+Lost acknowledged writes and their cause, from mysql.yaml: one trial per cell, with
+4 clients at 100 writes/s. Settings not shown are the defaults: semi-sync, no fallback. A single 0 does not show that a
+setting is safe.
+
+| Fault | Setting | MySQL | MariaDB | Cause |
+|---|---|--:|--:|---|
+| `split-brain` | | 0 | 2 | `cancelled_commit` |
+| `split-brain` | `fallback_timeout: 1s` | 179 | 178 | `fallback`, `two_primaries` |
+| `replica-lag` | `mode: async` | 185 | 198 | `async_replication` |
+| `apply-lag` | `apply_backlog: false` | 220 | 225 | `backlog_discarded` |
+| `double-failure` | | 0 | 0; 1,443 at 1,000 writes/s | `backlog_lost_at_restart` |
+| `cluster-power-cut` | | 0 | 0; 551 at 1,000 writes/s | `backlog_lost_at_restart` |
+| The replicas restart with a backlog | For MySQL, `relay_log_recovery=ON` | 129 | 119 | `backlog_lost_at_restart` |
+| The replicas disconnect, then the primary dies | `wait_no_replica=OFF`, `fallback_timeout: 10s` | 315 | 316 | `no_replica_wait` |
+
+MariaDB loses writes under the defaults when the replica that confirmed them restarts, because a GTID replica does not
+apply the relay log from before its restart.

@@ -67,10 +67,29 @@ check of 21 million writes took 36 s on loopback. The two changes were not measu
 
 Seeds 1 to 300 of `random` ran again with the corrected oracle, timer-paced event loops and the
 20 ms group commit. All had counts and none had a violation. The oldest uncovered reply was 140 ms
-old. docs/guarantees.md has this run's figures; the first 400 trials had 11.5 million writes,
+old. The last section has this run's figures; the first 400 trials had 11.5 million writes,
 575,400 truly lost, and 29,852 undecidable acks of which 42 were absent.
 
 A second reading of the checker's changes found them justified but not fully as strict. The rule for
 unread acks has no time limit under overload. The dead-machine limit of 4,706 follows the documented
 formula, whose exact maximum for that load is 4,569. The MySQL dump trusts lossmeter's replica set to
 choose the primary.
+
+## Figures up to commit df14437
+
+These were not measured again. Their commands are those of that commit.
+
+### Measured results
+
+The oracle found no violation in these runs, on one 32-core machine that other work often overloaded.
+Each command follows `oracle/run`, and `campaign` also needs `--output DIR`.
+
+| Command | Commit | Result |
+|---|---|---|
+| `promises --parallelism 8` | `dfadbe5` | All 16 promises passed in 53 trials and three campaigns. The trials had 1.2 million writes, 122,296 truly lost, and 2,257 acks that never reached the ledger |
+| `campaign --suite generated --seed 1098 --trials 50` | `dfadbe5` | 24 `loss`, 21 `zero_loss`, 5 `inconclusive`; 17 trials on real servers. 554,518 writes, 92,955 truly lost. All bounds were equal |
+| `campaign --suite generated --seed 1001 --trials 180`, stopped after 97 trials | `bf9fdcb` | 52 `loss`, 33 `zero_loss`, 12 `inconclusive`; 32 trials on real servers. 1.2 million writes, 231,264 truly lost. All bounds were equal. With starved workers the write downtime was up to 541 ms off |
+| `campaign --suite generated --trials 300` | `09d860c` | 157 `loss`, 93 `zero_loss`, 50 `inconclusive`; 100 trials on real servers. 3.7 million writes, 615,435 truly lost, 497,053 unanswered. All bounds were equal |
+| `campaign --suite rounds --trials 120 --set fault.count=30`, split over ten 8-core virtual machines and stopped after 113 trials | `b4ecf13` | 3,330 rounds with harness kills, 2,019 with loss. Of 803,379 truly lost writes, 34,362 reappeared and 99,066 came from an earlier round. 110,323 acks arrived during reads. On these overloaded machines the write downtime was up to 258 ms off |
+| `campaign --suite server_rounds --trials 4` | `7c440e9` | 20 rounds each on MySQL, MariaDB, PostgreSQL and Redis; 75 with loss, 12,725 writes truly lost |
+| `campaign --suite markers --trials 8 oracle/skew-clocks 5 50 ./lossmeter` | `7c440e9` | All 320 marker pairs enclosed the observed fault. The write downtime was within 13 ms of the wire's |

@@ -33,7 +33,7 @@ node. A ledger node wrote 0.7 bytes per write. Its reservation stays at 8, becau
 | Spread, no network limit | 31 | 60 s | 9 of 38 first attempts, and one agent lost. Only 8 attempts ended early; 24 got their fault although degraded |
 | The same, after the controller also checked acks and the window's marker | 31, then 10 or 11 | 60 s | 22 attempts ended early and queued again; 37 of 38 trials conclusive; no agent lost |
 
-docs/scale.md has the full-length runs, of commit 1653137. Even at nine spread trials, two of them degraded before their
+scale.md has the full-length runs, of commit 1653137. Even at nine spread trials, two of them degraded before their
 fault. The cause was not examined. They queued again, and the limit fell to seven.
 
 The default of 250,000 is cautious. Feedback alone settled at 10 or 11 trials, and 14 worked, but overloaded machines

@@ -36,7 +36,7 @@ WAL, so the table already holds every commit in it.
 ## Measurements
 
 The oracle checked 43 trials on versions 15.18 and 18.6 and found no misclassified write. The matrix for 15.18 is in
-docs/databases.md. On 18.6, one trial each unless stated:
+the last section. On 18.6, one trial each unless stated:
 
 | Settings | Fault | Lost |
 |---|---|---|
@@ -58,3 +58,29 @@ numbers that the marker covered. The check had assumed that every issued write i
 nearly guarantees. The oracle now allows for unsent writes, and a rerun of the second trial's seed passes.
 
 Unsent writes are recorded as unanswered. That raises the indeterminate count and changes neither loss bound.
+
+## Figures up to commit df14437
+
+These were not measured again. Their commands are those of that commit.
+
+### PostgreSQL results
+
+Lost acknowledged writes with `ANY 1` on PostgreSQL 18.6, and their cause. Each cell is one trial of
+postgresql.yaml or higher-rate.yaml. Empty cells were not run.
+
+| `synchronous_commit` | Fault | 100 writes/s | 2,000 writes/s | Cause |
+|---|---|--:|--:|---|
+| `on` | `split-brain` | 3 | | `cancelled_commit` |
+| `on` | `cluster-power-cut` | 0 | | |
+| `local` | `one-way-partition` | 415 | | `async_replication`, `two_primaries` |
+| `local` | `full-partition` | 4 | | `async_replication` |
+| `local` | `split-brain` | 181 | | `async_replication`, `two_primaries` |
+| `local` | `replica-lag` | 199 | | `async_replication` |
+| `local` | `apply-lag` | 0 | 0 | |
+| `local` | `double-failure` | 0 | 3 | `async_replication` |
+| `local` | `cluster-power-cut` | 0 | 3 | `async_replication` |
+| `off` | `replica-lag` | 216 | | `async_replication` |
+| `off` | `cluster-power-cut` | 4 | | `async_replication` |
+
+A clean result under `remote_write` does not show that it is safe: its risk lasts only until the standby's next fsync
+ends, which the emulated power cut rarely interrupts.

@@ -62,3 +62,23 @@ so could not be partitioned separately; lossmeter starts one, and tests three th
 
 `sync` would be `WAIT 2`, which never succeeds with a node down. A fallback timeout would mean ignoring the result of
 `WAIT`, which is a client bug and not a server mode. A replica has no unapplied backlog to stall or discard.
+
+## Figures up to commit df14437
+
+These were not measured again. Their commands are those of that commit.
+
+### Redis and Valkey results
+
+Lost acknowledged writes and their cause, from redis.yaml: one trial per cell, with
+4 clients at 100 writes/s. Empty cells were not run.
+
+| Manager and mode | Fault | Redis | Valkey | Cause |
+|---|---|--:|--:|---|
+| Sentinel, no `WAIT` | `one-way-partition` | 1,472 | | `async_replication`, `two_primaries` |
+| | `full-partition` | 3 | | `async_replication` |
+| | `split-brain` | 644 | 656 | `async_replication`, `two_primaries` |
+| | `replica-lag` | 199 | | `async_replication` |
+| | `double-failure` | 119 | | `no_quorum` |
+| | `cluster-power-cut` | 0; 5 at 2,000 writes/s | | `async_replication` |
+| Sentinel, `WAIT` | `split-brain` | 0 | | |
+| Built-in, `WAIT` | `cluster-power-cut` | 0 | 0 | |

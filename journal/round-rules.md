@@ -68,3 +68,20 @@ That rule had its condition the wrong way round, as seed 32697 of the simulation
 nothing, lacked 24 acks, and was replaced by a node that had never followed it. B's acks on C are the evidence that C
 took over B's history. Now every unread primary counts, except one before the step `fault` that has such acks. The
 simulated night kept 720 of 720 rounds conclusive.
+
+## Figures up to commit df14437
+
+These were not measured again. Their commands are those of that commit.
+
+### Time to verify a night
+
+At `a792730`, the checks of `verify` on 300 synthetic trials of 120 rounds and 400 clients, without loss, take 43.0 s
+(39.0 to 43.4) and 321 core-seconds (296 to 327). The benchmark reads one recording 300 times from the page cache, and has no
+`campaign.json`.
+
+```sh
+mvn -q -pl harness/report -am package -DskipTests dependency:build-classpath -Dmdep.outputFile=target/classpath
+taskset -c 0-7 java -XX:+UseParallelGC -Xms32m \
+  -cp "harness/report/target/test-classes:harness/report/target/classes:$(cat harness/report/target/classpath)" \
+  org.lossmeter.report.VerificationBenchmark out/verification clean 300
+```

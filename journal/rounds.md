@@ -72,7 +72,7 @@ three values are given. Figures are the three nodes' CPU.
 through `Unsafe`, so those samples are probably the flush's cache misses.
 
 The [denser log](disk-use.md) used up the parser's gain, so a round costs what it did. Trials of 40 rounds on separate
-machines, scaled by their workers' CPU, had suggested 7 to 15 core-seconds. [Twelve rounds on one machine](../docs/rounds.md#cost)
+machines, scaled by their workers' CPU, had suggested 7 to 15 core-seconds. [Twelve rounds on one machine](#cost-by-fault)
 gave 2.6 to 9.9, partly because their baseline is still warming up.
 
 ## External steps
@@ -90,3 +90,42 @@ three-node `kill-9` trial showed about 12.4 KB for a round of 7 steps and 11.1 K
 times: at its start, at its end, with the fault and with the result. One fixed limit would be too low for plain rounds or too high for
 long step lists, so the settings estimate 1.2 KB per step and 1.5 KB per node. Only three nodes and two workers were measured, and a
 link step also grows with its peers, so the controller keeps its own check.
+
+## Figures up to commit df14437
+
+These were not measured again. Their commands are those of that commit.
+
+### Cost by fault
+
+A round adds 2.6 to 9.9 core-seconds at 400 clients and 60,000 writes/s on the built-in database. A trial with a round
+every 27 s takes 1.05 to 1.20 times the CPU of a trial with one, and its median write latency is 2 to 4 ms higher.
+
+| Fault | Core-seconds per round | Fault | Core-seconds per round |
+|---|--:|---|--:|
+| `full-partition` | 2.6 | `crash-restart` | 8.0 |
+| `power-cut` | 3.3 | `cluster-power-cut` | 8.4 |
+| `pause` | 4.5 | `apply-lag` | 9.4 |
+| `split-brain` | 5.7 | `double-failure` | 9.4 |
+| `one-way-partition` | 6.3 | `replica-lag` | 9.7 |
+| `disk-stall` | 7.4 | `kill-9` | 9.9 |
+
+Each figure is one run of 12 rounds, all conclusive. Two faults ran beside a trial with one round on an 8-vCPU AMD EPYC
+virtual machine:
+
+```sh
+python3 benchmarks/round_cost.py ./lossmeter out/round-cost 12 kill-9 power-cut
+```
+
+The trial with one round spreads its JIT warm-up over only 324 s here. In a full-size trial a round therefore adds up to about
+3 core-seconds more, by estimate, and the right-hand column probably misses the target of 10.
+
+With `load.writes`, a trial makes up for the writes that each outage skips. A night's trial takes from 56 minutes
+(partitions) to about 73 (`double-failure`, extrapolated from 40 rounds). `--dry-run` includes an estimate of this.
+
+With the default timeouts, a round of the twelve presets takes 13.9 s (`crash-restart`) to 22.6 s (`double-failure`) on
+average, so 120 fit into a trial of the night. These figures come from the simulation, in which 1,437
+of 1,440 rounds were conclusive. They predate the two variants of commit `e9c4b8d`.
+
+```sh
+mvn -pl :lossmeter-simulation -am test -Dtest=NightSimulationTest -Dsurefire.failIfNoSpecifiedTests=false -Dnight.seeds=6
+```

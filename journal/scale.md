@@ -94,3 +94,112 @@ and 0.1 for a replica or ledger node, against reservations of 0.33, 0.2, 0.33 an
 weights, all three `under_load` attempts had workers on machines with another worker and a ledger
 node. The two that remain offered 96.9% and 95.2% of their schedule; their workers' machines were not
 examined. The goal of 0.1% is not met.
+
+## Figures up to commit df14437
+
+These were not measured again. Their commands are those of that commit.
+
+### Method
+
+All runs used the built-in database on AMD EPYC virtual machines, with TLS agents. Traffic passed through tunnels that used the machines' own cores, with a round trip of
+at least 2 ms. Processor speed differed by up to a factor of 2 between machines. Each is one run.
+
+### 38 full-rate trials on sixteen machines
+
+examples/full-rate-wave.yaml runs all twelve faults with 409 clients at
+59,900 writes/s for 300 s. Each machine had 8 cores and 32 GiB of memory, and the inventory had the
+default network capacity.
+
+```sh
+lossmeter campaign examples/full-rate-wave.yaml --inventory inventory.yaml --credentials credentials --output wave
+python3 benchmarks/checks/summarize_campaign.py wave
+```
+
+| Figure | Default placement (compact) | `placement: spread` |
+|---|---|---|
+| Trials at once | 38 | 9, and 7 after two attempts degraded |
+| Conclusive trials | 38 | 38 |
+| Conclusive first attempts | 38 | 36; two ended before their fault and queued again |
+| Whole campaign | 335 s | 1,531 s |
+| Lost agents or invalid attempts | 0 | 0 |
+| Lost under safe semi-sync | 0 | 0 |
+| Planted writes reported as lost | 3,561 of 3,587 | 3,566 of 3,591 |
+| Planted writes reported as indeterminate | 26 | 25 |
+| Misclassified | 0 | 0 |
+| Reported load shortfall, of 683 million scheduled writes | 157,892 | 9,985 |
+| Set-up, median | 15 s (at most 27), with no class data archive yet | 2.6 s (at most 3.9) |
+
+The runs below used version 0.1.0, with its verdict rules, spread placement without network admission, and clocks set
+5 to 50 ms off.
+
+### A full-size trial on ten machines
+
+Each process had its own four-core machine, with 400 clients at 60,000 writes/s and a 10 ms group commit. The
+oracle checked every identity.
+
+| Trial | Issued | Lost, by lossmeter and by the oracle | Misclassified | End of load to verdict |
+|---|--:|--:|--:|--:|
+| `split-brain`, semi-sync with `fallback_timeout: 10s`, 56 minutes | 200,006,758 | 203,974 | 0 | 29 s |
+| `replica-lag`, async, 15 s | 772,645 | 116,119 | 0 | |
+
+### 300 trials at once
+
+997 agents offered one core each. A campaign ran all twelve faults with 400 clients for 120 s: 288
+trials under safe semi-sync and 12 calibration trials, without reruns.
+
+| Figure | Result |
+|---|---|
+| Rate per trial | 10,000 writes/s offered; median 9,972 acknowledged, lowest 9,472 |
+| Ratio to a lone trial on ten such machines (9,985/s) | Median 0.999, lowest 0.95 |
+| Writes issued | 348,850,127, on 826 machines |
+| Launch | All 300 placed in 2 s; load after a median of 14.5 s, at most 40 s |
+| Whole campaign | 177 s |
+| Coordinator | 0.88 cores on average; about 210 MiB during the load |
+| Inconclusive attempts | 30 of 300 (cause and fix) |
+| Lost under safe semi-sync | 0 |
+| Calibration | 1,438 planted: 1,404 lost, 34 indeterminate, none misclassified, nothing else lost |
+
+A trial's rate is the median over intervals of about 2 s. The class data archive was created on each
+machine beforehand.
+
+### Conclusive attempts on one-core machines
+
+Seven campaigns of 45 simultaneous trials ran on 149 one-core machines, 3.3 per trial, with the same
+load and no reruns: 252 trials under safe semi-sync and 63 calibration trials. The agents were
+restarted before each campaign, and placement used every machine.
+
+| Figure | Result |
+|---|---|
+| Invalid attempts | 0 |
+| Inconclusive attempts | 2 of 315 (0.63%, 95% upper bound 2.0%), both `under_load` |
+| Unplanned failovers | 0 |
+| Rate per trial | Median 9,960 writes/s acknowledged, lowest 7,409 |
+| Writes issued | 365,609,513 |
+| Lost under safe semi-sync | 0 |
+| Calibration | 7,314 planted: 7,154 lost, 160 indeterminate, none misclassified, nothing else lost |
+
+This load is near the limit of such machines: with its network traffic, a primary takes about 0.7 of
+a core and a worker 0.4. Use machines with four or more cores for higher rates.
+
+### One trial on 408 machines
+
+Each of 400 clients had its own worker and machine, at 20,000 writes/s in total for 30 s. Set-up
+took 12.5 s. The database planted 62 losses, and the trial reported 62 with equal bounds. All 400
+clients recorded their markers.
+
+### Losing machines
+
+A campaign of 48 trials ran on 28 agents. One agent's machine was destroyed, one paused for 8 s and
+one cut off for 25 s. The coordinator's machine was cut off for 20 s, paused for 10 s and then
+destroyed. `--resume` on another machine started from an empty directory.
+
+All 48 trials ended with one conclusive attempt each. The 36 recordings that the first coordinator
+had collected came back with the same checksums. The 24 safe trials lost nothing, and the 24
+calibration trials misclassified nothing.
+
+### Power loss on the ledger
+
+Three ledger machines lost power, and with it their unsynced data, one after another under a writer. The writer had seen
+43,400 commits. `ledger dump` then showed 40,960, 43,400 and 43,420 entries, in the order of the
+cuts, so every committed entry was on a majority. Faults compares real and
+emulated database faults.

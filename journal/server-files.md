@@ -30,3 +30,39 @@ Three of three public configuration files were refused, because each adapter had
 - The oracle took a snapshot's SIGSTOP for the fault, and reported 255 misplaced identities.
 - The production files first lost 6 writes on PostgreSQL and 11 on MariaDB, which the oracle confirmed. Clients cancelled
   commits after 2 s. With `load.on_timeout: close`, both lost 0.
+
+## Figures up to commit df14437
+
+These were not measured again. Their commands are those of that commit.
+
+### Checks
+
+server-files-and-steps runs one file or step under the oracle,
+and searches the output for the examples' secrets:
+
+```sh
+benchmarks/checks/server-files-and-steps out postgresql production
+benchmarks/checks/server-files-and-steps out redis /etc/redis/redis.conf
+```
+
+Lost writes at 100 writes/s from 8 clients on one machine. The oracle counted the same in every cell. Packaged files ran
+one round of `replica-lag`, and the other rows two rounds under semi-sync. An empty cell was not run.
+
+| Case | MySQL | MariaDB | PostgreSQL | Redis | Valkey |
+|---|--:|--:|--:|--:|--:|
+| Packaged file, async | 152 | 192 | 192 | 194 | 196 |
+| `production` | 0 | 0 | 0 | 0 | |
+| `empty-disk-restart` | 0 | 0 | 0 | | |
+| `empty-restart`: one round, async, Sentinel | | | | 421 | |
+| `damaged-log-tail` | | 0 \* | 0 | 0 | |
+| `snapshot` | 0 \* | | 0 \* | 0 | |
+| `promote` | 24 | | 98 | 106 | |
+| `repoint` | | 0 | 0 | 0 | |
+| `purge-relay-log` | | 251 | | | |
+| `change-setting` | 420 | | 266 | 0 | |
+
+\* Inconclusive. MariaDB refused to start without the header of its binary log. With a snapshot of the primary just
+before the fault, one round had too few acks: the stop counts against the load, so put a `wait` after it.
+
+The packaged files are Debian's, except conda-forge's for Redis. The MySQL and Valkey builds have none, so they ran
+Debian's `/etc/mysql/my.cnf` and `redis.conf`.

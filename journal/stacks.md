@@ -7,7 +7,7 @@ quorum 1 and no switchover.
 
 ## Decisions
 
-The rejected options were not built, so they have no numbers. `docs/stacks.md` has the results.
+The rejected options were not built, so they have no numbers. The last section has the results.
 
 | Question | Chosen | Rejected |
 |---|---|---|
@@ -41,3 +41,49 @@ The rejected options were not built, so they have no numbers. `docs/stacks.md` h
   3 minutes. The cause is unknown.
 - The namespaces' gateway sometimes closes one connection before relaying anything, with `epoll_ctl` error ENOENT on the
   console. The client reconnects.
+
+## Figures up to commit df14437
+
+These were not measured again. Their commands are those of that commit.
+
+### Measured loss
+
+`benchmarks/checks/patroni-modes DIRECTORY 6s FAULT...` runs the example under the oracle: 16 clients at 300
+writes/s, through HAProxy with TLS. These are the lost writes of one trial each, with Patroni 3.0.2, PostgreSQL 15.18 and
+`ttl: 6`, as an unprivileged user on a busy 32-vCPU machine. Every count was exact and equalled the oracle's. A single 0
+is no promise; use a campaign for that.
+
+| Fault | Async | Synchronous | Strict |
+|---|--:|--:|--:|
+| `kill-9`, `full-partition`, `switchover`, `graceful-shutdown`, `rolling-restart` | 0 | 0 | 0 |
+| `one-way-partition` | 2,082 | 8 | 8 |
+| `split-brain` | 944 | 4 | 4 |
+| `flapping-link` | 0 | 0 | 7 |
+| `double-failure` | 370 | 0 | 0 |
+| `replica-disconnect` | 797 | `no_primary` | `no_primary` |
+| `stale-replica-first` | 366 | 0 | `no_primary` |
+| `paused-leader` | 0 | 0 | 1,966 in one of six trials |
+
+- **The small losses are cancelled commits.** With `load.on_timeout: close`, `one-way-partition` lost 0 in strict mode.
+- **`no_primary`:** the leader died after it had lost its synchronous standby, and Patroni promoted no other node.
+- In strict mode, `empty-disk-restart` lost 0. As root, so did `power-cut`, `crash-restart` and `cluster-power-cut`, and
+  `disk-stall` caused no failover.
+- The async `kill-9` trial ran twice, because Patroni's main loop hung during the first set-up (`harness_failed`).
+
+`paused-leader` stops the leader's node, and resumes it 8 s after the promotion. In a race, Patroni 3.0.2 then takes the
+leader lock back, and all of the successor's writes are lost, also in strict mode. Each trial below had `ttl: 20`:
+
+| Patroni | PostgreSQL | Paused-leader trials | Lost |
+|---|---|---|--:|
+| 2.0.2 | 15.18 | One per mode, without TLS | 0 |
+| 3.0.2 | 15.18 | One, strict | 1,479 |
+| 4.0.7 | 18.6 | One, strict; one per mode without TLS | 0 |
+| 4.1.5 | 18.6 | One, strict | 0 |
+
+So few trials do not show that a version is free of the race.
+
+### Sentinel
+
+A switchover is `SENTINEL FAILOVER`. It promotes a replica at once and demotes the old primary 11 to 12 s later, so
+clients without `WAIT` that stay connected lose all their writes of that time. lossmeter's clients do not subscribe to
+Sentinel's announcements. At 1,000 writes/s under the oracle, one Sentinel lost 12,114 writes and three lost 10,986.

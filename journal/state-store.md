@@ -92,3 +92,28 @@ trials gave 284 and 272 bytes, and 10.6 and 10.3 µs, per write.
 We expected the flush to gain much more. Half of it was in `System.arraycopy`, fetching values in key order. Copying
 8 bytes at a time instead changed two replicas' flush threads from 1.0 to 0.8 times the plain version's (one pair each).
 Replicas still count list lengths, which costs 0.02 µs per row.
+
+## Figures up to commit df14437
+
+These were not measured again. Their commands are those of that commit.
+
+### Measurements
+
+Version 0.1.0, with three processes on one 32-core AMD EPYC virtual machine that other work kept busy, with 24-byte values and 100,000
+Zipf-distributed 7-byte keys. The files were in the page cache. These runs stored unpacked frames;
+Performance has the disk use.
+
+| What | Rows | Result |
+|---|---|---|
+| Peak resident memory of a node | 1.8 million | 228 to 264 MiB |
+| | 15 million | 242 to 247 MiB |
+| Kill -9 to the whole log applied, JVM start included | 1.8 million | 0.9 to 4.7 s, by machine load |
+| | 15 million | 2.2 s |
+| Jedis dump by `SCAN` and one `LRANGE` per key (a separate run) | 3.6 million | 4.0 s |
+
+```sh
+mvn -q -pl adapters/builtin -am package -DskipTests dependency:build-classpath -Dmdep.outputFile=target/classpath
+# Arguments: a new directory, writes after 600,000 of warm-up, writes per second, connections, settings.
+java -cp "adapters/builtin/target/test-classes:adapters/builtin/target/classes:$(cat adapters/builtin/target/classpath)" \
+  org.lossmeter.adapters.builtin.benchmark.DatabaseBenchmark benchmark-data 14400000 5000000 8
+```

@@ -1,4 +1,4 @@
-# The MySQL and MariaDB results of docs/databases.md.
+# The MySQL and MariaDB cases of expected.csv.
 max_reruns: 1
 settings:
   load: {clients: 4, rate: 100, duration: 6s, timeout: 2s}

@@ -1,4 +1,4 @@
-# The Redis and Valkey results of docs/databases.md.
+# The Redis and Valkey cases of expected.csv.
 max_reruns: 1
 settings:
   load: {clients: 4, rate: 100, duration: 6s, timeout: 2s}

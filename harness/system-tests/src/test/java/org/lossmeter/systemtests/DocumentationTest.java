@@ -11,14 +11,28 @@ import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.lossmeter.settings.CampaignLoader;
+import org.lossmeter.settings.InventoryLoader;
+import org.lossmeter.settings.LocalConfiguration;
+import org.lossmeter.settings.SettingsLoader;
 
-/** Checks that what the Markdown pages refer to exists in the repository. */
+/** Checks the manual's links, examples and length. */
 class DocumentationTest {
   private static final Path ROOT = Path.of("../..");
   private static final Pattern CODE_BLOCK = Pattern.compile("(?ms)^```.*?^```");
   private static final Pattern RELATIVE_LINK = Pattern.compile("]\\((?!https?:)([^) ]+)\\)");
   private static final Pattern HEADING = Pattern.compile("(?m)^#+ (.+)$");
   private static final Pattern MODULE_OPTION = Pattern.compile(" -pl ([\\w/-]+)");
+  private static final Pattern YAML_BLOCK = Pattern.compile("(?ms)^```yaml\n(.*?)^```");
+  private static final Pattern EXAMPLE_PATH = Pattern.compile("\\b(examples/[\\w./-]*\\w)");
+  private static final Pattern COMMIT_OR_RELEASE =
+      Pattern.compile("\\b((?=\\d*[a-f])(?=[a-f]*\\d)[0-9a-f]{7}|0\\.1\\.0)\\b");
+  private static final Pattern QUOTED_CSV_LINE = Pattern.compile("(?m)^(\\w+\\.csv:.+)$");
+  private static final Pattern TOP_LEVEL_NAME = Pattern.compile("(?m)^(\\w+):");
+  private static final Pattern ASSEMBLY_INCLUDE = Pattern.compile("<include>([^/<]+)");
+  private static final int MAX_WORD_COUNT = 20_000;
+  private static final int CORE_COUNT = 8;
 
   @Test
   void linksToExistingFilesAndHeadings() throws IOException {
@@ -43,6 +57,93 @@ class DocumentationTest {
         assertThat(ROOT.resolve(module).resolve("pom.xml")).as("a module in %s", page).exists();
       }
     }
+  }
+
+  @Test
+  void keepsManualWithinWordLimit() throws IOException {
+    long wordCount = 0;
+    for (Path page : listManualPages()) {
+      wordCount += Pattern.compile("\\S+").matcher(Files.readString(page)).results().count();
+    }
+    assertThat(wordCount).isLessThanOrEqualTo(MAX_WORD_COUNT);
+  }
+
+  @Test
+  void refersOnlyToDistributedFiles() throws IOException {
+    Path assembly = ROOT.resolve("harness/cli/src/main/assembly/distribution.xml");
+    List<String> distributedNames = listMatches(ASSEMBLY_INCLUDE, Files.readString(assembly));
+    for (Path page : listManualPages()) {
+      for (String link : listMatches(RELATIVE_LINK, readProse(page))) {
+        Path target = link.startsWith("#") ? page : page.resolveSibling(link.split("#", 2)[0]);
+        assertThat(ROOT.relativize(target.normalize()).getName(0).toString())
+            .as("link %s in %s", link, page)
+            .isIn(distributedNames);
+      }
+      for (String example : listMatches(EXAMPLE_PATH, Files.readString(page))) {
+        assertThat(ROOT.resolve(example)).as("an example in %s", page).exists();
+      }
+    }
+  }
+
+  @Test
+  void namesCommitsOnlyInMeasurements() throws IOException {
+    for (Path page : listManualPages()) {
+      if (!page.endsWith("measurements.md")) {
+        assertThat(listMatches(COMMIT_OR_RELEASE, readProse(page))).as("%s", page).isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void loadsExampleFiles() throws IOException {
+    try (Stream<Path> files = Files.walk(ROOT.resolve("examples"))) {
+      assertThat(files.filter(file -> file.toString().endsWith(".yaml")))
+          .isNotEmpty()
+          .allSatisfy(file -> assertThat(loadInputFile(file)).isNotNull());
+    }
+  }
+
+  @Test
+  void loadsYamlBlocks(@TempDir Path directory) throws IOException {
+    for (Path page : listManualPages()) {
+      for (String block : listMatches(YAML_BLOCK, Files.readString(page))) {
+        Path file = Files.writeString(directory.resolve(page.getFileName() + ".yaml"), block);
+        assertThat(loadInputFile(file)).isNotNull();
+      }
+    }
+  }
+
+  @Test
+  void quotesAuditedRecording() throws IOException {
+    Path recording = ROOT.resolve("examples/audit/recording");
+    assertThat(listMatches(QUOTED_CSV_LINE, Files.readString(ROOT.resolve("docs/auditing.md"))))
+        .isNotEmpty()
+        .allSatisfy(
+            line -> {
+              String[] parts = line.split(":", 2);
+              assertThat(Files.readAllLines(recording.resolve(parts[0]))).contains(parts[1]);
+            });
+  }
+
+  /** Loads {@code file} as the kind of input that its top-level names indicate. */
+  private static Object loadInputFile(Path file) throws IOException {
+    List<String> names = listMatches(TOP_LEVEL_NAME, Files.readString(file));
+    if (names.contains("faults") || names.contains("profiles")) {
+      return CampaignLoader.load(file, CORE_COUNT);
+    }
+    if (names.contains("hosts")) {
+      return InventoryLoader.load(file);
+    }
+    if (Stream.of("configurations", "clusters", "sql").anyMatch(names::contains)) {
+      return LocalConfiguration.load(file);
+    }
+    return SettingsLoader.load(file, List.of(), CORE_COUNT);
+  }
+
+  private static List<Path> listManualPages() throws IOException {
+    List<Path> pages = listPages("docs");
+    pages.add(ROOT.resolve("README.md"));
+    return pages;
   }
 
   private static List<Path> listPages(String... directories) throws IOException {

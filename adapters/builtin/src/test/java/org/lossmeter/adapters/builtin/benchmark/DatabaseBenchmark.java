@@ -16,7 +16,7 @@ import org.lossmeter.recording.RowCollector;
 
 /**
  * Measures three built-in database processes without the harness: CPU, disk and memory per write,
- * the bulk reads and a restart. docs/builtin-database.md gives the command.
+ * the bulk reads and a restart. journal/state-store.md gives the command.
  *
  * <p>Arguments: {@code DIRECTORY WRITES WRITES_PER_SECOND CONNECTIONS [KEY=VALUE]...}
  */

@@ -27,7 +27,7 @@ import org.lossmeter.storage.Storage;
 
 /**
  * Measures a round's read and restore on tables of several sizes, alternately.
- * docs/builtin-database.md gives the command.
+ * journal/incremental-reads-and-restore.md gives the command.
  *
  * <p>Arguments: {@code DIRECTORY ROUNDS ROW_COUNT...}
  */

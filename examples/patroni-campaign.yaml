@@ -1,0 +1,22 @@
+# Does this patroni.yml lose acknowledged writes? See docs/patroni.md.
+# These faults need no root. As root, add power-cut, disk-stall, crash-restart and cluster-power-cut.
+faults: [kill-9, pause, one-way-partition, full-partition, split-brain, double-failure, switchover]
+repeats: 1 # 12 for a night
+settings:
+  database: {type: postgresql, configuration: patroni}
+  failover.manager: patroni
+  load: {clients: 16, rate: 300}
+
+profiles:
+  production:
+    settings:
+      fault.count: 2 # 26 for a night
+      load.duration: 10s # 5 s per round
+
+  # Shows that the campaign can see a loss.
+  async-control:
+    expect: loss
+    faults: [one-way-partition]
+    repeats: 1
+    settings:
+      database.settings.synchronous_commit: local
