@@ -134,9 +134,9 @@ final class RedisClusterAdmin extends RedisObserver implements ClusterAdmin {
   }
 
   private long countRows(Jedis jedis) {
-    return ListCursor.queryLengths(jedis, connector.scanKeys(jedis)).values().stream()
-        .mapToLong(Long::longValue)
-        .sum();
+    List<List<String>> commands =
+        connector.scanKeys(jedis).stream().map(key -> List.of("LLEN", key)).toList();
+    return RedisConnector.runPipeline(jedis, commands).stream().mapToLong(Long.class::cast).sum();
   }
 
   private static NodeStatus parseStatus(List<Object> replies, String node, long offset)

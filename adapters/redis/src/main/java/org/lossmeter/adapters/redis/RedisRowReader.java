@@ -8,9 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.Queue;
-import java.util.SortedMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -18,13 +16,15 @@ import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.LogCoverage;
 import org.lossmeter.adapter.RowReader;
 import org.lossmeter.adapters.sql.ParallelReads;
-import org.lossmeter.recording.ProbeCodec;
 import org.lossmeter.recording.RowSink;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.Pipeline;
 import redis.clients.jedis.Response;
 
-/** Reads every list under the attempt's key prefix. The append-only file is not read. */
+/**
+ * Reads every list under the attempt's key prefix. The append-only file is not read. It has no
+ * cursor, because nothing but reading a list shows that its older values are unchanged.
+ */
 final class RedisRowReader implements RowReader {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final int THREAD_COUNT = 4;
@@ -50,7 +50,7 @@ final class RedisRowReader implements RowReader {
 
   @Override
   public void readState(String node, Supplier<RowSink> sinks) throws IOException {
-    readLists(node, Map.of(), sinks);
+    readLists(node, sinks);
   }
 
   @Override
@@ -58,48 +58,11 @@ final class RedisRowReader implements RowReader {
     // A server executes each command as it reads it.
   }
 
-  @Override
-  public String takeCursor(String primary, String previousCursor) throws IOException {
-    return connector
-        .runQuery(
-            primary, TIMEOUT, jedis -> ListCursor.queryCursor(jedis, connector.scanKeys(jedis)))
-        .formatText();
-  }
-
-  @Override
-  public boolean readNewRows(
-      String node, String cursor, Supplier<RowSink> stateSinks, Supplier<RowSink> logSinks)
-      throws IOException {
-    ListCursor start = ListCursor.parseText(cursor);
-    if (!connector.runQuery(node, TIMEOUT, start::isValidOn)) {
-      return false;
-    }
-    readLists(node, start.lengths(), stateSinks);
-    return true;
-  }
-
-  @Override
-  public OptionalLong countOlderRows(String node, String cursor) throws IOException {
-    SortedMap<String, Long> olderLengths = ListCursor.parseText(cursor).lengths();
-    olderLengths
-        .keySet()
-        .removeIf(key -> key.startsWith(connector.getKeyPrefix() + ProbeCodec.RESERVED_KEY_PREFIX));
-    Map<String, Long> lengths =
-        connector.runQuery(
-            node, TIMEOUT, jedis -> ListCursor.queryLengths(jedis, olderLengths.keySet()));
-    return OptionalLong.of(
-        olderLengths.entrySet().stream()
-            .mapToLong(
-                older -> Math.min(older.getValue(), lengths.getOrDefault(older.getKey(), 0L)))
-            .sum());
-  }
-
-  private void readLists(String node, Map<String, Long> firstIndexes, Supplier<RowSink> sinks)
-      throws IOException {
+  private void readLists(String node, Supplier<RowSink> sinks) throws IOException {
     Queue<Page> pages = new ConcurrentLinkedQueue<>();
     connector
         .runQuery(node, TIMEOUT, connector::scanKeys)
-        .forEach(key -> pages.add(new Page(key, firstIndexes.getOrDefault(key, 0L))));
+        .forEach(key -> pages.add(new Page(key, 0)));
     ParallelReads.readPartitions(
         Stream.generate(sinks).limit(THREAD_COUNT).toList(),
         THREAD_COUNT,

@@ -111,6 +111,10 @@ public final class RoundsCheck {
   }
 
   private void checkNewRows(String node, String cursor) throws IOException {
+    if (cursor.equals(RowReader.NO_CURSOR)) {
+      checkAllRows(node);
+      return;
+    }
     RowCollector state = new RowCollector(attemptId);
     RowCollector log = new RowCollector(attemptId);
     reader.awaitBacklog(node, TIMEOUT);
