@@ -49,8 +49,13 @@ Each real trial ran once. All 31 async rounds also have a counted loss. Exact co
 which no reader returns yet.
 
 Markers and the order of acks miss a restart within one step on a node that the controller cannot reach. The workers' events show
-such acks start and stop, which now counts as an unobserved tenure. It is still missed within 250 ms of the start of the silence,
-or 1.5 s before the node is next seen as primary.
+such acks start and stop, which now counts as an unobserved tenure. The first version excused acks within 250 ms of the start of the
+silence, and 1.5 s before the next poll; a Redis server that restarted at once gave 13 to 13 where about 1,700 were missing. A run
+of acks now ends where a connection may reach a new process, and each such run needs a poll that saw its process as primary. The
+time limits remain, but uncertainty widens the bounds instead of excusing the run. The same input gives 12 to 7,053.
+
+A primary that restarts beside its successor starts no tenure and is never read. It was exact at 458 where it lacked 1,354, and
+now counts as unverified once it has acknowledged a write.
 
 A wrong guess: that one read verifies a whole tenure. The simulation found an old primary that went on acknowledging after that
 read's cut and then won the next election. Those acks now raise the upper bound too.

@@ -41,6 +41,9 @@ public final class EventKinds {
    */
   public static final String ACKS_STARTED = "acks_started";
 
+  /** A detail of {@link #ACKS_STARTED}: the first ack came on a connection that had none before. */
+  public static final String NEW_CONNECTION = "new_connection";
+
   /** The last ack before a gap. Details: after_cancel, the acks that followed a cancel request. */
   public static final String ACKS_STOPPED = "acks_stopped";
 

@@ -3,15 +3,12 @@ package org.lossmeter.rules.trial;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.TrialRecord;
-import org.lossmeter.recording.observation.ActionProperties;
 import org.lossmeter.recording.observation.LinearLog;
 import org.lossmeter.recording.observation.ReadObservation;
 import org.lossmeter.recording.observation.RoleObservation;
-import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.result.Deficiency;
 
 /**
@@ -80,7 +77,8 @@ final class PrimaryRules {
       findOverlapAfterRead(tenures.get(index), tenures.get(index + 1)).ifPresent(unverified::add);
     }
     history.listPromotions(fromMillis, untilMillis).stream()
-        .filter(this::mayHaveServedBeforeSuccessor)
+        .filter(promotion -> tenures.stream().map(Tenure::promotion).noneMatch(promotion::equals))
+        .filter(this::hasServedBesideSuccessor)
         .map(promotion -> Unverified.ofUnobserved(Deficiency.UNREAD_SUCCESSOR, promotion.node()))
         .forEach(unverified::add);
     acks.findUnobservedAcks(findCutMillis(), untilMillis).entrySet().stream()
@@ -130,33 +128,12 @@ final class PrimaryRules {
   }
 
   /**
-   * A restarted primary that is first seen beside its successor starts no tenure. It may have been
-   * the only primary between two polls if its restart preceded that successor's tenure, or if a
-   * step had killed the successor.
+   * No read goes to a primary that restarts beside its successor, so its acks leave it unverified.
    */
-  private boolean mayHaveServedBeforeSuccessor(RoleObservation promotion) {
-    Tenure successor = history.findLatestTenure(fromMillis, promotion.millis()).orElse(null);
-    if (successor == null || tenures.stream().map(Tenure::promotion).anyMatch(promotion::equals)) {
-      return false;
-    }
-    long restartMillis =
-        findLastStepMillis(promotion.node(), ActionProperties.Impact.RESUMPTION, promotion.millis())
-            .orElse(Long.MAX_VALUE);
-    long killMillis =
-        findLastStepMillis(successor.getNode(), ActionProperties.Impact.EXIT, promotion.millis())
-            .orElse(Long.MIN_VALUE);
-    IdentitySet absentAcks = round.getAcks(promotion.node()).intersect(absent);
-    return (restartMillis < successor.startMillis() || killMillis >= successor.startMillis())
-        && !acks.excludeEarlierWrites(absentAcks, restartMillis, restartMillis).isEmpty();
-  }
-
-  private OptionalLong findLastStepMillis(
-      String target, ActionProperties.Impact impact, long untilMillis) {
-    return round.observed().steps().stream()
-        .filter(step -> step.targets().contains(target) && step.hasImpact(impact))
-        .mapToLong(StepObservation::startMillis)
-        .filter(millis -> millis <= untilMillis)
-        .max();
+  private boolean hasServedBesideSuccessor(RoleObservation promotion) {
+    IdentitySet writes = round.getAcks(promotion.node()).union(uncovered);
+    return mayHidePrimary(
+        acks.excludeEarlierWrites(writes, new Tenure(promotion, promotion.millis())));
   }
 
   /** Groups the tenures that count. The first group is the primary that the round began with. */

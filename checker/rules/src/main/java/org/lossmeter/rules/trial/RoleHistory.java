@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.lossmeter.common.Timeline;
 import org.lossmeter.recording.observation.NodeRole;
 import org.lossmeter.recording.observation.RoleIndex;
@@ -48,7 +49,7 @@ public final class RoleHistory {
   /** Allows for a reply in transit, and for the offset between two machines' clocks. */
   private static final long MAX_ACK_DELAY_MILLIS = 250;
 
-  /** A poll that times out, and the next one, precede the observation of a restarted primary. */
+  /** The end of a process is observed within this time: one poll interval and its timeout. */
   private static final long MAX_POLL_DELAY_MILLIS = 1_500;
 
   private final Timeline<State> states = new Timeline<>(State::millis);
@@ -228,32 +229,54 @@ public final class RoleHistory {
         && first.processIdentity().equals(second.processIdentity());
   }
 
+  /** Returns whether {@code node} had stopped answering polls before an ack at {@code millis}. */
+  boolean wasSilent(String node, long millis) {
+    return findObservation(node, millis - MAX_ACK_DELAY_MILLIS, role -> true)
+        .filter(role -> !hasReplied(role))
+        .isPresent();
+  }
+
   /**
-   * Returns whether an ack at {@code millis} may be that of a tenure that no poll saw: {@code node}
-   * was silent, and the primary processes before and after its silence do not account for the ack.
+   * Returns whether a poll saw as primary the process of {@code node} that acknowledged writes
+   * between the two times: either then, or because one process replied before and after the start.
    */
-  boolean isUnexplainedAck(String node, long millis) {
-    Predicate<State> isOfNode = state -> state.facts().role().node().equals(node);
-    Predicate<State> isReply = isOfNode.and(state -> hasReplied(state.facts().role()));
-    long sentMillis = millis - MAX_ACK_DELAY_MILLIS;
-    if (states.findLast(sentMillis, isOfNode).filter(isReply.negate()).isEmpty()) {
-      return false;
-    }
-    Optional<RoleObservation> before =
-        states.findLast(sentMillis, isReply).map(state -> state.facts().role());
-    RoleObservation after =
-        states.listBetween(sentMillis, Long.MAX_VALUE).stream()
-            .filter(isReply)
-            .map(state -> state.facts().role())
-            .findFirst()
-            .orElse(null);
-    if (after == null) {
-      return true;
-    }
-    Optional<RoleObservation> sameProcess = before.filter(role -> isSameProcess(role, after));
-    return after.role() == NodeRole.PRIMARY
-        ? sameProcess.isEmpty() && after.millis() - millis > MAX_POLL_DELAY_MILLIS
-        : sameProcess.filter(role -> role.role() == NodeRole.PRIMARY).isEmpty();
+  boolean hasSeenPrimaryProcess(String node, long startMillis, long endMillis) {
+    long certainMillis = startMillis + MAX_POLL_DELAY_MILLIS;
+    Optional<RoleObservation> before = findObservation(node, startMillis, RoleHistory::hasReplied);
+    Optional<RoleObservation> after =
+        findObservation(node, certainMillis, role -> true)
+            .filter(RoleHistory::hasReplied)
+            .or(
+                () ->
+                    streamObservations(node, startMillis, Long.MAX_VALUE)
+                        .filter(RoleHistory::hasReplied)
+                        .findFirst());
+    boolean survived =
+        before.isPresent() && after.isPresent() && isSameProcess(before.get(), after.get());
+    Stream<RoleObservation> candidates =
+        survived
+            ? Stream.concat(
+                Stream.of(before.get(), after.get()),
+                streamObservations(node, startMillis, Math.max(endMillis, after.get().millis())))
+            : streamObservations(node, startMillis, endMillis);
+    return candidates.anyMatch(role -> role.role() == NodeRole.PRIMARY);
+  }
+
+  private Optional<RoleObservation> findObservation(
+      String node, long millis, Predicate<RoleObservation> condition) {
+    return states
+        .findLast(
+            millis,
+            state ->
+                state.facts().role().node().equals(node) && condition.test(state.facts().role()))
+        .map(state -> state.facts().role());
+  }
+
+  private Stream<RoleObservation> streamObservations(
+      String node, long afterMillis, long untilMillis) {
+    return states.listBetween(afterMillis, untilMillis).stream()
+        .map(state -> state.facts().role())
+        .filter(role -> role.node().equals(node));
   }
 
   private static boolean hasReplied(RoleObservation role) {

@@ -4,12 +4,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Function;
-import org.lossmeter.common.Event;
-import org.lossmeter.common.EventKinds;
 import org.lossmeter.recording.IdentityRange;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Marker;
@@ -87,18 +83,14 @@ record TenureAcks(RoundRules round, RoleHistory history) {
     return unobserved;
   }
 
-  /** Returns whether a worker saw the acks of a silent {@code node} both start and stop. */
+  /**
+   * Returns whether a worker had acks from a process of {@code node} that no poll saw as primary.
+   */
   boolean hasUnobservedAckRun(String node, long fromMillis, long untilMillis) {
-    Function<String, LongSummaryStatistics> summarizeTimes =
-        kind ->
-            round.rounds().recording.events().stream()
-                .filter(event -> event.kind().equals(kind) && event.node().equals(node))
-                .mapToLong(event -> event.readNumber(Event.MILLIS, Long.MIN_VALUE))
-                .filter(millis -> millis > fromMillis && millis <= untilMillis)
-                .filter(millis -> history.isUnexplainedAck(node, millis))
-                .summaryStatistics();
-    return summarizeTimes.apply(EventKinds.ACKS_STARTED).getMin()
-        <= summarizeTimes.apply(EventKinds.ACKS_STOPPED).getMax();
+    return AckRun.listRuns(round.rounds().recording.events(), node).stream()
+        .filter(run -> run.startMillis() > fromMillis && run.startMillis() <= untilMillis)
+        .filter(run -> run.newConnection() || history.wasSilent(node, run.startMillis()))
+        .anyMatch(run -> !history.hasSeenPrimaryProcess(node, run.startMillis(), run.endMillis()));
   }
 
   private List<NodeAcks> listAcksInOrder() {

@@ -84,18 +84,8 @@ class PrimaryRulesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "3500,, 22",
-    "4000,, 2",
-    "4500,, 2",
-    "4500, 3999, 2",
-    "4500, 4000, 22",
-    "4500, 4400, 22",
-    "4500, 4600, 22",
-    "4500, 4601, 2"
-  })
-  void restartedPrimaryIsUnreadUnlessItsSuccessorWasWritableThroughout(
-      long restartMillis, Long killMillis, long upper) {
+  @CsvSource({"3500,", "4500,", "4500, 3999", "4500, 4400", "4500, 4601"})
+  void restartedPrimaryIsUnreadWheneverItsSuccessorEnds(long restartMillis, Long killMillis) {
     builder.injectFault();
     if (killMillis != null) {
       builder.addStep("power-cut", SECOND, killMillis);
@@ -109,7 +99,7 @@ class PrimaryRulesTest {
     builder.roles.add(new RoleObservation(4_600, FIRST, NodeRole.PRIMARY, 1, "2", null, false));
     observeRole(4_700, FIRST, NodeRole.REPLICA);
 
-    assertBounds(2, upper, lost);
+    assertBounds(2, 22, lost);
   }
 
   @Test
@@ -362,7 +352,7 @@ class PrimaryRulesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"3399, 3900, true", "3400, 3900, false", "3399, 3899, false"})
+  @CsvSource({"3399, 3400, true", "3400, 3900, false", "3000, 3399, false"})
   void ackRunCountsOnlyInItsRound(long fromMillis, long untilMillis, boolean expected) {
     recordAcksOfSilentNode(3_400, 3_900);
     assertThat(createTenureAcks().hasUnobservedAckRun(FIRST, fromMillis, untilMillis))
@@ -374,7 +364,7 @@ class PrimaryRulesTest {
     "3400, 3400, false, 20",
     "3400, 3900, true, 0",
     "0, 3900, false, 0",
-    "3900, 3400, false, 0"
+    "3900, 3400, false, 20"
   })
   void acksThatStartAndStopOnASilentNodeRevealATenure(
       long startMillis, long stopMillis, boolean linear, long upper) {
@@ -436,5 +426,39 @@ class PrimaryRulesTest {
     Rounds rounds = new Rounds(builder.build(builder.createRows()));
     return new TenureAcks(
         new RoundRules(rounds, 1, rounds.observations.getRound(1)), rounds.history);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 20", "false, 0"})
+  void acksOnANewConnectionJustAfterAnExitRevealATenure(boolean newConnection, long upper) {
+    builder.injectFault();
+    builder.roles.removeIf(role -> role.millis() == 4_000 && role.node().equals(FIRST));
+    observeRole(3_100, FIRST, NodeRole.UNREACHABLE);
+    Map<String, String> details =
+        newConnection ? Map.of(EventKinds.NEW_CONNECTION, "true") : Map.of();
+    builder.events.add(
+        new Event("worker-1", EventKinds.ACKS_STARTED, FIRST, details).withMillis(3_150));
+    builder.events.add(
+        new Event("worker-1", EventKinds.ACKS_STOPPED, FIRST, Map.of()).withMillis(3_200));
+    assertBounds(0, upper);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 1, 21", "false, 0, 0"})
+  void restartedPrimaryThatServesBesideItsSuccessorIsUnverified(
+      boolean served, long lower, long upper) {
+    builder.injectFault();
+    builder.roles.replaceAll(
+        role -> new RoleObservation(role.millis(), role.node(), role.role(), 0, "1", null, false));
+    builder.roles.removeIf(role -> role.millis() == 4_000 && role.node().equals(FIRST));
+    observeRole(3_100, FIRST, NodeRole.UNREACHABLE);
+    builder.roles.add(new RoleObservation(4_200, FIRST, NodeRole.PRIMARY, 0, "2", null, false));
+    observeRole(4_400, FIRST, NodeRole.UNREACHABLE);
+    IdentitySet lost = new IdentitySet();
+    if (served) {
+      builder.outcomes.add(1, 21, 21, ACKNOWLEDGED, FIRST);
+      lost.add(1, 21, 21);
+    }
+    assertBounds(lower, upper, lost);
   }
 }

@@ -137,16 +137,33 @@ class RoleHistoryTest {
   @CsvSource({
     "aP1 aX, 1249, false",
     "aP1 aX, 1250, true",
-    "aP1 a? bR1 aP1r, 1499, true",
-    "aP1 a? bR1 aP1r, 1500, false",
-    "aR1 aX bR1 aP2, 1300, false",
-    "aP1 aX aR2, 1300, false",
-    "aP1 aX aR2r, 1300, true",
-    "aR1 aX aR3, 1300, true"
+    "aP1 a?, 1250, true",
+    "aP1 aR1, 1250, false"
   })
-  void ackOfASilentNodeNeedsAPrimaryProcessBesideTheSilence(
-      String roles, long millis, boolean unexplained) {
-    assertThat(parseHistory(roles).isUnexplainedAck("a", millis)).isEqualTo(unexplained);
+  void ackShortlyAfterAFailedPollMayHaveBeenInTransit(String roles, long millis, boolean silent) {
+    assertThat(parseHistory(roles).wasSilent("a", millis)).isEqualTo(silent);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "aP1 aX, 900, 950, false",
+    "aP1 aX, 1250, 1300, false",
+    "aP1 bR1 aX, 499, 600, true",
+    "aP1 bR1 aX, 500, 600, false",
+    "aP1 a? bR1 aP1r, 2900, 2999, false",
+    "aP1 a? bR1 aP1r, 1200, 3000, true",
+    "aP1 aP1r, 900, 950, false",
+    "aR1 aX bR1 aP2, 1300, 1400, true",
+    "aR1 aP2 aR3, 900, 950, true",
+    "aP1 aX aR2, 1300, 1400, true",
+    "aP1 aX aR2r, 1300, 1400, false",
+    "aR1 aX aR3, 1300, 1400, false",
+    "aR1 bP1, 900, 1100, false"
+  })
+  void acksNeedAPollThatSawTheirProcessAsPrimary(
+      String roles, long startMillis, long endMillis, boolean seen) {
+    assertThat(parseHistory(roles).hasSeenPrimaryProcess("a", startMillis, endMillis))
+        .isEqualTo(seen);
   }
 
   @ParameterizedTest

@@ -55,7 +55,7 @@ final class AckObserver {
 
   void recordAck(String node, long sentMicros, long nowMicros, boolean afterCancel) {
     stopIdleRuns(nowMicros);
-    Run run = findOrStartRun(node, nowMicros);
+    Run run = findOrStartRun(node, nowMicros, Map.of());
     run.lastMicros = nowMicros;
     run.afterCancelCount += afterCancel ? 1 : 0;
     run.duplicateKeyCount += duplicateKey ? 1 : 0;
@@ -74,19 +74,37 @@ final class AckObserver {
     duplicateKey = true;
   }
 
+  /**
+   * Precedes the first ack on a connection. Unless {@code node} acknowledged another write while
+   * this one was in flight, the connection may reach a new process, and its acks start a new run.
+   */
+  void recordFirstAck(String node, long sentMicros, long nowMicros) {
+    stopIdleRuns(nowMicros);
+    for (int index = runs.size() - 1; index >= 0; index--) {
+      if (runs.get(index).node.equals(node) && runs.get(index).lastMicros < sentMicros) {
+        stopRun(runs.remove(index));
+      }
+    }
+    findOrStartRun(node, nowMicros, Map.of(EventKinds.NEW_CONNECTION, "true")).lastMicros =
+        nowMicros;
+  }
+
   void stopIdleRuns(long nowMicros) {
     for (int index = runs.size() - 1; index >= 0; index--) {
       if (nowMicros - runs.get(index).lastMicros >= gapMicros) {
-        Run run = runs.remove(index);
-        stopMicrosByNode.put(run.node, run.lastMicros);
-        Map<String, String> details = new TreeMap<>();
-        details.put("after_cancel", Long.toString(run.afterCancelCount));
-        if (run.duplicateKeyCount > 0) {
-          details.put("duplicate_keys", Long.toString(run.duplicateKeyCount));
-        }
-        listener.recordEvent(EventKinds.ACKS_STOPPED, run.node, details, run.lastMicros);
+        stopRun(runs.remove(index));
       }
     }
+  }
+
+  private void stopRun(Run run) {
+    stopMicrosByNode.put(run.node, run.lastMicros);
+    Map<String, String> details = new TreeMap<>();
+    details.put("after_cancel", Long.toString(run.afterCancelCount));
+    if (run.duplicateKeyCount > 0) {
+      details.put("duplicate_keys", Long.toString(run.duplicateKeyCount));
+    }
+    listener.recordEvent(EventKinds.ACKS_STOPPED, run.node, details, run.lastMicros);
   }
 
   /** The latency window lasts from a window marker to the next marker. */
@@ -109,7 +127,7 @@ final class AckObserver {
     windowCommitCount = 0;
   }
 
-  private Run findOrStartRun(String node, long nowMicros) {
+  private Run findOrStartRun(String node, long nowMicros, Map<String, String> startDetails) {
     for (int index = 0; index < runs.size(); index++) {
       if (runs.get(index).node.equals(node)) {
         return runs.get(index);
@@ -121,7 +139,7 @@ final class AckObserver {
         && ++shortGapCount % MAX_SHORT_GAP_COUNT == 0) {
       gapMicros *= 2;
     }
-    listener.recordEvent(EventKinds.ACKS_STARTED, node, Map.of(), nowMicros);
+    listener.recordEvent(EventKinds.ACKS_STARTED, node, startDetails, nowMicros);
     Run run = new Run(node);
     runs.add(run);
     return run;

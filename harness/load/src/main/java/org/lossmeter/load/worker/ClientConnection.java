@@ -39,6 +39,7 @@ final class ClientConnection implements WriteListener, Workload.Sink {
   private long cancelDeadlineMicros;
   private boolean draining;
   private boolean closed;
+  private boolean acknowledged;
   private boolean unflushed;
   private int unflushedBytes;
 
@@ -204,6 +205,10 @@ final class ClientConnection implements WriteListener, Workload.Sink {
   private void resolveOldestWrite(Outcome outcome, long nowMicros) {
     long write = inFlight.removeLong();
     if (outcome == Outcome.ACKNOWLEDGED) {
+      if (!acknowledged) {
+        acknowledged = true;
+        acks.recordFirstAck(node, write >> CLIENT_INDEX_BITS, nowMicros);
+      }
       acks.recordAck(node, write >> CLIENT_INDEX_BITS, nowMicros, cancelling);
     }
     if (retries != null) {
