@@ -154,9 +154,9 @@ class MysqlCluster(SqlCluster):
     def install_node(self, arguments):
         self.run_program(self.server, *arguments, "--initialize-insecure")
 
-    def run_sql(self, node, sql):
+    def run_sql(self, node, sql, *options):
         socket = self.get_path(node, "socket")
-        return self.run_program(self.client, "--no-defaults", "-uroot", "-NS", socket, "-e", sql)
+        return self.run_program(self.client, "--no-defaults", "-uroot", "-NS", socket, "-e", sql, *options)
 
     def start_nodes(self):
         for node in NODES:
@@ -189,6 +189,18 @@ class MysqlCluster(SqlCluster):
             "--log-bin=binlog",
         )
         self.wait_until(lambda: self.run_sql(node, "SELECT 1"))
+
+    def read_rows(self, node):
+        """With the source flag on, MySQL's applier waits for a replica of its own."""
+        if self.run_sql(node, "SHOW VARIABLES LIKE 'rpl_semi_sync_source_enabled'"):
+            self.run_sql(node, "SET GLOBAL rpl_semi_sync_source_enabled = OFF")
+        self.wait_until(lambda: self.has_applied_relay_log(node))
+        return super().read_rows(node)
+
+    def has_applied_relay_log(self, node):
+        status = self.run_sql(node, "SHOW REPLICA STATUS", "--vertical", "--column-names")
+        received, applied = re.findall(r"(?:Read|Exec)_(?:Source|Master)_Log_Pos: (\d+)", status)
+        return received == applied
 
     def observe_replication(self):
         status = self.run_sql(PRIMARY, "SHOW GLOBAL STATUS LIKE 'Rpl_semi_sync_%_status'")
