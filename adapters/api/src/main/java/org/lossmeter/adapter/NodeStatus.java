@@ -78,9 +78,15 @@ public record NodeStatus(
 
   /** Returns a status without a term or positions, for an {@link ClusterObserver}. */
   public static NodeStatus ofRole(String node, String processIdentity, boolean primary) {
-    Position unknown = new Position(0, 0);
+    return ofRole(node, processIdentity, primary, 0);
+  }
+
+  /** Returns a status without a term, whose {@code appliedOffset} shows a replica's lag. */
+  public static NodeStatus ofRole(
+      String node, String processIdentity, boolean primary, long appliedOffset) {
+    Position applied = new Position(0, appliedOffset);
     return new NodeStatus(
-        node, processIdentity, primary, 0, null, List.of(), unknown, unknown, unknown);
+        node, processIdentity, primary, 0, null, List.of(), applied, applied, applied);
   }
 
   /**

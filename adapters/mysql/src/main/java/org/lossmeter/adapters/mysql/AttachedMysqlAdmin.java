@@ -76,7 +76,10 @@ final class AttachedMysqlAdmin implements ClusterObserver {
         STATUS_TIMEOUT,
         session ->
             NodeStatus.ofRole(
-                node, session.queryText(startTimeQuery), NodeControl.isWritable(session)));
+                node,
+                session.queryText(startTimeQuery),
+                NodeControl.isWritable(session),
+                flavor.countApplied(session)));
   }
 
   @Override

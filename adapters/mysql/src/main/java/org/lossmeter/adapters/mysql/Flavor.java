@@ -41,6 +41,11 @@ interface Flavor {
   /** Returns the transactions that the node has committed. */
   GtidPosition queryApplied(SqlSession session) throws SQLException;
 
+  /** Returns the number of committed transactions, also on a replica that does not log them. */
+  default long countApplied(SqlSession session) throws SQLException {
+    return queryApplied(session).countTransactions();
+  }
+
   /** Returns the complete transactions in the relay log, given {@code SHOW REPLICA STATUS}. */
   GtidPosition parseReceived(SqlRow replicaStatus) throws SQLException;
 

@@ -59,6 +59,10 @@ record GtidPosition(Map<String, Gtid> lastBySource) {
     return gtid == null ? 0 : gtid.sequence();
   }
 
+  long countTransactions() {
+    return lastBySource.values().stream().mapToLong(Gtid::sequence).sum();
+  }
+
   /** Returns how many of this position's transactions {@code other} lacks. */
   long countMissingFrom(GtidPosition other) {
     return lastBySource.keySet().stream()

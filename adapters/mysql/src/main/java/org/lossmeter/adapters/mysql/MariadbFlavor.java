@@ -76,13 +76,20 @@ final class MariadbFlavor implements Flavor {
     return GtidPosition.parseMariadbList(replicaStatus.getText("Gtid_IO_Pos"));
   }
 
+  @Override
+  public long countApplied(SqlSession session) throws SQLException {
+    return queryLoggedOrReplicated(session).countTransactions();
+  }
+
   /** Without {@code log_slave_updates}, only {@code gtid_slave_pos} follows the applier. */
+  private GtidPosition queryLoggedOrReplicated(SqlSession session) throws SQLException {
+    return queryApplied(session)
+        .extendTo(GtidPosition.parseMariadbList(session.queryText("SELECT @@gtid_slave_pos")));
+  }
+
   @Override
   public boolean isRelayLogApplied(SqlSession session, SqlRow replicaStatus) throws SQLException {
-    GtidPosition replicated =
-        GtidPosition.parseMariadbList(session.queryText("SELECT @@gtid_slave_pos"));
-    return parseReceived(replicaStatus).countMissingFrom(queryApplied(session).extendTo(replicated))
-        == 0;
+    return parseReceived(replicaStatus).countMissingFrom(queryLoggedOrReplicated(session)) == 0;
   }
 
   /**

@@ -83,7 +83,15 @@ class AttachedMysqlTest {
 
       assertThat(listener.getCalls()).containsOnly(ACKNOWLEDGED);
       assertThat(rowCount).hasValue(3);
-      assertThat(admin.getStatus(NODE_1)).isEqualTo(initialStatus);
+      NodeStatus status = admin.getStatus(NODE_1);
+      assertThat(status)
+          .isEqualTo(
+              NodeStatus.ofRole(
+                  NODE_1, initialStatus.processIdentity(), true, status.applied().offset()));
+      assertThat(status.applied()).isGreaterThan(initialStatus.applied());
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> admin.getStatus(NODE_2).applied().equals(status.applied()));
       assertThat(countOtherLoadSessions(context)).isEqualTo("1");
     }
     // The attached account may write despite read_only, but the load account may not.

@@ -27,6 +27,12 @@ import org.postgresql.util.PSQLState;
 class PostgresqlObserver implements ClusterObserver {
   static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
 
+  private static final String APPLIED_QUERY =
+      """
+      SELECT CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn()
+        ELSE pg_current_wal_flush_lsn() END - '0/0'
+      """;
+
   private static final String STANDBY_QUERY =
       """
       SELECT pg_has_role('pg_read_all_stats', 'usage')::int AS visible, count(*) AS streaming,
@@ -86,7 +92,8 @@ class PostgresqlObserver implements ClusterObserver {
             NodeStatus.ofRole(
                     node,
                     new PostgresqlDialect().queryServerIdentity(session),
-                    new PostgresqlDialect().isPrimary(session))
+                    new PostgresqlDialect().isPrimary(session),
+                    Long.parseLong(session.queryText(APPLIED_QUERY)))
                 .withLinearLog(LinearLog.WITHOUT_POSITION));
   }
 

@@ -180,6 +180,17 @@ class PostgresqlReplicationTest {
       assertThat(queryText(NODE_1, "SELECT count(*) FROM lossmeter_" + plan.attemptId()))
           .isEqualTo("0");
       assertThat(otherApplication.getCalls()).containsExactly("ACKNOWLEDGED");
+      queryText(NODE_3, "SELECT pg_wal_replay_pause()::text");
+      await()
+          .atMost(TIMEOUT)
+          .until(
+              () -> queryText(NODE_3, "SELECT pg_get_wal_replay_pause_state()").equals("paused"));
+      awaitReply(cluster.sendWrite(NODE_1, "later"));
+      Position written = admin.getStatus(NODE_1).received();
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> admin.getStatus(NODE_2).applied().compareTo(written) >= 0);
+      assertThat(admin.getStatus(NODE_3).applied()).isLessThan(written);
       assertThat(admin.getStatus(NODE_2).primary()).isFalse();
       queryText(NODE_2, "SELECT pg_promote()");
       assertThat(admin.getStatus(NODE_2).primary()).isTrue();
