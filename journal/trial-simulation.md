@@ -70,6 +70,7 @@ fail, no campaign, and only a database with a linear log. `RuleMutationTest` now
 
 Two failures changed the truth instead, because no recorded observation tells the cases apart. A machine that pauses while the first step
 is on its way counts as that step's start (seed 7,048). A failure just after the final read may count for the last round (seed 2,423).
+A successor that served clients may also be elected again after the load has stopped, and then acknowledges nothing in that term (seed 25,638).
 
 The controller's scripted tests moved here and share the kernel and the ledger. Their cluster, worker and agent stay scripted: the tests
 need exact times, and states that the production nodes never reach.

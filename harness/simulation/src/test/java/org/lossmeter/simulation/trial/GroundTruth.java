@@ -2,7 +2,6 @@ package org.lossmeter.simulation.trial;
 
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -52,7 +51,6 @@ final class GroundTruth {
   private final List<Ack> acks = new ArrayList<>();
   private final Map<Object, Promotion> promotions = new LinkedHashMap<>();
   private final Set<SimulatedServer> promotedNodes = new HashSet<>();
-  private final Map<String, Long> lastAckNanosByNode = new HashMap<>();
   private final List<Long> disruptionNanos = new ArrayList<>();
   private final Map<FaultStep, Long> reversalNanos = new LinkedHashMap<>();
   private final Set<String> stalledNodes = new HashSet<>();
@@ -96,7 +94,6 @@ final class GroundTruth {
 
   void recordAck(Ack ack) {
     acks.add(ack);
-    lastAckNanosByNode.put(ack.primary().node(), simulator.getNowNanos());
   }
 
   void recordRoundStart() {
@@ -167,11 +164,6 @@ final class GroundTruth {
 
   boolean isRoundOpen() {
     return roundOpen;
-  }
-
-  /** Returns whether a client read an ack of the node of {@code promotion} after it began. */
-  boolean hasAckSince(Promotion promotion) {
-    return lastAckNanosByNode.getOrDefault(promotion.node(), 0L) > promotion.startNanos();
   }
 
   List<RoundEnd> getRoundEnds() {

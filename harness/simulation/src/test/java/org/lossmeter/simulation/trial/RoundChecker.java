@@ -71,6 +71,11 @@ record RoundChecker(
     TrialInvariant.ZERO_LOSS_NEEDS_FAILOVER.check(
         end.primaries().size() == 1, end.primaries() + " remain");
     GroundTruth.Promotion last = end.primaries().get(0);
+    // The successor can be elected again after the load has stopped.
+    Predicate<GroundTruth.Promotion> isSuccessor =
+        primary ->
+            primary.equals(last)
+                || (primary.node().equals(last.node()) && primary.startNanos() > faultNanos);
     TrialInvariant.ZERO_LOSS_NEEDS_FAILOVER.check(
         !settings.fault().requiresFailover()
             || countAcks(
@@ -81,13 +86,7 @@ record RoundChecker(
                 > 0,
         "no other node was promoted after the fault and acknowledged a write");
     TrialInvariant.ZERO_LOSS_NEEDS_FAILOVER.check(
-        truth.hasAckSince(last)
-            && countAcks(
-                    ack ->
-                        ack.primary().node().equals(last.node())
-                            && ack.sendNanos() > faultNanos
-                            && ack.primary().startNanos() <= last.startNanos())
-                > 0,
+        countAcks(ack -> ack.sendNanos() > faultNanos && isSuccessor.test(ack.primary())) > 0,
         last + " acknowledged no write after the fault");
   }
 

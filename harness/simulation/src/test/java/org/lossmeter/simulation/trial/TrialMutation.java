@@ -83,8 +83,7 @@ enum TrialMutation {
             AgentPort.class.getClassLoader(),
             new Class<?>[] {AgentPort.class},
             (proxy, method, arguments) -> {
-              return this == READ_BEFORE_REACTION
-                      && method.getName().equals("revertFaults")
+              return method.getName().equals("revertFaults")
                       && arguments[0].toString().startsWith("fault/")
                   ? CompletableFuture.completedFuture(null)
                   : method.invoke(agent, arguments);
