@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -14,7 +15,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.settings.SettingsLoader;
 import org.lossmeter.settings.TrialSettings;
 
-/** Runs a quick subset of the seeds; {@code -Ddatabase.seeds=100000} runs more. */
+/** Runs 500 seeds; {@code -Ddatabase.seeds=100000} runs more. */
+@Tag("extended")
 class DatabaseSimulationTest {
   private static final int SEED_COUNT = Integer.getInteger("database.seeds", 500);
   private static final int MAX_SEEDS_PER_BUG = 500;

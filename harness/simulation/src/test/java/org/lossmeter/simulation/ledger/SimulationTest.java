@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Runs {@code -Dledger.seeds} seeds from {@code -Dledger.firstSeed} on. */
+@Tag("extended")
 class SimulationTest {
   private static final long FIRST_SEED = Long.getLong("ledger.firstSeed", 0);
   private static final long SEED_COUNT = Long.getLong("ledger.seeds", 400);

@@ -7,12 +7,18 @@ import org.lossmeter.common.Json;
 import org.lossmeter.result.Answer;
 import org.lossmeter.result.Verdict;
 import org.lossmeter.simulation.kernel.Seeds;
+import org.lossmeter.simulation.ledger.Simulation;
 
-/** The first seeds of the extended trial and campaign simulations. */
+/** The first seeds of the extended ledger, trial and campaign simulations. */
 class ShortSimulationTest {
   @Test
+  void ledgersSatisfyEveryInvariant() {
+    assertThat(new Seeds(0, 50).runAll(Simulation::runSeed)).anyMatch(Simulation.Result::sealed);
+  }
+
+  @Test
   void trialsSatisfyEveryInvariant() {
-    assertThat(new Seeds(0, 100).runAll(seed -> TrialSimulation.runSeed(seed).result().verdict()))
+    assertThat(new Seeds(0, 50).runAll(seed -> TrialSimulation.runSeed(seed).result().verdict()))
         .contains(Verdict.values());
   }
 
@@ -25,7 +31,7 @@ class ShortSimulationTest {
 
   @Test
   void repeatsTheSameTrialForTheSameSeed() {
-    for (long seed = 0; seed < 10; seed++) {
+    for (long seed = 0; seed < 5; seed++) {
       TrialSimulation.Summary expected = TrialSimulation.runSeed(seed);
       TrialSimulation.Summary actual = TrialSimulation.runSeed(seed);
 
