@@ -1,5 +1,9 @@
 package org.lossmeter.adapters.mysql;
 
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -20,7 +24,7 @@ record ReplicationFilters(List<ServerOption> options) {
   private static final Pattern WILDCARD_TOKEN = Pattern.compile("\\\\?(.)");
   private static final Pattern REPLICATION_SQL =
       Pattern.compile(
-          "(?i)sql_log_bin|rpl_semi_sync|sync_(binlog|relay_log)|replication\\s+filter");
+          "(?i)sql_log_bin|rpl_semi_sync|sync_(binlog|relay_log)|innodb_flush_log|replication\\s+filter");
 
   /**
    * Throws unless {@code options} let every write to {@code schema} reach the replicas.
@@ -28,8 +32,8 @@ record ReplicationFilters(List<ServerOption> options) {
    * @param schema the schema that the user's applications write to; null if not stated
    */
   void requireReplicated(@Nullable String schema) {
-    for (ServerOption option : listOptions("init_(connect|replica)")) {
-      if (REPLICATION_SQL.matcher(getValue(option)).find()) {
+    for (ServerOption option : listOptions("init_(connect|replica|f.*)")) {
+      if (REPLICATION_SQL.matcher(readSql(option)).find()) {
         throw new UsageException(
             option + " changes replication, but a trial runs no SQL from the files");
       }
@@ -53,6 +57,21 @@ record ReplicationFilters(List<ServerOption> options) {
                   getValue(exclusion.get()).contains(",")
                       ? "; the server reads a value with commas as one name"
                       : ""));
+    }
+  }
+
+  private static String readSql(ServerOption option) {
+    String value = getValue(option);
+    if (!option.getVariableName().startsWith("init_f") || value.isEmpty()) {
+      return value;
+    }
+    try {
+      return Files.readString(Path.of(value), StandardCharsets.ISO_8859_1);
+    } catch (IOException e) {
+      throw new UsageException(
+          option
+              + " may change replication, and its file is not readable here; copy it to that absolute path",
+          e);
     }
   }
 

@@ -116,6 +116,18 @@ class MysqlInspectionTest {
   }
 
   @Test
+  void startUpScriptThatMayChangeReplicationIsRefused() throws IOException {
+    ServerCluster.resolveSettings(LocalConfiguration.load(null), "mariadb");
+    Path script = directory.resolve("start.sql");
+    assertThatThrownBy(() -> inspectFile("mariadb", "init-file=" + script))
+        .hasMessageContaining("not readable");
+
+    Files.writeString(script, "SET GLOBAL rpl_semi_sync_slave_enabled = OFF;");
+    assertThatThrownBy(() -> inspectFile("mariadb", "init-file=" + script))
+        .hasMessageContaining("line 2: init-file changes replication");
+  }
+
+  @Test
   void statedModeMustAgreeWithTheWaitCount() {
     LocalConfiguration machine = LocalConfiguration.load(null);
     String waitCount = "database.settings.rpl_semi_sync_source_wait_for_replica_count=2";
@@ -137,7 +149,7 @@ class MysqlInspectionTest {
     ConfigurationInspection inspection =
         inspectFile(
             "mariadb",
-            "init_conn=DO 1|loose-vendor-licence=hunter2|loose-Init-File=a|skip-grant|report_pass=\"a --b\"|log-bin=logs/bin|plugin-load-add=provider_lz4|provider_lz4=force|init_rpl_role=SLAVE");
+            "init_conn=DO 1|loose-vendor-licence=hunter2|loose-Init-File=/dev/null|skip-grant|report_pass=\"a --b\"|log-bin=logs/bin|plugin-load-add=provider_lz4|provider_lz4=force|init_rpl_role=SLAVE");
 
     assertThat(inspection.nodes().values())
         .extracting(ConfigurationObservation::lines)
