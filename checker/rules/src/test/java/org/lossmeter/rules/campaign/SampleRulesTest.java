@@ -175,6 +175,29 @@ class SampleRulesTest {
         .isEqualTo(expectedCount);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false,0,0", "false,1,1", "true,0,1"})
+  void unreadRoundCountsBesideItsAttemptOnlyIfTheHarnessFailed(
+      boolean harnessFailed, long issuedCount, int expectedCount) {
+    RoundFindings unfinished =
+        new RoundFindings(
+            1,
+            false,
+            issuedCount,
+            0,
+            0,
+            0,
+            LossBounds.ZERO,
+            List.of(Reason.NO_PRIMARY),
+            List.of(""),
+            List.of());
+    builder.invalidity =
+        InvalidityRules.describeHarnessError("").withRoundFindings(List.of(unfinished));
+
+    assertThat(SampleRules.tallyFindings(3, builder.reconcile(), harnessFailed).unresolved())
+        .isEqualTo(expectedCount);
+  }
+
   @Test
   void possibleLossThatFormat2PublishedIsUnresolved() {
     builder.invalidity = InvalidityRules.COORDINATOR_EXIT.withRoundLoss(new LossBounds(0, 1));

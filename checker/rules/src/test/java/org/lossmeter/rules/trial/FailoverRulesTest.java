@@ -78,14 +78,15 @@ class FailoverRulesTest {
     assertThat(rules.findOldPrimary().map(RoleObservation::node)).contains(expectedNode);
   }
 
-  @Test
-  void restartOfThePrimaryDuringItsReadDiscardsTheRead() {
+  @ParameterizedTest
+  @CsvSource({"database-2, 2", "database-1, 1"})
+  void readIsDiscardedOnlyIfItsOwnNodeRestartsDuringIt(String node, int expectedFirstRound) {
     builder.roles.add(
-        new RoleObservation(read.endMillis(), read.node(), NodeRole.PRIMARY, 2, "2", null, false));
+        new RoleObservation(read.endMillis(), node, NodeRole.PRIMARY, 1, "2", null, false));
     builder.roles.sort(Comparator.comparingLong(RoleObservation::millis));
     assertThat(new Rounds(builder.build(builder.createRows())).reads)
         .extracting(Rounds.Read::round)
-        .containsExactly(2);
+        .startsWith(expectedFirstRound);
   }
 
   private String describeReasons() {

@@ -2,9 +2,9 @@ package org.lossmeter.rules.trial;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.common.Event;
@@ -23,14 +23,15 @@ class ManagerFailureRuleTest {
   })
   void onlyRepeatedFailuresOnALiveNodeAreChargedToTheHarness(
       Reason reason, String history, Reason expectedReason) {
-    List<Event> events =
-        Stream.of(history.split(" "))
-            .map(entry -> entry.split(":"))
-            .map(
-                parts ->
-                    new Event(
-                        "source", parts[0], "database-" + parts[1], Map.of("error", "timeout")))
-            .toList();
+    // Agents deliver events out of order, so the list is reversed.
+    List<Event> events = new ArrayList<>();
+    for (String entry : history.split(" ", -1)) {
+      String[] parts = entry.split(":", -1);
+      events.add(
+          0,
+          new Event("source", parts[0], "database-" + parts[1], Map.of("error", "timeout"))
+              .withMillis(events.size()));
+    }
 
     Invalidity attributed =
         ManagerFailureRule.attributeFailure(new Invalidity(reason, "detail"), events);
