@@ -49,8 +49,9 @@
 
   <properties>
     <excludedGroups>extended</excludedGroups>
-    <!-- An adapter's test classes mostly wait for real servers, so one runs for every eight cores. -->
-    <server.forkCount>0.125C</server.forkCount>
+    <!-- A module whose tests mostly wait for processes sets tests.concurrent. -->
+    <tests.concurrent>false</tests.concurrent>
+    <tests.perCore>0.2</tests.perCore>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- A fixed timestamp makes the jars reproducible. -->
@@ -380,6 +381,10 @@
             <configurationParameters>
               jqwik.database = target/jqwik-database
               jqwik.reporting.onlyfailures = true
+              junit.jupiter.execution.parallel.enabled = ${tests.concurrent}
+              junit.jupiter.execution.parallel.mode.default = concurrent
+              junit.jupiter.execution.parallel.config.dynamic.factor = ${tests.perCore}
+              junit.jupiter.execution.parallel.config.dynamic.max-pool-size-factor = 1
             </configurationParameters>
           </properties>
         </configuration>

@@ -12,7 +12,7 @@
   <description>The adapter of PostgreSQL.</description>
 
   <properties>
-    <forkCount>${server.forkCount}</forkCount>
+    <tests.concurrent>true</tests.concurrent>
   </properties>
 
   <dependencies>

@@ -12,7 +12,7 @@
   <description>The adapters of Redis and Valkey.</description>
 
   <properties>
-    <forkCount>${server.forkCount}</forkCount>
+    <tests.concurrent>true</tests.concurrent>
   </properties>
 
   <dependencies>

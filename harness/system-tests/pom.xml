@@ -11,6 +11,12 @@
   <artifactId>lossmeter-system-tests</artifactId>
   <description>Architecture tests and tests that run real processes.</description>
 
+  <properties>
+    <tests.concurrent>true</tests.concurrent>
+    <!-- A trial is a dozen JVMs, which use about one core on average and several while they start. -->
+    <tests.perCore>0.375</tests.perCore>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.lossmeter</groupId>
