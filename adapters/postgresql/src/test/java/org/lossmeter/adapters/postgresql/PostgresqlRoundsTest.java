@@ -62,10 +62,13 @@ class PostgresqlRoundsTest {
                       .encodeHeader(1, sequence, key, 0, key.length, value, 0, value.length);
                   session.executeStatement("INSERT INTO " + table + " VALUES (?, ?)", key, value);
                 }
+                // A first read after the checkpoint would log a page image that repairs the damage.
+                SqlRow page =
+                    session.queryRow(
+                        "SELECT pg_relation_filepath('%1$s') AS file, count(*) FROM %1$s WHERE ctid < '(1,0)'"
+                            .formatted(table));
                 session.executeStatement("CHECKPOINT");
-                return session.queryRow(
-                    "SELECT pg_relation_filepath('%1$s') AS file, count(*) FROM %1$s WHERE ctid < '(1,0)'"
-                        .formatted(table));
+                return page;
               });
     }
     String cursor;
