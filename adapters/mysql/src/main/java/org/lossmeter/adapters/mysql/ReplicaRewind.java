@@ -7,10 +7,10 @@ import java.util.Optional;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapter.RestoreRequest;
 import org.lossmeter.adapter.RowReader;
-import org.lossmeter.adapters.sql.AccountTable;
 import org.lossmeter.adapters.sql.IdentityIndex;
 import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.adapters.sql.SqlSessionPool;
+import org.lossmeter.adapters.sql.Workload;
 import org.lossmeter.common.Polling;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.RowCollector;
@@ -34,8 +34,7 @@ final class ReplicaRewind implements AutoCloseable {
   private final SqlSessionPool pool;
   private final String node;
   private final String primary;
-  private final AccountTable accounts;
-  private final int accountCount;
+  private final Workload workload;
 
   ReplicaRewind(RestoreRequest request, MysqlClusterAdmin admin, Flavor flavor) {
     this.request = request;
@@ -47,8 +46,7 @@ final class ReplicaRewind implements AutoCloseable {
     pool = new SqlSessionPool(index.connector());
     node = request.node().name();
     primary = request.primary();
-    accounts = AccountTable.forAttempt(index.attemptId());
-    accountCount = request.node().plan().settings().load().accounts();
+    workload = Workload.of(index.attemptId(), request.node().plan().settings().load());
   }
 
   /**
@@ -83,8 +81,8 @@ final class ReplicaRewind implements AutoCloseable {
               : "its table differed from that of " + primary);
       new RowCopier(pool, index, primary, node).replaceRows(differences);
     }
-    if (accountCount > 0 && (skipping || !differences.isEmpty())) {
-      recomputeAccounts();
+    if (workload.hasDerivedState() && (skipping || !differences.isEmpty())) {
+      recomputeDerivedState();
     }
     if (skipping) {
       pool.runUpdate(node, TIMEOUT, NodeControl::storeRestoreEnd);
@@ -137,19 +135,19 @@ final class ReplicaRewind implements AutoCloseable {
   }
 
   /**
-   * Sets each balance to the sum of the node's own transfers, from which logged rows and statements
-   * both continue.
+   * Derives the state from the node's own probes, from which logged rows and statements both
+   * continue.
    */
-  private void recomputeAccounts() throws IOException {
+  private void recomputeDerivedState() throws IOException {
     admin.setApplyStalled(node, true);
-    IdentitySet transfers = index.scanRows(node, RowReader.NO_CURSOR).orElseThrow().valid();
-    pool.runUpdate(node, TIMEOUT, session -> storeBalances(session, transfers));
+    IdentitySet probes = index.scanRows(node, RowReader.NO_CURSOR).orElseThrow().valid();
+    pool.runUpdate(node, TIMEOUT, session -> storeDerivedState(session, probes));
     admin.setApplyStalled(node, false);
   }
 
-  private void storeBalances(SqlSession session, IdentitySet transfers) throws SQLException {
+  private void storeDerivedState(SqlSession session, IdentitySet probes) throws SQLException {
     session.executeStatement("SET SESSION sql_log_bin = 0");
-    accounts.storeBalances(session, transfers, accountCount);
+    workload.storeDerivedState(session, probes);
   }
 
   private boolean canContinue(long term) throws IOException {
@@ -176,9 +174,9 @@ final class ReplicaRewind implements AutoCloseable {
           flavor.resetBinaryLog(session, pool.runQuery(primary, TIMEOUT, flavor::queryLoggedGtids));
           // An interrupted restore may have left a stall.
           NodeControl.storeApplyStalled(session, false);
-          if (accountCount > 0) {
-            // The applier needs a row for every account.
-            storeBalances(session, new IdentitySet());
+          if (workload.hasDerivedState()) {
+            // The applier needs every row that it will update.
+            storeDerivedState(session, new IdentitySet());
           }
         });
   }

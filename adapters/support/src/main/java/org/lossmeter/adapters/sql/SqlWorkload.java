@@ -7,14 +7,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.SortedMap;
 import java.util.StringJoiner;
-import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.PermanentSetupException;
-import org.lossmeter.recording.AccountBalance;
-import org.lossmeter.recording.Transfer;
 import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.TrialSettings;
 import org.lossmeter.settings.UserSql;
@@ -42,7 +38,7 @@ public final class SqlWorkload {
 
   private final LoadSettings load;
   private final UserSql userSql;
-  private final AccountTable accounts;
+  private final Workload workload;
   private final String insertPrefix;
   private final String literalPrefix;
   private final boolean callsProcedure;
@@ -51,7 +47,7 @@ public final class SqlWorkload {
     this.load = load;
     this.userSql = userSql;
     callsProcedure = userSql.transaction().stream().anyMatch(PROCEDURE_CALL.asPredicate());
-    accounts = AccountTable.forAttempt(attemptId);
+    workload = Workload.of(attemptId, load);
     insertPrefix =
         "INSERT INTO %s (%s,%s) VALUES "
             .formatted(
@@ -83,9 +79,7 @@ public final class SqlWorkload {
           primary,
           SETUP_TIMEOUT,
           session -> {
-            if (load.accounts() > 0) {
-              accounts.createAccounts(session, load.accounts());
-            }
+            workload.createTables(session);
             runUserStatements(session, "setup", userSql.setup());
             session.executeStatement("START TRANSACTION");
             session.executeStatement(SET_SAVEPOINT);
@@ -119,22 +113,15 @@ public final class SqlWorkload {
       return List.of(insert);
     }
     List<Step> steps = new ArrayList<>(List.of(createStep("START TRANSACTION"), insert));
-    // Locking the accounts in ascending order prevents deadlocks.
-    SortedMap<Integer, AccountBalance> changes = new TreeMap<>();
+    workload.formatUpdates(writes).forEach(update -> steps.add(new Step(update, 1, false)));
     List<Step> userSteps = new ArrayList<>();
     for (WriteQueue.Write write : writes) {
       int clientId = write.parseClientId();
       long sequence = write.parseSequence();
-      if (load.accounts() > 0) {
-        AccountBalance.applyTransfer(Transfer.of(clientId, sequence, load.accounts()), changes);
-      }
       userSql
           .transaction()
           .forEach(sql -> userSteps.add(createStep(bindVariables(sql, clientId, sequence))));
     }
-    changes
-        .values()
-        .forEach(change -> steps.add(new Step(accounts.formatUpdate(change), 1, false)));
     if (callsProcedure) {
       userSteps.add(0, createStep(SET_SAVEPOINT));
       userSteps.add(createStep(RELEASE_SAVEPOINT));
@@ -170,7 +157,7 @@ public final class SqlWorkload {
   }
 
   private boolean usesTransactions() {
-    return load.accounts() > 0 || load.sql() != null;
+    return workload.hasDerivedState() || load.sql() != null;
   }
 
   private static Step createStep(String sql) {
@@ -178,18 +165,10 @@ public final class SqlWorkload {
   }
 
   private String bindVariables(String sql, int clientId, long sequence) {
-    String bound =
-        sql.replace("${client_id}", Integer.toString(clientId))
-            .replace("${sequence}", Long.toString(sequence));
-    if (load.accounts() == 0) {
-      return bound;
-    }
-    Transfer transfer = Transfer.of(clientId, sequence, load.accounts());
-    return bound
-        .replace("${account_table}", accounts.name())
-        .replace("${from_account}", Integer.toString(transfer.fromAccount()))
-        .replace("${to_account}", Integer.toString(transfer.toAccount()))
-        .replace("${amount}", Long.toString(transfer.amount()));
+    return workload
+        .bindVariables(sql, clientId, sequence)
+        .replace("${client_id}", Integer.toString(clientId))
+        .replace("${sequence}", Long.toString(sequence));
   }
 
   /** A failure omits the server's message, which can quote a secret from the statement. */
