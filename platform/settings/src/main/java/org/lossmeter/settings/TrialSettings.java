@@ -57,20 +57,6 @@ public record TrialSettings(
         placement);
   }
 
-  public TrialSettings withConditions(Conditions newConditions) {
-    return new TrialSettings(
-        seed,
-        database,
-        replication,
-        failover,
-        ledger,
-        load,
-        fault,
-        harnessFaults,
-        newConditions,
-        placement);
-  }
-
   public int countProcesses(Role role) {
     return switch (role) {
       case CONTROLLER -> 1;

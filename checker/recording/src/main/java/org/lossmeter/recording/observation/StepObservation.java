@@ -4,7 +4,6 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -144,9 +143,5 @@ public record StepObservation(
   /** Returns false for a step that cannot disturb a running process. */
   public boolean injectsFault() {
     return !wasSkipped() && resolveProperties().injectsFault();
-  }
-
-  public static boolean injectsFault(String action) {
-    return !Set.of("wait", "heal", "snapshot").contains(action);
   }
 }
