@@ -131,17 +131,16 @@ public final class ProcessWatch {
   /** Polls the agents that the attempt needs until each has replied or is lost. */
   public CompletableFuture<Void> awaitRepliesOrLosses() {
     return Futures.awaitAll(
-        agents.getHosts(agents.listNonLedgerProcesses()).stream()
-            .map(
-                agent ->
-                    timers.repeatUntil(
-                        RETRY_INTERVAL,
-                        () ->
-                            pollAgent(agent, clock.getMillis())
-                                .thenApply(
-                                    unused ->
-                                        lostAgents.contains(agent)
-                                            || !silenceStartNanos.containsKey(agent)))));
+        agents.getHosts(agents.listNonLedgerProcesses()).stream().map(this::awaitReplyOrLoss));
+  }
+
+  private CompletableFuture<Void> awaitReplyOrLoss(AgentPort agent) {
+    return timers.repeatUntil(
+        RETRY_INTERVAL,
+        () ->
+            pollAgent(agent, clock.getMillis())
+                .thenApply(
+                    unused -> lostAgents.contains(agent) || !silenceStartNanos.containsKey(agent)));
   }
 
   public List<UnplannedFault> listFaults() {

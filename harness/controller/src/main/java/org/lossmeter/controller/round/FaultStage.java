@@ -124,22 +124,23 @@ final class FaultStage {
   private CompletableFuture<Optional<List<UnplannedFault>>> checkHealth(int repeatCount) {
     return health
         .checkWindow(window.getStartCounters(context.clock().getMillis()))
+        .thenCompose(loadFit -> loadFit ? health.checkCluster() : handleLowLoad(repeatCount));
+  }
+
+  private CompletableFuture<Optional<List<UnplannedFault>>> handleLowLoad(int repeatCount) {
+    return health
+        .checkCluster()
         .thenCompose(
-            loadFit ->
-                health
-                    .checkCluster()
-                    .thenCompose(
-                        degradation -> {
-                          if (loadFit || degradation.isPresent()) {
-                            return CompletableFuture.completedFuture(degradation);
-                          }
-                          return repeatCount == 0
-                              ? CompletableFuture.completedFuture(
-                                  health.canQueueAgain() ? Optional.of(List.of()) : degradation)
-                              : window
-                                  .repeatWindow()
-                                  .thenCompose(unused -> checkHealth(repeatCount - 1));
-                        }));
+            degradation -> {
+              if (degradation.isPresent()) {
+                return CompletableFuture.completedFuture(degradation);
+              }
+              if (repeatCount > 0) {
+                return window.repeatWindow().thenCompose(unused -> checkHealth(repeatCount - 1));
+              }
+              return CompletableFuture.completedFuture(
+                  health.canQueueAgain() ? Optional.of(List.of()) : Optional.empty());
+            });
   }
 
   private CompletableFuture<RoundReport> withholdFault(Optional<List<UnplannedFault>> degradation) {
@@ -187,35 +188,37 @@ final class FaultStage {
         .awaitFailoverSteps(dueMillis)
         .thenCompose(this::awaitReaction)
         .thenCompose(
-            unused ->
-                CompletableFuture.allOf(lift.get(), harnessFaults.liftFailoverEffects(dueMillis))
-                    .thenCompose(lifted -> run.awaitRecoveries())
-                    .handle((recovered, failure) -> failure == null))
-        .thenCompose(
-            confirmed -> {
-              effectsLasting = false;
-              Long effectsEndMillis = confirmed ? Long.valueOf(context.clock().getMillis()) : null;
-              return run.collectObservations()
-                  .thenApply(
-                      steps ->
-                          new RoundReport(
-                              new RoundObservation(
-                                  steps,
-                                  completed,
-                                  effectsEndMillis,
-                                  counters.start(),
-                                  counters.end(),
-                                  null,
-                                  null,
-                                  null,
-                                  List.of(),
-                                  null,
-                                  findExternalWindow(steps),
-                                  List.of()),
-                              false,
-                              List.of(),
-                              List.of()));
-            });
+            unused -> confirmRecovery(lift.get(), harnessFaults.liftFailoverEffects(dueMillis)))
+        .thenCompose(confirmed -> finishStage(completed, confirmed));
+  }
+
+  /** Returns whether all {@code lifts} and the recoveries after them succeeded. */
+  private CompletableFuture<Boolean> confirmRecovery(CompletableFuture<?>... lifts) {
+    return CompletableFuture.allOf(lifts)
+        .thenCompose(unused -> run.awaitRecoveries())
+        .handle((unused, failure) -> failure == null);
+  }
+
+  private CompletableFuture<RoundReport> finishStage(boolean completed, boolean effectsEnded) {
+    effectsLasting = false;
+    Long effectsEndMillis = effectsEnded ? Long.valueOf(context.clock().getMillis()) : null;
+    return run.collectObservations()
+        .thenApply(
+            steps ->
+                new RoundObservation(
+                    steps,
+                    completed,
+                    effectsEndMillis,
+                    counters.start(),
+                    counters.end(),
+                    null,
+                    null,
+                    null,
+                    List.of(),
+                    null,
+                    findExternalWindow(steps),
+                    List.of()))
+        .thenApply(observation -> new RoundReport(observation, false, List.of(), List.of()));
   }
 
   private @Nullable LoadInterval findExternalWindow(List<StepObservation> steps) {

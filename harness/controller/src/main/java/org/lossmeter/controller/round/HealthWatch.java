@@ -15,6 +15,7 @@ import org.lossmeter.recording.observation.LoadInterval;
 import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.UnplannedFault;
 import org.lossmeter.rules.trial.LoadRules;
+import org.lossmeter.settings.FailoverSettings;
 
 /** Detects that a trial is degraded before its fault, so that it can end and queue again. */
 final class HealthWatch {
@@ -49,16 +50,7 @@ final class HealthWatch {
    */
   CompletableFuture<List<UnplannedFault>> awaitDegradation() {
     repeatCheck(
-        LOAD_CHECK_INTERVAL,
-        () ->
-            context
-                .workers()
-                .observeLoad()
-                .thenApply(
-                    counters ->
-                        recordCounters(counters) || hasUnplannedPromotion()
-                            ? Optional.of(List.of())
-                            : Optional.empty()));
+        LOAD_CHECK_INTERVAL, () -> context.workers().observeLoad().thenApply(this::checkCounters));
     // A harness fault can make a healthy cluster look unreachable.
     if (context.plan().settings().harnessFaults().isEmpty()) {
       repeatCheck(CLUSTER_CHECK_INTERVAL, this::checkCluster);
@@ -100,54 +92,55 @@ final class HealthWatch {
    */
   CompletableFuture<Optional<List<UnplannedFault>>> checkCluster() {
     long startMillis = context.clock().getMillis();
-    CompletableFuture<List<UnplannedFault>> replication =
-        context
-            .timers()
-            .callWithRetries(
-                "confirming replication",
-                firstRound
-                    ? context.getFailoverSettings().detectionTimeout()
-                    : context.getFailoverSettings().deadline(),
-                () ->
-                    context
-                        .timers()
-                        .awaitReply(context.cluster().confirmReplication(primary), REPLY_TIMEOUT))
-            .handle(
-                (unused, failure) ->
-                    failure == null
-                        ? List.of()
-                        : List.of(
-                            new UnplannedFault(
-                                UnplannedFault.Kind.REPLICATION_DOWN,
-                                primary,
-                                Failures.describeFailure(failure),
-                                startMillis,
-                                context.clock().getMillis())));
-    return replication.thenApply(
-        faults ->
-            faults.isEmpty() && !hasUnplannedPromotion() ? Optional.empty() : Optional.of(faults));
+    return confirmReplication()
+        .thenApply(unused -> List.<UnplannedFault>of())
+        .exceptionally(failure -> List.of(describeOutage(startMillis, failure)))
+        .thenApply(
+            faults ->
+                faults.isEmpty() && !hasUnplannedPromotion()
+                    ? Optional.empty()
+                    : Optional.of(faults));
+  }
+
+  private CompletableFuture<?> confirmReplication() {
+    Timers timers = context.timers();
+    FailoverSettings failover = context.getFailoverSettings();
+    return timers.callWithRetries(
+        "confirming replication",
+        firstRound ? failover.detectionTimeout() : failover.deadline(),
+        () -> timers.awaitReply(context.cluster().confirmReplication(primary), REPLY_TIMEOUT));
+  }
+
+  private UnplannedFault describeOutage(long startMillis, Throwable failure) {
+    return new UnplannedFault(
+        UnplannedFault.Kind.REPLICATION_DOWN,
+        primary,
+        Failures.describeFailure(failure),
+        startMillis,
+        context.clock().getMillis());
+  }
+
+  private Optional<List<UnplannedFault>> checkCounters(LoadObservation counters) {
+    return recordCounters(counters) || hasUnplannedPromotion()
+        ? Optional.of(List.of())
+        : Optional.empty();
   }
 
   private void repeatCheck(
       Duration interval, Supplier<CompletableFuture<Optional<List<UnplannedFault>>>> check) {
+    Supplier<CompletableFuture<Boolean>> iteration =
+        () ->
+            stopped
+                ? CompletableFuture.completedFuture(true)
+                : check.get().thenApply(this::reportDegradation);
     Timers timers = context.timers();
     timers.superviseTask(
-        timers
-            .awaitDelay(interval)
-            .thenCompose(
-                unused ->
-                    timers.repeatUntil(
-                        interval,
-                        () ->
-                            stopped
-                                ? CompletableFuture.completedFuture(true)
-                                : check
-                                    .get()
-                                    .thenApply(
-                                        faults -> {
-                                          faults.ifPresent(degradation::complete);
-                                          return faults.isPresent();
-                                        }))));
+        timers.awaitDelay(interval).thenCompose(unused -> timers.repeatUntil(interval, iteration)));
+  }
+
+  private boolean reportDegradation(Optional<List<UnplannedFault>> faults) {
+    faults.ifPresent(degradation::complete);
+    return faults.isPresent();
   }
 
   private boolean hasUnplannedPromotion() {
