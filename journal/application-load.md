@@ -102,3 +102,5 @@ acknowledged writes that way. The oracle found the same 8:
 ```sh
 oracle/run trial --file examples/retries.yaml --set database.tls=true --output out/retries
 ```
+
+`benchmarks/checks/auto-rate` was removed; run it from commit 5596a565. Its nearest successor is `RateSearchTest`.

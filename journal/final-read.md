@@ -135,3 +135,5 @@ about a quarter of the read (journal/final-read.md).
 
 On 2 cores, with the database's files evicted from the page cache, that verdict took 41 s (one run, pinned to those
 cores when the load ended). The hypervisor may have cached the virtual disk, so expect at least the node's size divided by your disk's read rate.
+
+`ReconciliationBenchmark` was removed; run it from commit 5596a565. Its nearest successor is `benchmarks/run verdict`.

@@ -71,3 +71,5 @@ Core-seconds are those of the rejoining node. With the class path of Measurement
 ```sh
 java -cp "$CLASS_PATH" org.lossmeter.adapters.builtin.benchmark.RoundsBenchmark benchmark-data 6 1000000 200000000
 ```
+
+`RoundsBenchmark` was removed; run it from commit 5596a565. Its nearest successor is `benchmarks/round_cost.py`.

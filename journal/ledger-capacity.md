@@ -89,3 +89,5 @@ java -Xmx512m -XX:+UseSerialGC \
   -cp "harness/ledger/target/test-classes:harness/ledger/target/classes:$(cat harness/ledger/target/classpath)" \
   org.lossmeter.ledger.LedgerBenchmark EMPTY_DIRECTORY 2 672000
 ```
+
+`LedgerBenchmark` was removed; run it from commit 5596a565. Its nearest successor is `benchmarks/run ledger`.

@@ -118,3 +118,5 @@ writes far smaller entries than this test did.
 
 One further 672,000-entry run gave all three nodes, the writers and the reader a single 192 MiB heap.
 It completed, more slowly: catch-up from an empty disk took 4.5 s, seal and read 2.0 s.
+
+`LedgerBenchmark` was removed; run it from commit 5596a565. Its nearest successor is `benchmarks/run ledger`.

@@ -14,3 +14,5 @@ alternating runs).
 Five JVMs of a small local trial use RPC, and start-up dominates such a trial. gRPC would also still need the reflection,
 or a schema and a code generator, and its connections would have to go through `Dialer` for link faults to reach them.
 The own RPC stays.
+
+`probes/RpcColdStart.java` was removed; run it from commit 5596a565.

@@ -72,3 +72,5 @@ archive:
 | Preloaded | 806, 866, 881, 888, 1,066 | 2,040 to 2,580 |
 
 The median falls by 190 ms. CPU time does not change, so the gain needs an idle core.
+
+`LinkProxyBenchmark` was removed; run it from commit 5596a565. Its nearest successor is `benchmarks/run cpu`.

@@ -85,3 +85,5 @@ These were found by reading the code; none was observed in a trial.
 primary, then kills or drains it and compares each write with what the database saw. Seed 1 found that a marker arriving
 after the drain made the stricter replay refuse the stream. With that fixed, 3,000 seeds pass; the build runs 200. The test
 also reports commits to the worker early, and requires that the resulting sends without a reservation are detected.
+
+`WorkerBenchmark` was removed; run it from commit 5596a565. Its nearest successor is `benchmarks/run cpu`.

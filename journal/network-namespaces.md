@@ -46,3 +46,5 @@ both. The oracle agreed with all 24 trials.
   the old primary before it steps down. The later heal makes that more likely: a separate run with
   namespaces lost 4,263.
 - **A one-way cut stalls both directions,** because it also drops TCP's acknowledgements.
+
+`benchmarks/checks/compare-networks` was removed; run it from commit 5596a565. Its nearest successor is `NamespaceTrialTest`.

@@ -82,3 +82,5 @@ The collector needs the optimizing compiler. With `-XX:TieredStopAtLevel=1`, sca
 Pages have since become separate arrays again, behind the flat page table, because growing one array per stripe
 lengthened garbage collection. [final-read.md](final-read.md#packed-frames) has that comparison on real rows, and two
 more alternatives to the stripes.
+
+`ReconciliationBenchmark` was removed; run it from commit 5596a565. Its nearest successor is `benchmarks/run verdict`.

@@ -38,3 +38,6 @@ events do not run: they cannot reveal a loss, and the clean rounds of an invalid
 
 A dead worker cannot report how much of its stream is committed. The highest length on any ledger node may vanish with that node,
 and the lowest may lack committed acks. The controller waits until a majority reports the same length, as the seal does.
+
+`RecordingSizeBenchmark` was removed; run it from commit 5596a565. Its nearest successor is `recording_bytes` in
+`metrics.json`.

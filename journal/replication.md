@@ -78,3 +78,5 @@ fsync that does nothing, reporting a position without fencing, reporting the app
 is not durable, and counting a batch as confirmed when sent. Each of seven unsafe settings loses an ack. The simulation
 does not cover wiped disks or `restart_as_primary`; `BuiltinReplicationTest` covers an empty disk and that setting on
 real sockets.
+
+`DatabaseBenchmark` was removed; run it from commit 5596a565. Its nearest successor is `benchmarks/run cpu`.

@@ -87,3 +87,5 @@ So few trials do not show that a version is free of the race.
 A switchover is `SENTINEL FAILOVER`. It promotes a replica at once and demotes the old primary 11 to 12 s later, so
 clients without `WAIT` that stay connected lose all their writes of that time. lossmeter's clients do not subscribe to
 Sentinel's announcements. At 1,000 writes/s under the oracle, one Sentinel lost 12,114 writes and three lost 10,986.
+
+`benchmarks/checks/patroni-modes` was removed; run it from commit 5596a565. Its nearest successor is `PatroniCasesTest`.

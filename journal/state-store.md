@@ -117,3 +117,5 @@ mvn -q -pl adapters/builtin -am package -DskipTests dependency:build-classpath -
 java -cp "adapters/builtin/target/test-classes:adapters/builtin/target/classes:$(cat adapters/builtin/target/classpath)" \
   org.lossmeter.adapters.builtin.benchmark.DatabaseBenchmark benchmark-data 14400000 5000000 8
 ```
+
+`DatabaseBenchmark` was removed; run it from commit 5596a565. Its nearest successor is `benchmarks/run cpu`.
