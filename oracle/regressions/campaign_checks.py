@@ -72,6 +72,54 @@ def check_loss_of_dead_workers_before_majority_loss(fixture):
     assert fixture.run_lossmeter("campaign", campaign, kill_processes).exit_code == LOSS
 
 
+def assert_resume_finds_loss(fixture, end_attempt):
+    """The coordinator is stopped while round 1 loses writes, so only the agents know of the loss."""
+
+    def kill_coordinator(command):
+        attempt = command.await_attempt()
+        attempt.await_activity("fault step")
+        command.process.send_signal(signal.SIGSTOP)
+        attempt.await_activity("round 2 of")
+        command.process.kill()
+        end_attempt(attempt)
+
+    campaign = create_campaign("replica-lag", 2, ASYNC) | {"max_reruns": 0}
+    killed_run = fixture.run_lossmeter("campaign", campaign, kill_coordinator)
+    run = fixture.run_lossmeter("campaign", campaign, resumed_run=killed_run)
+    assert run.list_attempts()[0]["evidence"]["rounds"]["with_loss"] > 0
+
+
+def check_loss_unknown_to_local_coordinator(fixture):
+    assert_resume_finds_loss(fixture, lambda attempt: time.sleep(5))
+
+
+def check_loss_unknown_until_leases_expired(fixture):
+    def kill_machine(attempt):
+        fixture.find_agent(attempt, "controller").kill_process()
+        time.sleep(80)
+
+    fixture.start_agents(4)
+    assert_resume_finds_loss(fixture, kill_machine)
+
+
+def check_intermediate_loss_before_machine_loss(fixture):
+    def kill_machine(command):
+        attempt = command.await_attempt()
+        attempt.await_activity("fault step last")
+        fixture.find_agent(attempt, "controller").kill_process()
+
+    steps = [
+        STALL_REPLICATION,
+        create_wait("1s"),
+        KILL_PRIMARY,
+        create_wait("5s") | {"trigger": "promotion"},
+        create_wait("20s") | {"name": "last"},
+        KILL_PRIMARY | {"name": "second", "target": "current-primary"},
+    ]
+    fixture.start_agents(4)
+    assert run_campaign(fixture, steps, ASYNC, kill_machine, max_reruns=0).exit_code == LOSS
+
+
 def check_damaged_node_before_majority_loss(fixture):
     settings = {"database.type": "mariadb", "database.settings.innodb_flush_log_at_trx_commit": 0, "load.rate": 100}
     campaign = create_campaign("kill-9", 4, settings) | {"max_reruns": 0}

@@ -72,7 +72,7 @@ class Run:
         parts = [f"exit code {self.exit_code}"]
         for result in filter(None, self.list_attempts() or [self.result]):
             bounds = result.get("loss_bounds")
-            words = [result["verdict"], bounds and "{lower}..{upper}".format(**bounds), *result["reasons"]]
+            words = [result["verdict"], bounds and "{lower}..{upper}".format(**bounds), *result.get("reasons", [])]
             parts.append(" ".join(filter(None, words)))
         return ", ".join(parts)
 

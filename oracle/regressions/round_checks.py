@@ -32,6 +32,21 @@ def check_exact_undercount(fixture):
     assert not report["violations"], report["violations"]
 
 
+def check_stale_primary_killed_at_first_ack(fixture):
+    steps = [
+        {"action": "link-stall", "target": "primary", "peers": "replica-1"},
+        create_wait("2s"),
+        {"action": "link-reset", "target": "failover-manager", "peers": "replica-2"},
+        KILL_PRIMARY,
+        {"action": "wait", "until": "promotion"},
+        KILL_PRIMARY | {"name": "second", "target": "current-primary", "trigger": "ack"},
+        {"action": "heal"},
+    ]
+    run = run_steps(fixture, steps, ASYNC | {"failover.require_quorum": False})
+    require_scenario(run.count_lost() > 0, "the stale primary acknowledged no write")
+    assert_upper_bound(run, 800)
+
+
 def check_unread_before_fault(fixture):
     assert_upper_bound(fixture.run_lossmeter("trial", CASES / "unread-before-fault.yaml"), 80)
 
@@ -164,6 +179,23 @@ def check_empty_primary_beside_its_successor(fixture):
     own_ack_count = run.result["lost_by_node"]["database-1"]
     assert run.has_reason("unread_primary") or run.has_reason("anomaly"), f"only its {own_ack_count} later acks count"
     assert_upper_bound(run, 2000)
+
+
+def check_failback_to_silent_primary(fixture):
+    """The old primary serves one worker, unseen by the controller, while its successor serves the other."""
+    steps = [
+        {"name": "fault", "action": "link-reset", "target": "primary", "peers": ["replicas", "controller", "worker-2"]},
+        create_wait("1s"),
+        {"action": "promote", "target": "replica-1"},
+        create_wait("5s"),
+        KILL_PRIMARY | {"name": "second", "target": "replica-1"},
+        {"action": "heal"},
+    ]
+    settings = {"database.type": "redis", "failover.manager": "external", "load.workers": 2, "load.client_skew": 0}
+    run = run_steps(fixture, steps, ASYNC | settings)
+    successor_count = sum(count for node, count in run.result["lost_by_node"].items() if node != "database-1")
+    require_scenario(successor_count > 800, "the successor acknowledged too few writes")
+    assert_upper_bound(run, successor_count + 1000)
 
 
 def check_clients_delayed_by_harness_fault(fixture):
