@@ -21,6 +21,7 @@ from scenarios import (
 )
 
 MARIADB = {"database.type": "mariadb", "load.rate": 100, "load.on_timeout": "close"}
+SECOND_PROMOTION = [create_wait("4s"), KILL_PRIMARY | {"name": "kill"}, {"action": "promote", "target": "replica-1"}]
 
 
 def assert_upper_bound(run, min_absent_count):
@@ -103,24 +104,29 @@ def check_unplanned_pause_in_one_round(fixture):
     assert verdicts == ["zero_loss", "zero_loss", "inconclusive", "zero_loss"], verdicts
 
 
-def check_unobserved_first_tenure(fixture):
+def assert_first_tenure_is_counted(fixture, later_steps):
     """A stale replica serves clients while the controller cannot reach it, catches up, and is promoted again."""
     steps = [
         {"action": "link-reset", "target": "replica-1", "peers": "controller"},
-        {"action": "link-reset", "target": "primary", "peers": "replica-1"},
+        {"action": "link-reset", "target": "primary", "peers": "replica-1", "duration": "4s"},
         create_wait("2s"),
         {"name": "fault", "action": "link-reset", "target": "primary", "peers": "clients"},
         {"action": "promote", "target": "replica-1"},
         create_wait("2s"),
         {"action": "repoint", "target": "replica-1", "peers": "primary"},
-        {"action": "heal"},
-        create_wait("4s"),
-        KILL_PRIMARY | {"name": "kill"},
-        {"action": "promote", "target": "replica-1"},
+        *later_steps,
     ]
     run = run_steps(fixture, steps, ASYNC | {"database.type": "redis", "failover.manager": "external"})
     require_scenario(run.count_lost() > 100, "the stale primary acknowledged too few writes")
     assert_upper_bound(run, run.result["lost_by_node"][run.result["rounds"][0]["new_primary"]] + 500)
+
+
+def check_unobserved_first_tenure(fixture):
+    assert_first_tenure_is_counted(fixture, [{"action": "heal"}, *SECOND_PROMOTION])
+
+
+def check_two_tenures_in_one_silence(fixture):
+    assert_first_tenure_is_counted(fixture, [*SECOND_PROMOTION, {"action": "heal"}])
 
 
 def assert_empty_restart_is_counted(fixture, pause_seconds, last_step, partition_duration):
@@ -198,6 +204,13 @@ def check_failback_to_silent_primary(fixture):
     assert_upper_bound(run, successor_count + 1000)
 
 
+def check_reconnects_before_the_fault(fixture):
+    """A reconnect after an ordinary timeout is no sign of a restarted primary."""
+    settings = {"database.type": "redis", "conditions.timeout_share": 0.05, "load.timeout": "500ms", "load.clients": 20}
+    run = fixture.run_lossmeter("trial", create_rounds("kill-9", 4) | settings)
+    assert not run.has_reason("unread_primary") and len(run.result["rounds"]) == 4
+
+
 def check_clients_delayed_by_harness_fault(fixture):
     """No write reaches the primary in the 1.5 s before its power cut."""
     delay = {"action": "link-delay", "target": "clients", "peers": "primary", "delay": "20s", "duration": "8s"}
@@ -206,7 +219,7 @@ def check_clients_delayed_by_harness_fault(fixture):
         create_wait("3s"),
         {"name": "fault", "action": "power-cut", "target": "primary"},
     ]
-    settings = {"load.timeout": "5s", "harness_faults": [{"at": "4500ms", "steps": [delay]}]}
+    settings = {"load.timeout": "5s", "load.duration": "8s", "harness_faults": [{"at": "4500ms", "steps": [delay]}]}
     assert_inconclusive(run_steps(fixture, steps, ASYNC | settings), "under_load")
 
 

@@ -113,8 +113,7 @@ final class PrimaryRules {
     IdentitySet overlapping = new IdentitySet();
     for (String node : history.listNodes()) {
       if (!node.equals(tenure.getNode())) {
-        history
-            .findWritableEnd(node, read.observation().startMillis(), next.startMillis())
+        acks.findServiceEnd(node, read.observation().startMillis(), next.startMillis())
             .map(millis -> acks.excludeLaterWrites(round.getAcks(node).union(uncovered), millis))
             .ifPresent(overlapping::addRanges);
       }

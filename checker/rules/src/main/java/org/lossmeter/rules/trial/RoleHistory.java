@@ -47,7 +47,7 @@ public final class RoleHistory {
   }
 
   /** Allows for a reply in transit, and for the offset between two machines' clocks. */
-  private static final long MAX_ACK_DELAY_MILLIS = 250;
+  static final long MAX_ACK_DELAY_MILLIS = 250;
 
   /** The end of a process is observed within this time: one poll interval and its timeout. */
   private static final long MAX_POLL_DELAY_MILLIS = 1_500;
@@ -253,8 +253,11 @@ public final class RoleHistory {
                         .findFirst());
     boolean survived =
         before.isPresent() && after.isPresent() && isSameProcess(before.get(), after.get());
+    // A silent replica may be promoted, demoted and promoted again before its next reply.
+    boolean silentReplica =
+        wasSilent(node, startMillis) && before.filter(RoleHistory::mayReplicate).isPresent();
     Stream<RoleObservation> candidates =
-        survived
+        (survived && !silentReplica)
             ? Stream.concat(
                 Stream.of(before.get(), after.get()),
                 streamObservations(node, startMillis, Math.max(endMillis, after.get().millis())))

@@ -5,10 +5,13 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.lossmeter.recording.IdentityRange;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Marker;
+import org.lossmeter.recording.observation.ActionProperties;
 import org.lossmeter.recording.observation.StepObservation;
 
 /**
@@ -89,8 +92,34 @@ record TenureAcks(RoundRules round, RoleHistory history) {
   boolean hasUnobservedAckRun(String node, long fromMillis, long untilMillis) {
     return AckRun.listRuns(round.rounds().recording.events(), node).stream()
         .filter(run -> run.startMillis() > fromMillis && run.startMillis() <= untilMillis)
-        .filter(run -> run.newConnection() || history.wasSilent(node, run.startMillis()))
+        .filter(run -> mayFollowRestart(node, run) || history.wasSilent(node, run.startMillis()))
         .anyMatch(run -> !history.hasSeenPrimaryProcess(node, run.startMillis(), run.endMillis()));
+  }
+
+  /** Clients also reconnect after ordinary timeouts, so a step must have allowed a restart. */
+  private boolean mayFollowRestart(String node, AckRun run) {
+    return run.newConnection()
+        && round.observed().steps().stream()
+            .filter(
+                step -> step.startMillis() - RoleHistory.MAX_ACK_DELAY_MILLIS <= run.startMillis())
+            .anyMatch(
+                step ->
+                    step.resolveProperties().external()
+                        || (step.hasImpact(ActionProperties.Impact.RESUMPTION)
+                            && step.targets().contains(node)));
+  }
+
+  /**
+   * Returns the last time of the interval until which {@code node} was writable. Its acks show that
+   * even if it answered no poll.
+   */
+  Optional<Long> findServiceEnd(String node, long fromMillis, long endMillis) {
+    Stream<Long> ackEnds =
+        AckRun.listRuns(round.rounds().recording.events(), node).stream()
+            .filter(run -> run.startMillis() < endMillis && run.endMillis() > fromMillis)
+            .map(run -> Math.min(run.endMillis(), endMillis));
+    return Stream.concat(history.findWritableEnd(node, fromMillis, endMillis).stream(), ackEnds)
+        .reduce(Math::max);
   }
 
   private List<NodeAcks> listAcksInOrder() {

@@ -70,6 +70,32 @@ class PrimaryRulesTest {
     assertBounds(0, upper);
   }
 
+  @ParameterizedTest
+  @CsvSource({"3000, 0", "6000, 4"})
+  void readDoesNotVerifyLaterAcksOfASilentPrimary(long lastAckMillis, long upper) {
+    recordAcksOfSilentNode(0, lastAckMillis);
+    builder.readIntermediatePrimary(builder.createRows(), true);
+    builder.promoteNode(-1);
+    builder.sendWrites(4, ACKNOWLEDGED);
+
+    assertBounds(0, upper);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3900, true", "4100, false"})
+  void laterPromotionExplainsNoFinishedAcksOfASilentReplica(long stopMillis, boolean expected) {
+    builder.injectFault();
+    builder.roles.add(new RoleObservation(2_000, SECOND, NodeRole.REPLICA, 1, "1", FIRST, false));
+    observeRole(3_100, SECOND, NodeRole.UNREACHABLE);
+    builder.events.add(
+        new Event("worker-1", EventKinds.ACKS_STARTED, SECOND, Map.of()).withMillis(3_400));
+    builder.events.add(
+        new Event("worker-1", EventKinds.ACKS_STOPPED, SECOND, Map.of()).withMillis(stopMillis));
+
+    assertThat(createTenureAcks().hasUnobservedAckRun(SECOND, 0, Long.MAX_VALUE))
+        .isEqualTo(expected);
+  }
+
   @Test
   void overlapStartsAtTheLastReadOfTheSuccessor() {
     builder.injectFault();
@@ -429,9 +455,18 @@ class PrimaryRulesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"true, 20", "false, 0"})
-  void acksOnANewConnectionJustAfterAnExitRevealATenure(boolean newConnection, long upper) {
+  @CsvSource({
+    "true, restart, database-1, 3400, 20",
+    "true, restart, database-1, 3401, 0",
+    "true, restart, database-3, 3050, 0",
+    "true, external, database-3, 3050, 20",
+    "true, power-cut, database-1, 3050, 0",
+    "false, restart, database-1, 3050, 0"
+  })
+  void acksOnANewConnectionRevealATenureIfAStepAllowedARestart(
+      boolean newConnection, String action, String target, long stepMillis, long upper) {
     builder.injectFault();
+    builder.addStep(action, target, stepMillis);
     builder.roles.removeIf(role -> role.millis() == 4_000 && role.node().equals(FIRST));
     observeRole(3_100, FIRST, NodeRole.UNREACHABLE);
     Map<String, String> details =
