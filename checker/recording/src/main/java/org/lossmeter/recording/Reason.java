@@ -27,7 +27,11 @@ public enum Reason {
   UNDER_LOAD,
   INSUFFICIENT_ACKS,
   NOT_SETTLED,
-  UNREAD_PRIMARY;
+  UNREAD_PRIMARY,
+  /** The read of a round failed, although the final read succeeded. */
+  ROUND_READ_FAILED,
+  /** The cluster did not return to healthy replication after a round. */
+  RESTORE_FAILED;
 
   /** Returns the lowercase name used in files and reports. */
   @JsonValue

@@ -58,7 +58,9 @@ public enum Deficiency {
       "%s acknowledged writes, but was not observed as a primary during the fault"),
   HIDDEN_PRIMARY(
       Reason.UNREAD_PRIMARY,
-      "another primary may have come and gone while no controller observed the cluster");
+      "another primary may have come and gone while no controller observed the cluster"),
+  ROUND_READ_FAILED(Reason.ROUND_READ_FAILED, "%s"),
+  RESTORE_FAILED(Reason.RESTORE_FAILED, "%s");
 
   final Reason reason;
   final String template;

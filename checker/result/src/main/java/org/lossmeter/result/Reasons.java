@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Reason;
+import org.lossmeter.recording.RoundFindings;
 
 /** Collects the reasons of a round or a trial, and one description for each. Not thread-safe. */
 public final class Reasons {
@@ -48,6 +50,12 @@ public final class Reasons {
   /** Returns one description for each element of {@link #listReasons}. */
   public List<String> listDetails() {
     return detailsByReason.values().stream().map(details -> String.join("; ", details)).toList();
+  }
+
+  /** Returns the findings of round {@code number} with these reasons and no counts. */
+  public RoundFindings toFindings(int number, boolean finished) {
+    return new RoundFindings(
+        number, finished, 0, 0, 0, 0, LossBounds.ZERO, listReasons(), listDetails(), List.of());
   }
 
   private void addDetail(Reason reason, String detail) {

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.lossmeter.control.Phase;
 import org.lossmeter.controller.agents.ProcessReport;
+import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.cluster.ClusterSetup;
 import org.lossmeter.controller.fault.HarnessFaults;
 import org.lossmeter.controller.load.LoadStart;
@@ -14,10 +15,15 @@ import org.lossmeter.controller.log.LogKey;
 import org.lossmeter.controller.port.RecordingPort;
 import org.lossmeter.controller.round.RoundReport;
 import org.lossmeter.controller.round.RoundSequence;
+import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.observation.LoadObservation;
+import org.lossmeter.recording.observation.Observations;
 import org.lossmeter.recording.observation.RoundObservation;
+import org.lossmeter.recording.observation.RoundsFailure;
 import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.recording.observation.UnplannedFault;
+import org.lossmeter.rules.trial.EarlyEndRules;
+import org.lossmeter.rules.trial.HarnessFailureRules;
 import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.RoundSchedule;
 import org.lossmeter.settings.TrialSettings;
@@ -86,7 +92,7 @@ final class LoadPhase {
   CompletableFuture<Result> runLoad(long publishedMillis, boolean takeover) {
     Runnable startMonitor =
         () -> {
-          context.monitor().startPolling(setup.statuses(), takeover);
+          context.monitor().startPolling(setup.statuses(), takeover, loadStart.hasWorkerPosition());
           context.processWatch().startRecording();
         };
     metrics.markLoadStart();
@@ -154,7 +160,47 @@ final class LoadPhase {
               return harnessFaults
                   .awaitSteps()
                   .thenApply(steps -> new Report(end, steps, context.clock().getMillis()));
-            });
+            })
+        .thenCompose(report -> publishFailure(report).thenApply(unused -> report));
+  }
+
+  /** Leaves a failure that ended the rounds with the agents, where it outlasts the ledger. */
+  private CompletableFuture<?> publishFailure(Report report) {
+    RoundsFailure failure = report.end().failure();
+    if (failure == null) {
+      return Futures.createCompleted();
+    }
+    return context
+        .processWatch()
+        .awaitRepliesOrLosses()
+        .thenApply(unused -> assessFailure(report, failure))
+        .thenCompose(
+            findings ->
+                findings.hasFinding()
+                    ? CompletableFuture.allOf(context.agents().recordRoundFindings(findings))
+                    : Futures.createCompleted());
+  }
+
+  private RoundFindings assessFailure(Report report, RoundsFailure failure) {
+    TrialSettings settings = context.plan().settings();
+    Observations observed =
+        new Observations(
+            context.monitor().listObservations(),
+            rounds.listRounds(report.end()).stream().map(RoundReport::observation).toList(),
+            report.harnessSteps(),
+            context.processWatch().listFaults(),
+            List.of(),
+            List.of(),
+            false,
+            LoadObservation.ZERO,
+            report.end().earlyEnd());
+    HarnessFailureRules harness =
+        HarnessFailureRules.ofRunningAttempt(
+            settings.createProcessGraph(),
+            observed.unplannedFaults(),
+            observed.rounds(),
+            settings.mayFailMachines());
+    return new EarlyEndRules(observed, harness, failure).assessFailure();
   }
 
   private CompletableFuture<Void> awaitLoadEnd() {

@@ -133,7 +133,8 @@ final class RecordingPhase {
             sealedLoad,
             load.report().end().earlyEnd(),
             settings.createProcessGraph(),
-            load.report().end().interrupted());
+            load.report().end().interrupted(),
+            load.report().end().failure());
     TrialRecord trial =
         EvidenceSummaries.addObservations(
             new TrialRecord(

@@ -3,6 +3,7 @@ package org.lossmeter.recording.observation;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.lossmeter.recording.observation.ActionProperties.Evidence;
@@ -68,5 +69,18 @@ public final class Format2Facts {
               .toList();
       case CONTROLLER, LEDGER, STORE_MEMBER -> List.of();
     };
+  }
+
+  /** Returns the failure that the text {@code earlyEnd} describes. Its time is unknown. */
+  public static Optional<RoundsFailure> findRoundsFailure(String earlyEnd) {
+    return Map.of(
+            "the read of round (?!.*the workers .* are not ready).*", RoundsFailure.Kind.READ,
+            "the restore after round .*", RoundsFailure.Kind.RESTORE,
+            "the cluster was degraded .* did not replicate .*", RoundsFailure.Kind.REPLICATION)
+        .entrySet()
+        .stream()
+        .filter(entry -> earlyEnd.matches("(?s)" + entry.getKey()))
+        .map(entry -> new RoundsFailure(entry.getValue(), 0, Long.MAX_VALUE))
+        .findFirst();
   }
 }

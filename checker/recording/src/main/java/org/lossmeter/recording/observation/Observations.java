@@ -16,9 +16,11 @@ import org.jspecify.annotations.Nullable;
  * @param finalServers what the reachable nodes reported at the final read
  * @param rateMeasured whether the recorded {@code load.rate} was chosen by {@code auto}
  * @param totalLoad the workers' counters at the end of the load
- * @param earlyEnd why fewer than {@code fault.count} rounds ran, or null
+ * @param earlyEnd why fewer than {@code fault.count} rounds ran, or null; only its migration from
+ *     format 2 reads it
  * @param topology null in format 2, for which {@link Format2Facts} derives it
  * @param interrupted whether the coordinator's request to stop ended the load early
+ * @param roundsFailure null unless a failed operation ended the rounds
  */
 public record Observations(
     List<RoleObservation> roles,
@@ -31,7 +33,8 @@ public record Observations(
     LoadObservation totalLoad,
     @Nullable String earlyEnd,
     @Nullable ProcessGraph topology,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean interrupted) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean interrupted,
+    @Nullable RoundsFailure roundsFailure) {
   public static final Observations NONE =
       new Observations(
           List.of(),
@@ -76,7 +79,8 @@ public record Observations(
         totalLoad,
         earlyEnd,
         null,
-        false);
+        false,
+        null);
   }
 
   /** {@code number} counts from 1. An attempt without rounds has {@link RoundObservation#NONE}. */

@@ -86,11 +86,17 @@ public final class RoleIndex {
         .toList();
   }
 
-  /** Returns the whole length of the longest gap that overlaps the interval. */
+  /**
+   * Returns the whole length of the longest gap that overlaps the interval. An unmeasured gap has
+   * the maximum length.
+   */
   public long measureLongestGap(long fromMillis, long untilMillis) {
     long longestMillis = 0;
     Long startMillis = null;
     for (Entry entry : timeline.listInForce(fromMillis, untilMillis)) {
+      if (entry.role().unmeasured()) {
+        return Long.MAX_VALUE;
+      }
       if (startMillis != null) {
         longestMillis = Math.max(longestMillis, entry.role().millis() - startMillis);
       }

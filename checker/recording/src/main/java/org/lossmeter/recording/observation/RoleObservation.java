@@ -1,5 +1,6 @@
 package org.lossmeter.recording.observation;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param electing whether the node, or the failover tool on its behalf, reports an election under
  *     way
  * @param linearLog null unless the node is a primary whose adapter vouches for a linear log
+ * @param unmeasured whether the gap that starts here may be longer than the times show, because the
+ *     controller that ended it got the time from no worker
  */
 public record RoleObservation(
     long millis,
@@ -21,11 +24,24 @@ public record RoleObservation(
     String processIdentity,
     @Nullable String upstream,
     boolean electing,
-    @Nullable LinearLog linearLog) {
+    @Nullable LinearLog linearLog,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unmeasured) {
   public RoleObservation {
     Objects.requireNonNull(node, "node");
     Objects.requireNonNull(role, "role");
     Objects.requireNonNull(processIdentity, "processIdentity");
+  }
+
+  public RoleObservation(
+      long millis,
+      String node,
+      NodeRole role,
+      long term,
+      String processIdentity,
+      @Nullable String upstream,
+      boolean electing,
+      @Nullable LinearLog linearLog) {
+    this(millis, node, role, term, processIdentity, upstream, electing, linearLog, false);
   }
 
   /** Creates an observation without a statement about the node's log. */
@@ -45,10 +61,23 @@ public record RoleObservation(
     return new RoleObservation(millis, node, role, 0, "", null, false);
   }
 
+  public static RoleObservation ofGap(long millis, String node, boolean unmeasured) {
+    return new RoleObservation(
+        millis, node, NodeRole.UNOBSERVED, 0, "", null, false, null, unmeasured);
+  }
+
   /** Returns whether {@code other} differs at most in its time. */
   public boolean hasSameState(RoleObservation other) {
     return other.equals(
         new RoleObservation(
-            other.millis, node, role, term, processIdentity, upstream, electing, linearLog));
+            other.millis,
+            node,
+            role,
+            term,
+            processIdentity,
+            upstream,
+            electing,
+            linearLog,
+            unmeasured));
   }
 }

@@ -78,9 +78,12 @@ public final class SampleRules {
     /** Returns whether each reason cannot hide a loss, or is {@code explained}. */
     private boolean hasOnlyReasons(Reason... explained) {
       return reasons.stream()
-          .allMatch(
-              reason -> EXCLUSION_REASONS.contains(reason) || List.of(explained).contains(reason));
+          .allMatch(reason -> !mayHideLoss(reason) || List.of(explained).contains(reason));
     }
+  }
+
+  public static boolean mayHideLoss(Reason reason) {
+    return !EXCLUSION_REASONS.contains(reason);
   }
 
   /** Classifies {@code round} without evidence of a harness failure. */

@@ -108,6 +108,11 @@ public record HarnessFailureRules(
    * succeeding. Even a worker's machine can, because a step needs the agents of its peers.
    */
   public static Invalidity attributeReadFailure(TrialRecord trial, Invalidity failure) {
+    if (failure.reason() == Reason.FINAL_READ_FAILED
+        && EarlyEndRules.of(trial).flatMap(EarlyEndRules::findDeficiency).isPresent()) {
+      // The database had already failed while every machine worked.
+      return failure;
+    }
     HarnessFailureRules rules = of(trial);
 
     Observations observed = Objects.requireNonNull(trial.observations());
@@ -142,6 +147,10 @@ public record HarnessFailureRules(
     // The last round also has the writes after its read.
     long endMillis =
         number >= rounds.size() ? Long.MAX_VALUE : rounds.get(number - 1).findEndMillis();
+    return hasFailedBetween(startMillis, endMillis);
+  }
+
+  boolean hasFailedBetween(long startMillis, long endMillis) {
     return streamFailures(ProcessKind.LEDGER)
         .anyMatch(fault -> fault.overlaps(startMillis, endMillis));
   }
@@ -221,7 +230,7 @@ public record HarnessFailureRules(
         .orElse(failure);
   }
 
-  private static Optional<StepObservation> findFailedStep(RoundObservation round) {
+  static Optional<StepObservation> findFailedStep(RoundObservation round) {
     return round.steps().stream()
         .filter(step -> step.status() == StepObservation.Status.FAILED)
         .findFirst();

@@ -89,6 +89,9 @@ public final class Reconciler {
       finder.checkRound(number, reasons);
       unverified.checkRound(number, reasons);
       rounds.checkOlderRows(number, reasons);
+      if (number == rounds.observations.rounds().size()) {
+        EarlyEndRules.of(rounds.recording.trial()).ifPresent(end -> end.checkFailure(reasons));
+      }
       if (rounds.recording.trial().hasFormat1()) {
         Format1Rules.checkEvidence(rounds.recording.trial(), counts, reasons);
       } else if (rounds.hasFinalRead()) {

@@ -2,7 +2,6 @@ package org.lossmeter.rules.trial;
 
 import java.util.List;
 import org.lossmeter.common.Numbers;
-import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.recording.observation.RoundObservation;
@@ -17,17 +16,7 @@ public final class RestoreRules {
   public static RoundFindings assessRestore(int number, RoundObservation round) {
     Reasons reasons = new Reasons();
     checkRestore(round, reasons);
-    return new RoundFindings(
-        number,
-        true,
-        0,
-        0,
-        0,
-        0,
-        LossBounds.ZERO,
-        reasons.listReasons(),
-        reasons.listDetails(),
-        List.of());
+    return reasons.toFindings(number, /* finished= */ true);
   }
 
   static void checkRestore(RoundObservation round, Reasons reasons) {

@@ -25,9 +25,11 @@ import org.lossmeter.recording.observation.LinearLog;
 import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.NodeRole;
 import org.lossmeter.recording.observation.Observations;
+import org.lossmeter.recording.observation.ProcessGraph;
 import org.lossmeter.recording.observation.ReadObservation;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.RoundObservation;
+import org.lossmeter.recording.observation.RoundsFailure;
 import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.recording.observation.StepObservation;
@@ -53,6 +55,9 @@ public final class RoundsBuilder {
   String databaseType = "example";
   public long effectCount = 1;
   public String earlyEnd;
+  RoundsFailure roundsFailure;
+  final List<StepObservation> harnessSteps = new ArrayList<>();
+  ProcessGraph topology;
   public Invalidity invalidity;
 
   private final int plannedCount;
@@ -190,13 +195,16 @@ public final class RoundsBuilder {
         new Observations(
             roles,
             rounds,
-            List.of(),
+            harnessSteps,
             unplannedFaults,
             servers,
             servers,
             false,
             observeLoad(),
-            earlyEnd);
+            earlyEnd,
+            topology,
+            false,
+            roundsFailure);
     TrialRecord trial =
         new TrialRecord(
             formatVersion,

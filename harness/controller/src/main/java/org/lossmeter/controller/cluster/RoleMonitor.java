@@ -70,16 +70,17 @@ public final class RoleMonitor {
   }
 
   /**
-   * Requires a running clock. {@code takeover} is true if an earlier controller finished set-up.
+   * Requires a running clock. {@code takeover} is true if an earlier controller finished set-up,
+   * and {@code gapMeasured} if the clock includes the time since its exit.
    */
-  public void startPolling(List<NodeStatus> setupStatuses, boolean takeover) {
+  public void startPolling(List<NodeStatus> setupStatuses, boolean takeover, boolean gapMeasured) {
     long observedMillis =
         roleLog.recoverObservations(
             setupStatuses.stream().map(status -> createObservation(0, status, false)).toList());
     running = true;
     lastTaskMillis = clock.getMillis();
     if (takeover) {
-      recordGap(observedMillis);
+      recordGap(observedMillis, !gapMeasured);
     }
     nodes.forEach(node -> repeatTask(() -> probeNode(node)));
     if (!nodesReportTerms) {
@@ -267,7 +268,7 @@ public final class RoleMonitor {
     long previousMillis = lastTaskMillis;
     lastTaskMillis = clock.getMillis();
     if (running && lastTaskMillis - previousMillis > GAP_MILLIS) {
-      recordGap(previousMillis);
+      recordGap(previousMillis, /* unmeasured= */ false);
     }
   }
 
@@ -276,13 +277,13 @@ public final class RoleMonitor {
     return lastGapEndMillis > 0 && lastGapEndMillis >= millis;
   }
 
-  private void recordGap(long startMillis) {
+  private void recordGap(long startMillis, boolean unmeasured) {
     lastGapEndMillis = lastTaskMillis;
     for (NodeState node : nodes) {
       node.role = NodeRole.UNOBSERVED;
       node.status = null;
       node.minRequestNumber = requestCount + 1;
-      roleLog.appendChange(RoleObservation.ofRole(startMillis, node.name, node.role));
+      roleLog.appendChange(RoleObservation.ofGap(startMillis, node.name, unmeasured));
     }
   }
 

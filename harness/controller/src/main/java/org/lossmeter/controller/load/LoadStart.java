@@ -24,6 +24,7 @@ public final class LoadStart {
   private final WorkerGroup workers;
   private TrialSettings settings;
   private long originMillis;
+  private boolean workerPosition;
 
   record RateChoice(long rate, RateSchedule schedule, LoadObservation counters) {}
 
@@ -43,12 +44,18 @@ public final class LoadStart {
     return originMillis;
   }
 
+  /** Returns whether a worker knew the position of the load in {@link #recoverPosition}. */
+  public boolean hasWorkerPosition() {
+    return workerPosition;
+  }
+
   /** Adopts the predecessors' rate, and returns a time that none of their observations exceeds. */
   public CompletableFuture<Long> recoverPosition() {
     return workers
         .recoverPosition()
         .thenApply(
             workerMillis -> {
+              workerPosition = workerMillis > 0;
               context.log().findRecovered(RATE_CHOICE).ifPresent(this::adoptChoice);
               return Math.max(workerMillis, context.log().getRecoveredMillis());
             });

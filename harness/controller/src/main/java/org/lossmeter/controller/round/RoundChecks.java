@@ -162,7 +162,8 @@ final class RoundChecks {
             LoadObservation.ZERO,
             null,
             settings.createProcessGraph(),
-            false);
+            false,
+            null);
     return new TrialRecord(
         TrialRecord.FORMAT_VERSION,
         "",

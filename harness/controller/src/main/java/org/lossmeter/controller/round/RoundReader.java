@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.RowReader;
+import org.lossmeter.common.Failures;
 import org.lossmeter.controller.TrialContext;
 import org.lossmeter.controller.cluster.PrimaryRead;
 import org.lossmeter.controller.cluster.SettleCondition;
@@ -16,9 +17,12 @@ import org.lossmeter.controller.port.ReadRequest;
 import org.lossmeter.controller.port.RecordingPort;
 import org.lossmeter.controller.port.StoredRows;
 import org.lossmeter.load.Checkpoint;
+import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.Marker;
+import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.observation.ReadObservation;
 import org.lossmeter.recording.observation.RoundObservation;
+import org.lossmeter.recording.observation.RoundsFailure;
 import org.lossmeter.rules.trial.VerifiedRows;
 
 /**
@@ -51,6 +55,20 @@ final class RoundReader {
   private List<Checkpoint> latestCheckpoints = List.of();
   private int lastReadIndex;
 
+  /** The number of scans that had their checkpoints, and so went on to the database. */
+  private int startedScanCount;
+
+  private static final class ReadFailedException extends IOException {
+    private static final long serialVersionUID = 1L;
+
+    private final RoundsFailure.Kind kind;
+
+    ReadFailedException(RoundsFailure.Kind kind, String message) {
+      super(message);
+      this.kind = kind;
+    }
+  }
+
   /** {@code since} and {@code olderRowCount} are null in the first round. */
   record Scan(
       String name,
@@ -80,6 +98,7 @@ final class RoundReader {
 
   /** Reads the primary that ends a round, and fails if there is no single one. */
   CompletableFuture<RoundRead> readSettledPrimary(SettleCondition condition) {
+    int earlierScanCount = startedScanCount;
     return new PrimaryRead<>(
             context,
             condition,
@@ -88,7 +107,8 @@ final class RoundReader {
         .thenCompose(
             result -> {
               if (result.failure() != null) {
-                return CompletableFuture.failedFuture(new IOException(result.failure().detail()));
+                return CompletableFuture.failedFuture(
+                    createReadFailure(result.failure(), startedScanCount > earlierScanCount));
               }
               Scan scan = Objects.requireNonNull(result.value());
               previousCursor = cursor;
@@ -100,6 +120,21 @@ final class RoundReader {
               }
               return CompletableFuture.completedFuture(read);
             });
+  }
+
+  /** Returns which part of a round's read caused {@code failure}. */
+  static RoundsFailure.Kind classifyFailure(Throwable failure) {
+    return Failures.unwrapFailure(failure) instanceof ReadFailedException read
+        ? read.kind
+        : RoundsFailure.Kind.READ;
+  }
+
+  private static IOException createReadFailure(Invalidity failure, boolean scanStarted) {
+    if (failure.reason() != Reason.FINAL_READ_FAILED) {
+      return new ReadFailedException(RoundsFailure.Kind.NO_SINGLE_PRIMARY, failure.detail());
+    }
+    return new ReadFailedException(
+        scanStarted ? RoundsFailure.Kind.READ : RoundsFailure.Kind.CHECKPOINT, failure.detail());
   }
 
   /** Makes later reads start where the read of {@code report} ended. */
@@ -127,6 +162,7 @@ final class RoundReader {
         .thenCompose(
             checkpoints -> {
               latestCheckpoints = checkpoints;
+              startedScanCount++;
               CompletableFuture<NewRows> firstRead = recording.readNewRows(request);
               return checks
                   .loadVerifiedRows(checkpoints)

@@ -2,6 +2,7 @@ package org.lossmeter.controller.round;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -16,6 +17,7 @@ import org.lossmeter.controller.log.LogKey;
 import org.lossmeter.controller.port.RecordingPort;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.RoundObservation;
+import org.lossmeter.recording.observation.RoundsFailure;
 import org.lossmeter.recording.observation.UnplannedFault;
 import org.lossmeter.rules.trial.HarnessFailureRules;
 import org.lossmeter.rules.trial.InvalidityRules;
@@ -46,15 +48,19 @@ public final class RoundSequence {
    *
    * @param unreadRound the round that the final read serves, if any
    * @param earlyEnd why fewer than {@code fault.count} rounds ran
+   * @param failure the operation that failed, if one ended the rounds
    */
   public record End(
-      @Nullable RoundReport unreadRound, @Nullable String earlyEnd, boolean interrupted) {
+      @Nullable RoundReport unreadRound,
+      @Nullable String earlyEnd,
+      boolean interrupted,
+      @Nullable RoundsFailure failure) {
     End(@Nullable RoundReport unreadRound, @Nullable String earlyEnd) {
-      this(unreadRound, earlyEnd, false);
+      this(unreadRound, earlyEnd, false, null);
     }
 
     static End ofStopRequest(@Nullable RoundReport unreadRound) {
-      return new End(unreadRound, "a signal or the deadline ended the load early", true);
+      return new End(unreadRound, "a signal or the deadline ended the load early", true, null);
     }
   }
 
@@ -147,7 +153,11 @@ public final class RoundSequence {
                     Optional.of(
                         number == 1
                             ? new End(report, null)
-                            : new End(null, describeDegradation(number, report))));
+                            : new End(
+                                null,
+                                describeDegradation(number, report),
+                                false,
+                                findReplicationFailure(report))));
               }
               return number == count
                   ? finishLastRound(round, report, loadEnd.get()).thenApply(Optional::of)
@@ -231,6 +241,7 @@ public final class RoundSequence {
         getResultKey(),
         this::addFinishedRound,
         report,
+        RoundReader::classifyFailure,
         "the read of round " + (finishedRounds.size() + 1));
   }
 
@@ -263,6 +274,7 @@ public final class RoundSequence {
         getRestoreKey(),
         result -> restored = result,
         null,
+        failure -> RoundsFailure.Kind.RESTORE,
         "the restore after round " + number);
   }
 
@@ -272,7 +284,9 @@ public final class RoundSequence {
       LogKey<T> key,
       Consumer<T> listener,
       @Nullable RoundReport unreadRound,
+      Function<Throwable, RoundsFailure.Kind> classifier,
       String description) {
+    long startMillis = context.clock().getMillis();
     return task.handle(
             (value, failure) ->
                 failure == null
@@ -285,8 +299,26 @@ public final class RoundSequence {
                         Optional.of(
                             new End(
                                 unreadRound,
-                                description + " failed: " + Failures.describeFailure(failure)))))
+                                description + " failed: " + Failures.describeFailure(failure),
+                                false,
+                                new RoundsFailure(
+                                    classifier.apply(failure),
+                                    startMillis,
+                                    context.clock().getMillis())))))
         .thenCompose(Function.identity());
+  }
+
+  private static @Nullable RoundsFailure findReplicationFailure(RoundReport report) {
+    return report.unplannedFaults().stream()
+        .filter(fault -> fault.kind() == UnplannedFault.Kind.REPLICATION_DOWN)
+        .map(
+            fault ->
+                new RoundsFailure(
+                    RoundsFailure.Kind.REPLICATION,
+                    Objects.requireNonNull(fault.startMillis()),
+                    Objects.requireNonNull(fault.endMillis())))
+        .findFirst()
+        .orElse(null);
   }
 
   private static String describeDegradation(int number, RoundReport report) {

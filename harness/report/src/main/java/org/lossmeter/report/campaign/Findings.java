@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Reason;
@@ -19,6 +20,7 @@ import org.lossmeter.result.Objection;
 import org.lossmeter.result.ProfileSummary;
 import org.lossmeter.result.Verdict;
 import org.lossmeter.rules.campaign.AttemptRules;
+import org.lossmeter.rules.campaign.SampleRules;
 
 /** Words the objections to zero loss. */
 public final class Findings {
@@ -105,12 +107,27 @@ public final class Findings {
             .filter(Objects::nonNull)
             .mapToLong(LossBounds::upper)
             .sum();
-    return "%s ended with %s and %s, which a rerun does not cancel"
+    return "%s ended with %s and %s, which a rerun does not cancel: %s"
         .formatted(
             formatCount(attempts.size(), "attempt"),
             first.reasons().stream().map(Reason::getLabel).collect(Collectors.joining(", ")),
             first.counts() == null
                 ? "an uncounted fault"
-                : "loss bounds of 0 to " + formatCount(upperBound));
+                : "loss bounds of 0 to " + formatCount(upperBound),
+            describeCauses(first));
+  }
+
+  /** Returns the details of the reasons that keep the rounds of {@code attempt} in the sample. */
+  private static String describeCauses(AttemptSummary attempt) {
+    List<String> details = attempt.reasonDetails();
+    List<String> causes =
+        IntStream.range(0, Math.min(details.size(), attempt.reasons().size()))
+            .filter(index -> SampleRules.mayHideLoss(attempt.reasons().get(index)))
+            .mapToObj(details::get)
+            .toList();
+    return String.join("; ", causes.isEmpty() ? details : causes)
+        + " ("
+        + attempt.directory()
+        + ")";
   }
 }

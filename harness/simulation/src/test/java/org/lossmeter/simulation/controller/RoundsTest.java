@@ -18,6 +18,7 @@ import org.lossmeter.recording.observation.ReadObservation;
 import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.RoundObservation;
+import org.lossmeter.recording.observation.RoundsFailure;
 
 class RoundsTest {
   @Test
@@ -68,6 +69,27 @@ class RoundsTest {
         .hasSize(2)
         .allMatch(round -> round.read().name() != null);
     assertThat(trial.getObservations().earlyEnd()).contains("restore after round 2", "diverged");
+    assertThat(trial.getObservations().roundsFailure().kind())
+        .isEqualTo(RoundsFailure.Kind.RESTORE);
+    assertThat(RoundFindings.mergeByRound(trial.agent.roundFindings).get(1).reasons())
+        .contains(Reason.RESTORE_FAILED);
+  }
+
+  @Test
+  void failedReadIsRecordedAndPublishedAlthoughTheFinalReadSucceeds() {
+    FakeTrial trial = createTrial(3);
+    trial.readListener =
+        () -> {
+          if (!trial.streamsReplayed) {
+            throw new IllegalStateException("read 9 of 8 rows");
+          }
+        };
+
+    assertThat(trial.runToRecording().invalidity()).isNull();
+    assertThat(trial.getObservations().roundsFailure().kind()).isEqualTo(RoundsFailure.Kind.READ);
+    assertThat(trial.agent.roundFindings)
+        .flatExtracting(RoundFindings::reasons)
+        .containsExactly(Reason.ROUND_READ_FAILED);
   }
 
   @Test
@@ -93,6 +115,8 @@ class RoundsTest {
         .as("the deposed node")
         .isCompletedExceptionally();
     assertThat(trial.getObservations().earlyEnd()).contains("read of round 1");
+    assertThat(trial.getObservations().roundsFailure().kind())
+        .isEqualTo(RoundsFailure.Kind.CHECKPOINT);
   }
 
   @Test

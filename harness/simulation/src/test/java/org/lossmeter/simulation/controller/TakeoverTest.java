@@ -11,6 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.common.Json;
 import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.observation.NodeRole;
+import org.lossmeter.recording.observation.RoleIndex;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.recording.observation.StepEffect;
@@ -114,6 +115,21 @@ class TakeoverTest {
     trial.runToRecording();
 
     assertThat(trial.worker.lastStartMillis).isBetween(59_000L, 60_105L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void gapIsNeverShorterThanTheTimeWithoutAController(boolean workerSilent) {
+    FakeTrial trial = new FakeTrial("load.duration=70s", "fault.at=68s");
+    trial.runAt(20_005, trial::killController);
+    trial.runAt(38_000, () -> trial.worker.stopped = workerSilent);
+    trial.runAt(38_005, trial::startController);
+    trial.runAt(41_000, () -> trial.worker.stopped = false);
+    trial.runToRecording();
+
+    // The gap starts at the last saved observation, which is the one of the set-up.
+    assertThat(new RoleIndex(trial.getObservations().roles()).measureLongestGap(0, Long.MAX_VALUE))
+        .isBetween(38_000L, workerSilent ? Long.MAX_VALUE : 39_000L);
   }
 
   @Test

@@ -1,0 +1,89 @@
+package org.lossmeter.rules.trial;
+
+import java.util.Objects;
+import java.util.Optional;
+import org.lossmeter.recording.RoundFindings;
+import org.lossmeter.recording.TrialRecord;
+import org.lossmeter.recording.observation.Format2Facts;
+import org.lossmeter.recording.observation.Observations;
+import org.lossmeter.recording.observation.ProcessKind;
+import org.lossmeter.recording.observation.RoundObservation;
+import org.lossmeter.recording.observation.RoundsFailure;
+import org.lossmeter.result.Deficiency;
+import org.lossmeter.result.Reasons;
+
+/**
+ * Charges the failure that ended the rounds to the last of them, unless a recorded event explains
+ * it. A successful final read does not.
+ */
+public record EarlyEndRules(
+    Observations observed, HarnessFailureRules harness, RoundsFailure failure) {
+  static Optional<EarlyEndRules> of(TrialRecord trial) {
+    Observations observed = Objects.requireNonNullElse(trial.observations(), Observations.NONE);
+    Optional<RoundsFailure> failure =
+        trial.formatVersion() == 2
+            ? Optional.ofNullable(observed.earlyEnd()).flatMap(Format2Facts::findRoundsFailure)
+            : Optional.ofNullable(observed.roundsFailure());
+    return failure.map(found -> new EarlyEndRules(observed, HarnessFailureRules.of(trial), found));
+  }
+
+  /** Returns what the failure adds to the findings of the last round. */
+  public RoundFindings assessFailure() {
+    int number = observed.rounds().size();
+    Reasons reasons = new Reasons();
+    checkFailure(reasons);
+    return reasons.toFindings(number, observed.getRound(number).read() != null);
+  }
+
+  void checkFailure(Reasons reasons) {
+    findDeficiency()
+        .ifPresent(
+            deficiency ->
+                reasons.add(deficiency, Objects.requireNonNullElse(observed.earlyEnd(), "")));
+  }
+
+  Optional<Deficiency> findDeficiency() {
+    if (hasMachineFailure() || hasHarnessStepOnPath()) {
+      return Optional.empty();
+    }
+    return switch (failure.kind()) {
+      case CHECKPOINT -> Optional.empty();
+      case READ -> Optional.of(Deficiency.ROUND_READ_FAILED);
+      case NO_SINGLE_PRIMARY ->
+          HarnessFailureRules.findFailedStep(getLastRound()).isPresent()
+              ? Optional.empty()
+              : Optional.of(Deficiency.ROUND_READ_FAILED);
+      case RESTORE, REPLICATION ->
+          hasPromotionAfterRead() ? Optional.empty() : Optional.of(Deficiency.RESTORE_FAILED);
+    };
+  }
+
+  private boolean hasMachineFailure() {
+    int number = observed.rounds().size();
+    long roundStartMillis =
+        number <= 1 ? Long.MIN_VALUE : observed.getRound(number - 1).findEndMillis();
+    return harness.hasFailedBetween(roundStartMillis, failure.endMillis());
+  }
+
+  /** A planned harness fault can keep the controller from the database. */
+  private boolean hasHarnessStepOnPath() {
+    return observed.harnessSteps().stream()
+        .filter(
+            step ->
+                step.startMillis() <= failure.endMillis()
+                    && step.lastsBeyond(failure.startMillis()))
+        .flatMap(step -> step.targets().stream())
+        .anyMatch(target -> harness.topology().hasKind(target, ProcessKind.CONTROLLER));
+  }
+
+  /** A failover between rounds is an unplanned event, whose primary the final read verifies. */
+  private boolean hasPromotionAfterRead() {
+    return !new RoleHistory(observed.roles())
+        .listPromotions(getLastRound().findEndMillis(), failure.endMillis())
+        .isEmpty();
+  }
+
+  private RoundObservation getLastRound() {
+    return observed.getRound(observed.rounds().size());
+  }
+}

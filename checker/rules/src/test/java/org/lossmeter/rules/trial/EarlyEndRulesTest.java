@@ -1,0 +1,128 @@
+package org.lossmeter.rules.trial;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.recording.Reason;
+import org.lossmeter.recording.observation.Format2Facts;
+import org.lossmeter.recording.observation.RoundsFailure;
+import org.lossmeter.recording.observation.RoundsFailure.Kind;
+import org.lossmeter.recording.observation.StepObservation;
+import org.lossmeter.recording.observation.UnplannedFault;
+import org.lossmeter.result.TrialResult;
+import org.lossmeter.rules.campaign.RoundClass;
+import org.lossmeter.rules.campaign.SampleRules;
+
+/**
+ * The first of three rounds is read by 5,100 ms. An operation then fails from 5,200 to 9,000 ms.
+ */
+class EarlyEndRulesTest {
+  private final RoundsBuilder builder = new RoundsBuilder(3, 1).addCleanRounds(1);
+
+  EarlyEndRulesTest() {
+    builder.earlyEnd = "read 9 of 8 rows";
+    builder.topology =
+        Format2Facts.describeTopology(
+            List.of(
+                "database-1", "database-2", "database-3", "ledger-1", "worker-1", "controller-1"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "CHECKPOINT, CLEAN",
+    "NO_SINGLE_PRIMARY, UNRESOLVED",
+    "READ, UNRESOLVED",
+    "RESTORE, UNRESOLVED",
+    "REPLICATION, UNRESOLVED"
+  })
+  void failureOfTheDatabaseIsUnresolvedAlthoughTheFinalReadSucceeds(
+      Kind kind, RoundClass expected) {
+    assertThat(classifyRound(kind)).isEqualTo(expected);
+    assertThat(builder.reconcile().rounds().get(0).reasonDetails().contains("read 9 of 8 rows"))
+        .isEqualTo(expected == RoundClass.UNRESOLVED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "AGENT_RESTARTED, worker-1, 8999, CLEAN",
+    "AGENT_RESTARTED, worker-1, 9000, UNRESOLVED",
+    "AGENT_RESTARTED, ledger-1, 8000, UNRESOLVED",
+    "AGENT_UNREACHABLE, worker-1, 8000, UNRESOLVED"
+  })
+  void onlyAnEarlierFailureOfANeededMachineExplainsARead(
+      UnplannedFault.Kind kind, String process, long startMillis, RoundClass expected) {
+    builder.unplannedFaults.add(new UnplannedFault(kind, process, "", startMillis, 9_500L));
+    assertThat(classifyRound(Kind.READ)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "controller-1, 5000, 8000, CLEAN",
+    "controller-1, 5000, 5100, UNRESOLVED",
+    "controller-1, 9001, 9500, UNRESOLVED",
+    "ledger-1, 5000, 8000, UNRESOLVED"
+  })
+  void onlyAnOverlappingHarnessStepOnThePathExplainsARead(
+      String target, long startMillis, long endMillis, RoundClass expected) {
+    builder.harnessSteps.add(
+        new StepObservation(
+            "harness",
+            "signal",
+            List.of(target),
+            List.of(),
+            startMillis,
+            endMillis,
+            StepObservation.Status.APPLIED,
+            "",
+            List.of()));
+    assertThat(classifyRound(Kind.READ)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6100, CLEAN", "6099, UNRESOLVED"})
+  void onlyAnEarlierPromotionExplainsARestore(long endMillis, RoundClass expected) {
+    builder.promoteNode(1);
+    builder.roundsFailure = new RoundsFailure(Kind.RESTORE, 5_200, endMillis);
+    assertThat(classifyRound()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "the read of round 1 failed: read 9 of 8 rows, UNRESOLVED",
+    "the read of round 1 failed: the workers [worker-1] are not ready, CLEAN",
+    "the restore after round 1 failed: diverged, UNRESOLVED",
+    "the cluster was degraded before round 2: database-2 did not replicate as configured, UNRESOLVED",
+    "the cluster was degraded before round 2: a node was promoted without a fault step, CLEAN"
+  })
+  void format2StatesItsFailureInText(String earlyEnd, RoundClass expected) {
+    builder.formatVersion = 2;
+    builder.earlyEnd = earlyEnd;
+    assertThat(classifyRound()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"8000, HARNESS_FAILED", "9000, FINAL_READ_FAILED"})
+  void laterMachineFailureExcusesNoFinalRead(long startMillis, Reason expected) {
+    builder.roundsFailure = new RoundsFailure(Kind.READ, 5_200, 9_000);
+    builder.unplannedFaults.add(
+        new UnplannedFault(UnplannedFault.Kind.AGENT_LOST, "database-2", "", startMillis, 9_500L));
+    assertThat(
+            HarnessFailureRules.attributeReadFailure(
+                    builder.build(builder.createRows()).trial(),
+                    InvalidityRules.describeFailedRead("timeout"))
+                .reason())
+        .isEqualTo(expected);
+  }
+
+  private RoundClass classifyRound(Kind kind) {
+    builder.roundsFailure = new RoundsFailure(kind, 5_200, 9_000);
+    return classifyRound();
+  }
+
+  private RoundClass classifyRound() {
+    TrialResult result = builder.reconcile();
+    return SampleRules.classifyRound(result, result.rounds().get(0));
+  }
+}
