@@ -29,7 +29,8 @@ public enum Suite {
   SERVER_ROUNDS,
   STALE_PRIMARY,
   LEDGER_MACHINE,
-  TWO_OUTAGES;
+  TWO_OUTAGES,
+  OPERATOR;
 
   private static final List<String> HIDDEN_LOSS_CASES =
       List.of(
@@ -54,6 +55,7 @@ public enum Suite {
       case STALE_PRIMARY -> StalePrimaryScenario.drawScenario(scenario, seed);
       case LEDGER_MACHINE -> RoundScenario.drawMachineFault(scenario, seed);
       case TWO_OUTAGES -> addTwoOutages(scenario);
+      case OPERATOR -> new OperatorScenario(scenario).drawScenario();
       case RANDOM -> new RandomFaults(scenario).drawScenario();
       case SIMULTANEOUS -> {
         selectLosingProfile(scenario);
