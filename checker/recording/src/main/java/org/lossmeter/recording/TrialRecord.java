@@ -1,6 +1,7 @@
 package org.lossmeter.recording;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.soabase.recordbuilder.core.RecordBuilder;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -20,6 +21,7 @@ import org.lossmeter.recording.observation.Observations;
  *     formats hold them as summaries of {@code observations}, and no rule reads them
  * @param observations null in format 1, and if the controller reported none
  */
+@RecordBuilder
 public record TrialRecord(
     int formatVersion,
     String buildVersion,
@@ -36,7 +38,8 @@ public record TrialRecord(
     @Nullable LoadEvidence load,
     boolean logReadable,
     @Nullable Boolean logPurged,
-    @Nullable Observations observations) {
+    @Nullable Observations observations)
+    implements TrialRecordBuilder.With {
   public static final int FIRST_FORMAT_VERSION = 1;
   public static final int FORMAT_VERSION = 3;
 
@@ -65,43 +68,7 @@ public record TrialRecord(
   }
 
   public TrialRecord markLogPurged() {
-    return new TrialRecord(
-        formatVersion,
-        buildVersion,
-        attemptId,
-        labels,
-        fault,
-        seed,
-        settings,
-        placement,
-        invalidity,
-        seal,
-        faultEvidence,
-        failover,
-        load,
-        logReadable,
-        true,
-        observations);
-  }
-
-  public TrialRecord withInvalidity(Invalidity newInvalidity) {
-    return new TrialRecord(
-        formatVersion,
-        buildVersion,
-        attemptId,
-        labels,
-        fault,
-        seed,
-        settings,
-        placement,
-        newInvalidity,
-        seal,
-        faultEvidence,
-        failover,
-        load,
-        logReadable,
-        logPurged,
-        observations);
+    return withLogPurged(true);
   }
 
   /** Returns whether the log that was read must hold every row of the state. */

@@ -1,5 +1,6 @@
 package org.lossmeter.result;
 
+import io.soabase.recordbuilder.core.RecordBuilder;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ import org.lossmeter.recording.Reason;
  * @param counts null if the verdict is invalid; likewise {@code lossBounds}
  * @param calibration null unless the trial is valid and sets {@code database.calibration_loss}
  */
+@RecordBuilder
 public record AttemptSummary(
     String directory,
     @Nullable String attemptId,
@@ -29,7 +31,8 @@ public record AttemptSummary(
     @Nullable WindowSummary worstWindow,
     @Nullable CalibrationOutcome calibration,
     AttemptEvidence evidence,
-    Diagnosis diagnosis) {
+    Diagnosis diagnosis)
+    implements AttemptSummaryBuilder.With {
 
   public AttemptSummary {
     Objects.requireNonNull(evidence, "evidence");
@@ -39,23 +42,5 @@ public record AttemptSummary(
 
   public boolean hasFailedCalibration() {
     return calibration != null && calibration.status() == CalibrationOutcome.Status.FAILED;
-  }
-
-  public AttemptSummary withDirectory(String newDirectory) {
-    return new AttemptSummary(
-        newDirectory,
-        attemptId,
-        buildVersion,
-        settingsDigest,
-        recordingDigest,
-        verdict,
-        reasons,
-        reasonDetails,
-        counts,
-        lossBounds,
-        worstWindow,
-        calibration,
-        evidence,
-        diagnosis);
   }
 }

@@ -3,6 +3,7 @@ package org.lossmeter.result;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import io.soabase.recordbuilder.core.RecordBuilder;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
@@ -40,6 +41,7 @@ import org.lossmeter.recording.observation.RoleObservation;
  * @param trial the recording's {@code trial.json}; null only if the recording is damaged
  * @param lossWindows one for each round and client that lost writes
  */
+@RecordBuilder
 public record TrialResult(
     Verdict verdict,
     List<Reason> reasons,
@@ -58,7 +60,8 @@ public record TrialResult(
     List<Anomaly> anomalies,
     List<LossWindow> lossWindows,
     LossWindow.@Nullable OmittedWindows omittedLossWindows,
-    List<ClientCounts> clients) {
+    List<ClientCounts> clients)
+    implements TrialResultBuilder.With {
 
   /**
    * The most ranges that the loss windows together, or one anomaly, list. Every window lists at
@@ -141,24 +144,7 @@ public record TrialResult(
   public record ClientCounts(int clientId, Counts counts) {}
 
   public TrialResult withDiagnosis(List<String> newCauses, Diagnosis newDiagnosis) {
-    return new TrialResult(
-        verdict,
-        reasons,
-        fault,
-        counts,
-        lossBounds,
-        roundLoss,
-        roundFindings,
-        reasonDetails,
-        newCauses,
-        newDiagnosis,
-        lostByNode,
-        rounds,
-        trial,
-        anomalies,
-        lossWindows,
-        omittedLossWindows,
-        clients);
+    return withCauses(newCauses).withDiagnosis(newDiagnosis);
   }
 
   public static TrialResult createInvalid(Invalidity invalidity, @Nullable TrialRecord trial) {

@@ -1,5 +1,6 @@
 package org.lossmeter.result;
 
+import io.soabase.recordbuilder.core.RecordBuilder;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -19,6 +20,7 @@ import org.lossmeter.common.Lists;
  * @param settingsDigest identifies the trial's settings without its seed
  * @param buildVersion the build that planned the trial; each attempt states the build that ran it
  */
+@RecordBuilder
 public record TrialSummary(
     String campaignId,
     String trialId,
@@ -27,7 +29,8 @@ public record TrialSummary(
     Expectation expectation,
     String settingsDigest,
     String buildVersion,
-    List<AttemptSummary> attempts) {
+    List<AttemptSummary> attempts)
+    implements TrialSummaryBuilder.With {
 
   public TrialSummary {
     attempts = List.copyOf(attempts);
@@ -35,18 +38,6 @@ public record TrialSummary(
 
   public static List<AttemptSummary> listAttempts(List<TrialSummary> trials) {
     return trials.stream().flatMap(trial -> trial.attempts.stream()).toList();
-  }
-
-  public TrialSummary withAttempts(List<AttemptSummary> newAttempts) {
-    return new TrialSummary(
-        campaignId,
-        trialId,
-        profile,
-        fault,
-        expectation,
-        settingsDigest,
-        buildVersion,
-        newAttempts);
   }
 
   /** Adds this trial to the group of each of its attempts, with only that group's attempts. */

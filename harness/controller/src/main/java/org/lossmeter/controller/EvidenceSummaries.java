@@ -27,23 +27,13 @@ public final class EvidenceSummaries {
 
   /** Returns {@code trial} with {@code observed} and its summaries. */
   public static TrialRecord addObservations(TrialRecord trial, Observations observed) {
-    return new TrialRecord(
-        trial.formatVersion(),
-        trial.buildVersion(),
-        trial.attemptId(),
-        trial.labels(),
-        trial.fault(),
-        trial.seed(),
-        trial.settings(),
-        trial.placement(),
-        trial.invalidity(),
-        trial.seal(),
-        summarizeFault(trial, observed),
-        summarizeFailover(observed),
-        summarizeLoad(observed),
-        trial.logReadable(),
-        trial.logPurged(),
-        observed);
+    return trial
+        .with()
+        .faultEvidence(summarizeFault(trial, observed))
+        .failover(summarizeFailover(observed))
+        .load(summarizeLoad(observed))
+        .observations(observed)
+        .build();
   }
 
   public static FaultEvidence summarizeFault(TrialRecord trial, Observations observations) {

@@ -1,6 +1,7 @@
 package org.lossmeter.settings;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import io.soabase.recordbuilder.core.RecordBuilder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +10,7 @@ import org.lossmeter.common.Endpoint;
 import org.lossmeter.settings.topology.Link;
 
 /** Everything that the processes of one attempt must agree on. */
+@RecordBuilder
 public record AttemptPlan(
     String attemptId,
     String token,
@@ -17,7 +19,8 @@ public record AttemptPlan(
     List<ProcessPlan> processes,
     List<ProxyPlan> proxies,
     int controllerGeneration,
-    @Nullable ServerCertificate certificate) {
+    @Nullable ServerCertificate certificate)
+    implements AttemptPlanBuilder.With {
   /** Creates a plan without a certificate. */
   public AttemptPlan(
       String attemptId,
@@ -28,18 +31,6 @@ public record AttemptPlan(
       List<ProxyPlan> proxies,
       int controllerGeneration) {
     this(attemptId, token, labels, settings, processes, proxies, controllerGeneration, null);
-  }
-
-  public AttemptPlan withCertificate(ServerCertificate newCertificate) {
-    return new AttemptPlan(
-        attemptId,
-        token,
-        labels,
-        settings,
-        processes,
-        proxies,
-        controllerGeneration,
-        newCertificate);
   }
 
   /** Omits {@code token}, which must not reach a log. */
@@ -87,8 +78,7 @@ public record AttemptPlan(
                     process.number(),
                     process.agent(),
                     nodes.get(process.number() - 1)));
-    return new AttemptPlan(
-        attemptId, token, labels, settings, attached, List.of(), controllerGeneration, certificate);
+    return with().processes(attached).proxies(List.of()).build();
   }
 
   /** Returns the process that {@code from} reaches at {@code address}, or null if there is none. */

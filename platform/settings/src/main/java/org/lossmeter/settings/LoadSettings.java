@@ -2,6 +2,7 @@ package org.lossmeter.settings;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.soabase.recordbuilder.core.RecordBuilder;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ import org.lossmeter.common.Endpoint;
  * @param writesPerCommit the largest batch; null, like {@code workload}, without transactions
  * @param accounts 0 unless {@code workload} is transfer
  */
+@RecordBuilder
 public record LoadSettings(
     int clients,
     int workers,
@@ -37,34 +39,14 @@ public record LoadSettings(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) int accounts,
     @Nullable String sql,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) int retries,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean waitForFsync) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean waitForFsync)
+    implements LoadSettingsBuilder.With {
   /** How long a cancelled write may take to return before its connection is closed. */
   public static final Duration CANCEL_TIMEOUT = Duration.ofSeconds(2);
 
   /** Returns these settings with a fixed rate. */
-  public LoadSettings withRate(long newRate) {
-    return new LoadSettings(
-        clients,
-        workers,
-        newRate,
-        false,
-        duration,
-        writes,
-        stages,
-        timeout,
-        onTimeout,
-        keys,
-        keySkew,
-        clientSkew,
-        payloadBytes,
-        clientsPerConnection,
-        tap,
-        writesPerCommit,
-        workload,
-        accounts,
-        sql,
-        retries,
-        waitForFsync);
+  public LoadSettings withFixedRate(long newRate) {
+    return withRate(newRate).withAutoRate(false);
   }
 
   /** Returns how long a write's attempts may wait for their connections and replies. */

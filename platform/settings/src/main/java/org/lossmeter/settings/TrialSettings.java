@@ -1,5 +1,6 @@
 package org.lossmeter.settings;
 
+import io.soabase.recordbuilder.core.RecordBuilder;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import org.lossmeter.settings.topology.ProcessSpec;
 import org.lossmeter.settings.topology.Topology;
 
 /** The resolved settings of one trial. */
+@RecordBuilder
 public record TrialSettings(
     long seed,
     DatabaseSettings database,
@@ -23,38 +25,15 @@ public record TrialSettings(
     FaultSettings fault,
     List<HarnessFault> harnessFaults,
     Conditions conditions,
-    PlacementMode placement) {
+    PlacementMode placement)
+    implements TrialSettingsBuilder.With {
 
   /** The load that precedes a drawn fault, where the trial is long enough. */
   private static final long WARM_UP_MILLIS = 5_000;
 
-  public TrialSettings withSeed(long newSeed) {
-    return new TrialSettings(
-        newSeed,
-        database,
-        replication,
-        failover,
-        ledger,
-        load,
-        fault,
-        harnessFaults,
-        conditions,
-        placement);
-  }
-
   /** Returns these settings with a fixed {@code load.rate}. */
   public TrialSettings withRate(long rate) {
-    return new TrialSettings(
-        seed,
-        database,
-        replication,
-        failover,
-        ledger,
-        load.withRate(rate),
-        fault,
-        harnessFaults,
-        conditions,
-        placement);
+    return withLoad(load.withFixedRate(rate));
   }
 
   public int countProcesses(Role role) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.soabase.recordbuilder.core.RecordBuilder;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -29,6 +30,7 @@ import org.lossmeter.recording.Marker;
  * @param externalWindow if the first step is external, the load just before it took effect
  * @param restore what the restore after the round found and repaired
  */
+@RecordBuilder
 public record RoundObservation(
     List<StepObservation> steps,
     boolean completed,
@@ -42,7 +44,8 @@ public record RoundObservation(
     @Nullable JsonNode draw,
     @Nullable LoadInterval externalWindow,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<RestoreObservation> restore) {
+        List<RestoreObservation> restore)
+    implements RoundObservationBuilder.With {
   /** The round of an attempt that ended before its fault was due. */
   public static final RoundObservation NONE =
       new RoundObservation(
@@ -82,51 +85,8 @@ public record RoundObservation(
   /** Appends {@code furtherSteps}, whose effects ended at {@code endMillis}. */
   public RoundObservation withFurtherSteps(
       List<StepObservation> furtherSteps, @Nullable Long endMillis) {
-    return new RoundObservation(
-        Stream.concat(steps.stream(), furtherSteps.stream()).toList(),
-        completed,
-        endMillis,
-        windowStart,
-        faultStart,
-        promotion,
-        end,
-        read,
-        intermediateReads,
-        draw,
-        externalWindow,
-        restore);
-  }
-
-  public RoundObservation withIntermediateReads(List<ReadObservation> reads) {
-    return new RoundObservation(
-        steps,
-        completed,
-        effectsEndMillis,
-        windowStart,
-        faultStart,
-        promotion,
-        end,
-        read,
-        reads,
-        draw,
-        externalWindow,
-        restore);
-  }
-
-  public RoundObservation withRestore(List<RestoreObservation> observations) {
-    return new RoundObservation(
-        steps,
-        completed,
-        effectsEndMillis,
-        windowStart,
-        faultStart,
-        promotion,
-        end,
-        read,
-        intermediateReads,
-        draw,
-        externalWindow,
-        observations);
+    return withSteps(Stream.concat(steps.stream(), furtherSteps.stream()).toList())
+        .withEffectsEndMillis(endMillis);
   }
 
   /** Returns the acks of {@code node} between the promotion and the read; 0 if unobserved. */

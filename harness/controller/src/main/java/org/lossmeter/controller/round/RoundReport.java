@@ -1,6 +1,5 @@
 package org.lossmeter.controller.round;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,16 +25,16 @@ public record RoundReport(
     List<RoundRead> reads) {
   RoundReport withSettlement(
       RoundDraw draw, @Nullable LoadObservation promotion, List<RoundRead> intermediateReads) {
-    return new RoundReport(
-        copyObservation(
-            promotion,
-            null,
-            null,
-            intermediateReads.stream().map(RoundRead::observation).toList(),
-            Json.getMapper().valueToTree(draw)),
-        degraded,
-        unplannedFaults,
-        intermediateReads);
+    RoundObservation settled =
+        observation
+            .with()
+            .promotion(promotion)
+            .end(null)
+            .read(null)
+            .intermediateReads(intermediateReads.stream().map(RoundRead::observation).toList())
+            .draw(Json.getMapper().valueToTree(draw))
+            .build();
+    return new RoundReport(settled, degraded, unplannedFaults, intermediateReads);
   }
 
   RoundReport withRead(LoadObservation end, RoundRead read) {
@@ -56,34 +55,6 @@ public record RoundReport(
 
   /** Has no effect on a round that has its own read. {@code read} is null if the read failed. */
   public RoundObservation completeObservation(LoadObservation end, @Nullable ReadObservation read) {
-    return observation.read() != null
-        ? observation
-        : copyObservation(
-            observation.promotion(),
-            end,
-            read,
-            observation.intermediateReads(),
-            observation.draw());
-  }
-
-  private RoundObservation copyObservation(
-      @Nullable LoadObservation promotion,
-      @Nullable LoadObservation end,
-      @Nullable ReadObservation read,
-      List<ReadObservation> intermediateReads,
-      @Nullable JsonNode draw) {
-    return new RoundObservation(
-        observation.steps(),
-        observation.completed(),
-        observation.effectsEndMillis(),
-        observation.windowStart(),
-        observation.faultStart(),
-        promotion,
-        end,
-        read,
-        intermediateReads,
-        draw,
-        observation.externalWindow(),
-        observation.restore());
+    return observation.read() != null ? observation : observation.withEnd(end).withRead(read);
   }
 }

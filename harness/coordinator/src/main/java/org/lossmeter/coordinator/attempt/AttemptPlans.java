@@ -112,15 +112,7 @@ public final class AttemptPlans {
                     process.number(),
                     agent,
                     new Endpoint(agent.host(), process.address().port())));
-    return new AttemptPlan(
-        plan.attemptId(),
-        plan.token(),
-        plan.labels(),
-        plan.settings(),
-        processes,
-        plan.proxies(),
-        plan.controllerGeneration() + 1,
-        plan.certificate());
+    return plan.withProcesses(processes).withControllerGeneration(plan.controllerGeneration() + 1);
   }
 
   private static List<ProcessSpec> listSpecs(TrialSettings settings, List<ProcessDemand> demands) {

@@ -1,5 +1,6 @@
 package org.lossmeter.coordinator.attempt;
 
+import io.soabase.recordbuilder.core.RecordBuilder;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -23,6 +24,7 @@ import org.lossmeter.result.TrialResult;
  * @param roles by role; {@code agent} includes the agents' work for concurrent attempts
  * @param workers by ledger stream, with the ack-to-commit and write latencies
  */
+@RecordBuilder
 record TrialMetrics(
     long issuedWrites,
     List<@Nullable Long> writeDowntimeMillis,
@@ -37,7 +39,8 @@ record TrialMetrics(
     Map<String, RoleMetrics> roles,
     Map<String, RoleMetrics> processes,
     Map<String, WorkerStatus> workers,
-    List<LoadSample> samples) {
+    List<LoadSample> samples)
+    implements TrialMetricsBuilder.With {
 
   /** Must be called when the verdict has just been computed. */
   static TrialMetrics compute(
@@ -90,23 +93,5 @@ record TrialMetrics(
         processes,
         controller.workers(),
         controller.samples());
-  }
-
-  TrialMetrics withTeardownMillis(long newTeardownMillis) {
-    return new TrialMetrics(
-        issuedWrites,
-        writeDowntimeMillis,
-        steadyLatencyP50Micros,
-        steadyLatencyP99Micros,
-        setupMillis,
-        loadEndToVerdictMillis,
-        newTeardownMillis,
-        phaseMillis,
-        recordingBytes,
-        total,
-        roles,
-        processes,
-        workers,
-        samples);
   }
 }

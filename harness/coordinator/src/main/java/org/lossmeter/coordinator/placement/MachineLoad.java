@@ -1,5 +1,6 @@
 package org.lossmeter.coordinator.placement;
 
+import io.soabase.recordbuilder.core.RecordBuilder;
 import org.lossmeter.common.Endpoint;
 
 /**
@@ -8,22 +9,12 @@ import org.lossmeter.common.Endpoint;
  * @param utilizationLimit the share of the cores and the network that several trials may reserve
  *     together; below 1 after attempts have degraded here
  */
+@RecordBuilder
 public record MachineLoad(
-    Endpoint agent, Resources capacity, Resources reserved, double utilizationLimit) {
+    Endpoint agent, Resources capacity, Resources reserved, double utilizationLimit)
+    implements MachineLoadBuilder.With {
   public MachineLoad(Endpoint agent, Resources capacity, Resources reserved) {
     this(agent, capacity, reserved, 1);
-  }
-
-  public MachineLoad withCapacity(Resources newCapacity) {
-    return new MachineLoad(agent, newCapacity, reserved, utilizationLimit);
-  }
-
-  public MachineLoad withReserved(Resources newReserved) {
-    return new MachineLoad(agent, capacity, newReserved, utilizationLimit);
-  }
-
-  public MachineLoad withUtilizationLimit(double newLimit) {
-    return new MachineLoad(agent, capacity, reserved, newLimit);
   }
 
   public boolean isIdle() {
