@@ -38,9 +38,9 @@ public final class Reasons {
     return merged;
   }
 
-  /** {@code arguments} fill the deficiency's template. */
-  public void add(Deficiency deficiency, Object... arguments) {
-    addDetail(deficiency.reason, String.format(Locale.ROOT, deficiency.template, arguments));
+  /** {@code arguments} fill the detail's template. */
+  public void add(ReasonDetail detail, Object... arguments) {
+    addDetail(detail.reason, String.format(Locale.ROOT, detail.template, arguments));
   }
 
   public List<Reason> listReasons() {

@@ -11,7 +11,7 @@ import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.result.Anomaly;
 import org.lossmeter.result.Anomaly.Kind;
-import org.lossmeter.result.Deficiency;
+import org.lossmeter.result.ReasonDetail;
 import org.lossmeter.result.Reasons;
 import org.lossmeter.result.WriteClass;
 
@@ -67,7 +67,7 @@ public final class AnomalyFinder {
                 countsByRound.computeIfAbsent(anomaly.kind(), this::countByRound)[number - 1];
           };
       if (count > 0) {
-        reasons.add(Deficiency.ANOMALY, count, anomaly.kind().getLabel());
+        reasons.add(ReasonDetail.ANOMALY, count, anomaly.kind().getLabel());
       }
     }
     RestoreRules.checkRestore(rounds.observations.getRound(number), reasons);

@@ -9,7 +9,7 @@ import org.lossmeter.recording.observation.Observations;
 import org.lossmeter.recording.observation.ProcessKind;
 import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.recording.observation.RoundsFailure;
-import org.lossmeter.result.Deficiency;
+import org.lossmeter.result.ReasonDetail;
 import org.lossmeter.result.Reasons;
 
 /**
@@ -42,19 +42,19 @@ public record EarlyEndRules(
                 reasons.add(deficiency, Objects.requireNonNullElse(observed.earlyEnd(), "")));
   }
 
-  Optional<Deficiency> findDeficiency() {
+  Optional<ReasonDetail> findDeficiency() {
     if (hasMachineFailure() || hasHarnessStepOnPath()) {
       return Optional.empty();
     }
     return switch (failure.kind()) {
       case CHECKPOINT -> Optional.empty();
-      case READ -> Optional.of(Deficiency.ROUND_READ_FAILED);
+      case READ -> Optional.of(ReasonDetail.ROUND_READ_FAILED);
       case NO_SINGLE_PRIMARY ->
           HarnessFailureRules.findFailedStep(getLastRound()).isPresent()
               ? Optional.empty()
-              : Optional.of(Deficiency.ROUND_READ_FAILED);
+              : Optional.of(ReasonDetail.ROUND_READ_FAILED);
       case RESTORE, REPLICATION ->
-          hasPromotionAfterRead() ? Optional.empty() : Optional.of(Deficiency.RESTORE_FAILED);
+          hasPromotionAfterRead() ? Optional.empty() : Optional.of(ReasonDetail.RESTORE_FAILED);
     };
   }
 

@@ -10,7 +10,7 @@ import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.observation.ReadObservation;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.StepObservation;
-import org.lossmeter.result.Deficiency;
+import org.lossmeter.result.ReasonDetail;
 import org.lossmeter.result.Reasons;
 
 /** Decides whether the node that a round read is the settled result of a failover. */
@@ -19,12 +19,12 @@ record FailoverRules(RoundRules round, RoleHistory history, Reasons reasons) {
   void checkFailover() {
     ReadObservation read = round.observed().read();
     if (read == null || !isUsable(read)) {
-      reasons.add(Deficiency.NO_READ);
+      reasons.add(ReasonDetail.NO_READ);
     }
     if (read != null) {
       checkPromotion(read);
       if (!hasSettled(read)) {
-        reasons.add(Deficiency.UNSETTLED, read.node());
+        reasons.add(ReasonDetail.UNSETTLED, read.node());
       }
     }
   }
@@ -42,11 +42,11 @@ record FailoverRules(RoundRules round, RoleHistory history, Reasons reasons) {
     String node = read.node();
     boolean recovery = succession.indexOf(node) == 0;
     if (recovery && requiresFailover() && !hasSuccessorServed(succession, reference)) {
-      reasons.add(Deficiency.SAME_PRIMARY, node);
+      reasons.add(ReasonDetail.SAME_PRIMARY, node);
     } else if (!hasAckAfterPromotion(node)) {
-      reasons.add(Deficiency.NO_ACK_AFTER_PROMOTION, node);
+      reasons.add(ReasonDetail.NO_ACK_AFTER_PROMOTION, node);
     } else if (recovery && !hasAck(node, round.observed().steps())) {
-      reasons.add(Deficiency.NO_ACK_AFTER_RECOVERY, node);
+      reasons.add(ReasonDetail.NO_ACK_AFTER_RECOVERY, node);
     }
   }
 

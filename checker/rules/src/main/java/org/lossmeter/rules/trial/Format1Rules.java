@@ -4,7 +4,7 @@ import org.lossmeter.recording.FailoverEvidence;
 import org.lossmeter.recording.LoadEvidence;
 import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.result.Counts;
-import org.lossmeter.result.Deficiency;
+import org.lossmeter.result.ReasonDetail;
 import org.lossmeter.result.Reasons;
 
 /** The rules for format 1, which holds the controller's summaries and no observations. */
@@ -15,19 +15,19 @@ final class Format1Rules {
     RoundRules.checkFault(trial.faultEvidence(), reasons);
     FailoverEvidence failover = trial.failover();
     if (failover == null) {
-      reasons.add(Deficiency.NO_FAILOVER_EVIDENCE);
+      reasons.add(ReasonDetail.NO_FAILOVER_EVIDENCE);
     } else if (failover.newTerm() <= failover.oldTerm()) {
-      reasons.add(Deficiency.SAME_TERM, failover.newPrimary(), failover.newTerm());
+      reasons.add(ReasonDetail.SAME_TERM, failover.newPrimary(), failover.newTerm());
     } else if (!failover.newPrimaryAcknowledged()) {
-      reasons.add(Deficiency.NO_ACK_AFTER_PROMOTION, failover.newPrimary());
+      reasons.add(ReasonDetail.NO_ACK_AFTER_PROMOTION, failover.newPrimary());
     }
     LoadEvidence load = trial.load();
     if (load == null) {
-      reasons.add(Deficiency.LOAD_UNOBSERVED);
+      reasons.add(ReasonDetail.LOAD_UNOBSERVED);
       return;
     }
     if (load.acknowledgedBeforeFault() <= 0 || counts.countAcknowledged() == 0) {
-      reasons.add(Deficiency.NO_EARLIER_ACK);
+      reasons.add(ReasonDetail.NO_EARLIER_ACK);
     }
     LoadRules.checkOffered(load.windowOfferedSlots(), load.windowScheduledSlots(), reasons);
   }

@@ -14,7 +14,7 @@ import org.lossmeter.recording.observation.ProcessGraph;
 import org.lossmeter.recording.observation.ProcessKind;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.StepObservation;
-import org.lossmeter.result.Deficiency;
+import org.lossmeter.result.ReasonDetail;
 import org.lossmeter.result.Reasons;
 
 /** Decides whether a round's fault hit a primary under load. */
@@ -57,16 +57,16 @@ public record LoadRules(RoundRules round, TrialFacts facts, Reasons reasons) {
     LoadInterval window = findInterval(round.observed().faultStart()).orElse(null);
     String primary = findPrimary(firstStep).orElse(null);
     if (primary == null || window == null) {
-      reasons.add(primary == null ? Deficiency.NO_OLD_PRIMARY : Deficiency.WINDOW_UNOBSERVED);
+      reasons.add(primary == null ? ReasonDetail.NO_OLD_PRIMARY : ReasonDetail.WINDOW_UNOBSERVED);
       return;
     }
     if (window.end().countAcknowledgedBy(primary) <= 0) {
-      reasons.add(Deficiency.NO_EARLIER_ACK);
+      reasons.add(ReasonDetail.NO_EARLIER_ACK);
     }
     checkAckShare(
         primary, countAcks(primary, Marker.WINDOW_STEP, Marker::before, firstStep), window);
     if (firstStep.resolveProperties().external() && !hasAcksUntilExternalEffect(primary)) {
-      reasons.add(Deficiency.IDLE_BEFORE_EXTERNAL_STEP, primary);
+      reasons.add(ReasonDetail.IDLE_BEFORE_EXTERNAL_STEP, primary);
     }
   }
 
@@ -103,7 +103,7 @@ public record LoadRules(RoundRules round, TrialFacts facts, Reasons reasons) {
     if (access.affectsAllWorkers(obstacles)) {
       String names =
           obstacles.stream().map(StepObservation::name).collect(Collectors.joining("', '"));
-      reasons.add(Deficiency.NO_CLIENT_AT_FAULT, primary, names, reference.name());
+      reasons.add(ReasonDetail.NO_CLIENT_AT_FAULT, primary, names, reference.name());
     }
   }
 
@@ -111,14 +111,14 @@ public record LoadRules(RoundRules round, TrialFacts facts, Reasons reasons) {
   void checkHarness() {
     LoadInterval interval = findInterval(round.observed().promotion()).orElse(null);
     if (interval == null) {
-      reasons.add(Deficiency.LOAD_UNOBSERVED);
+      reasons.add(ReasonDetail.LOAD_UNOBSERVED);
       return;
     }
     round.rounds().observations.harnessSteps().stream()
         .filter(step -> obstructsWorker(step) && overlaps(step, interval))
         .forEach(
             step ->
-                reasons.add(Deficiency.CLIENTS_DISCONNECTED, String.join(", ", step.targets())));
+                reasons.add(ReasonDetail.CLIENTS_DISCONNECTED, String.join(", ", step.targets())));
     checkOffered(
         interval.countIncrease(LoadObservation::countOffered),
         interval.countIncrease(LoadObservation::scheduled),
@@ -127,7 +127,7 @@ public record LoadRules(RoundRules round, TrialFacts facts, Reasons reasons) {
 
   static void checkOffered(long offered, long scheduled, Reasons reasons) {
     if (scheduled <= 0 || hasOfferShortfall(offered, scheduled)) {
-      reasons.add(Deficiency.FEW_OFFERED, offered, scheduled, MIN_OFFERED_PERCENT);
+      reasons.add(ReasonDetail.FEW_OFFERED, offered, scheduled, MIN_OFFERED_PERCENT);
     }
   }
 
@@ -135,7 +135,12 @@ public record LoadRules(RoundRules round, TrialFacts facts, Reasons reasons) {
     if (ackCount <= 0 || hasAckShortfall(ackCount, window)) {
       long millis = window.countIncrease(LoadObservation::millis);
       reasons.add(
-          Deficiency.FEW_ACKS, node, ackCount, window.countExpectedAcks(), millis, MIN_ACK_PERCENT);
+          ReasonDetail.FEW_ACKS,
+          node,
+          ackCount,
+          window.countExpectedAcks(),
+          millis,
+          MIN_ACK_PERCENT);
     }
   }
 

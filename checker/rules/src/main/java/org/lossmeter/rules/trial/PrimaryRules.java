@@ -9,7 +9,7 @@ import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.observation.LinearLog;
 import org.lossmeter.recording.observation.ReadObservation;
 import org.lossmeter.recording.observation.RoleObservation;
-import org.lossmeter.result.Deficiency;
+import org.lossmeter.result.ReasonDetail;
 
 /**
  * Finds the new primaries of one round that may have lacked an ack although every read returned it.
@@ -26,8 +26,8 @@ final class PrimaryRules {
    * @param maxLackedCount how many of the present acks it can have lacked
    */
   record Unverified(
-      Deficiency deficiency, String node, IdentitySet laterAcks, long maxLackedCount) {
-    static Unverified ofUnobserved(Deficiency deficiency, String node) {
+      ReasonDetail deficiency, String node, IdentitySet laterAcks, long maxLackedCount) {
+    static Unverified ofUnobserved(ReasonDetail deficiency, String node) {
       return new Unverified(deficiency, node, new IdentitySet(), UNLIMITED);
     }
   }
@@ -70,7 +70,10 @@ final class PrimaryRules {
       } else {
         unverified.add(
             new Unverified(
-                Deficiency.UNREAD_SUCCESSOR, tenure.getNode(), findLaterAcks(tenure), lackedCount));
+                ReasonDetail.UNREAD_SUCCESSOR,
+                tenure.getNode(),
+                findLaterAcks(tenure),
+                lackedCount));
       }
     }
     for (int index = 1; index < tenures.size() - 1; index++) {
@@ -79,19 +82,19 @@ final class PrimaryRules {
     history.listPromotions(fromMillis, untilMillis).stream()
         .filter(promotion -> tenures.stream().map(Tenure::promotion).noneMatch(promotion::equals))
         .filter(this::hasServedBesideSuccessor)
-        .map(promotion -> Unverified.ofUnobserved(Deficiency.UNREAD_SUCCESSOR, promotion.node()))
+        .map(promotion -> Unverified.ofUnobserved(ReasonDetail.UNREAD_SUCCESSOR, promotion.node()))
         .forEach(unverified::add);
     acks.findUnobservedAcks(findCutMillis(), untilMillis).entrySet().stream()
         .filter(entry -> !areInLinearLog(entry.getValue()))
-        .map(entry -> Unverified.ofUnobserved(Deficiency.UNOBSERVED_PRIMARY, entry.getKey()))
+        .map(entry -> Unverified.ofUnobserved(ReasonDetail.UNOBSERVED_PRIMARY, entry.getKey()))
         .forEach(unverified::add);
     history.listNodes().stream()
         .filter(node -> acks.hasUnobservedAckRun(node, fromMillis, untilMillis))
         .filter(node -> mayHidePrimary(round.getAcks(node).union(uncovered)))
-        .map(node -> Unverified.ofUnobserved(Deficiency.UNOBSERVED_PRIMARY, node))
+        .map(node -> Unverified.ofUnobserved(ReasonDetail.UNOBSERVED_PRIMARY, node))
         .forEach(unverified::add);
     if (hasLongGap() && streamWritesInGaps().anyMatch(this::mayHidePrimary)) {
-      unverified.add(Unverified.ofUnobserved(Deficiency.HIDDEN_PRIMARY, ""));
+      unverified.add(Unverified.ofUnobserved(ReasonDetail.HIDDEN_PRIMARY, ""));
     }
     return unverified;
   }
@@ -123,7 +126,7 @@ final class PrimaryRules {
     return unchecked.isEmpty()
         ? Optional.empty()
         : Optional.of(
-            new Unverified(Deficiency.ACKS_AFTER_READ, tenure.getNode(), otherWrites, UNLIMITED));
+            new Unverified(ReasonDetail.ACKS_AFTER_READ, tenure.getNode(), otherWrites, UNLIMITED));
   }
 
   /**

@@ -13,7 +13,7 @@ import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.result.Anomaly;
 import org.lossmeter.result.Counts;
-import org.lossmeter.result.Deficiency;
+import org.lossmeter.result.ReasonDetail;
 import org.lossmeter.result.Reasons;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.result.TrialResult.Round;
@@ -42,7 +42,7 @@ public final class Reconciler {
     int plannedCount = recording.trial().countPlannedRounds();
     if (earlyEnd != null || results.size() < plannedCount) {
       String detail = earlyEnd == null ? "" : ": " + earlyEnd;
-      reasons.add(Deficiency.ROUNDS_UNFINISHED, results.size(), plannedCount, detail);
+      reasons.add(ReasonDetail.ROUNDS_UNFINISHED, results.size(), plannedCount, detail);
     }
     List<Counts> clients = classes.countWrites(recording.outcomes()::countByClient);
     Counts total = clients.stream().reduce(Counts.ZERO, Counts::add);
@@ -84,7 +84,7 @@ public final class Reconciler {
       Reasons reasons = new Reasons();
       if (counts.uncoveredAbsent() > 0) {
         String writes = Numbers.formatCount(counts.uncoveredAbsent(), "absent write");
-        reasons.add(Deficiency.UNCOVERED_WRITES, writes);
+        reasons.add(ReasonDetail.UNCOVERED_WRITES, writes);
       }
       finder.checkRound(number, reasons);
       unverified.checkRound(number, reasons);

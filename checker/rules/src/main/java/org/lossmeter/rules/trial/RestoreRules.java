@@ -5,7 +5,7 @@ import org.lossmeter.common.Numbers;
 import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.recording.observation.RoundObservation;
-import org.lossmeter.result.Deficiency;
+import org.lossmeter.result.ReasonDetail;
 import org.lossmeter.result.Reasons;
 
 /** Decides whether the damage that a restore found is the database's own. */
@@ -22,11 +22,11 @@ public final class RestoreRules {
   static void checkRestore(RoundObservation round, Reasons reasons) {
     for (RestoreObservation damage : listUnexplainedDamage(round)) {
       if (damage.kind() == RestoreObservation.Kind.UNREADABLE) {
-        reasons.add(Deficiency.NODE_UNREADABLE, damage.node(), damage.detail());
+        reasons.add(ReasonDetail.NODE_UNREADABLE, damage.node(), damage.detail());
       } else {
         String rows =
             damage.rowCount() == 0 ? "rows" : Numbers.formatCount(damage.rowCount(), "row");
-        reasons.add(Deficiency.NODE_LACKS_ROWS, damage.node(), rows);
+        reasons.add(ReasonDetail.NODE_LACKS_ROWS, damage.node(), rows);
       }
     }
   }

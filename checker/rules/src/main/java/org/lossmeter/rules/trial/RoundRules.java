@@ -11,7 +11,7 @@ import org.lossmeter.recording.observation.Observations;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.recording.observation.StepObservation;
-import org.lossmeter.result.Deficiency;
+import org.lossmeter.result.ReasonDetail;
 import org.lossmeter.result.Reasons;
 
 /** Finds each piece of evidence for zero loss that a round lacks. */
@@ -25,13 +25,13 @@ public record RoundRules(Rounds rounds, int number, RoundObservation observed) {
     }
     rounds.history.listNodes().stream()
         .filter(node -> !wasDescribed(node))
-        .forEach(node -> reasons.add(Deficiency.SERVER_UNOBSERVED, node));
+        .forEach(node -> reasons.add(ReasonDetail.SERVER_UNOBSERVED, node));
     LoadRules load = new LoadRules(this, facts, reasons);
     load.checkHarness();
     StepObservation first = observed.findFirstInjection().orElse(null);
     if (first == null) {
-      reasons.add(Deficiency.NO_STEP);
-      reasons.add(Deficiency.NO_PROMOTION);
+      reasons.add(ReasonDetail.NO_STEP);
+      reasons.add(ReasonDetail.NO_PROMOTION);
       load.checkAcksWithoutFault();
     } else {
       load.checkAcks(first);
@@ -55,19 +55,21 @@ public record RoundRules(Rounds rounds, int number, RoundObservation observed) {
 
   static void checkFault(@Nullable FaultEvidence fault, Reasons reasons) {
     if (fault == null) {
-      reasons.add(Deficiency.NO_FAULT_EVIDENCE);
+      reasons.add(ReasonDetail.NO_FAULT_EVIDENCE);
       return;
     }
     if (fault.steps().isEmpty()) {
-      reasons.add(Deficiency.NO_STEP);
+      reasons.add(ReasonDetail.NO_STEP);
     }
     fault.steps().stream()
         .filter(step -> !step.effective())
-        .forEach(step -> reasons.add(Deficiency.STEP_WITHOUT_EFFECT, step.step(), step.detail()));
+        .forEach(step -> reasons.add(ReasonDetail.STEP_WITHOUT_EFFECT, step.step(), step.detail()));
     if (!fault.completed()) {
-      reasons.add(Deficiency.STEPS_UNFINISHED);
+      reasons.add(ReasonDetail.STEPS_UNFINISHED);
     }
-    fault.unplannedDatabaseFaults().forEach(text -> reasons.add(Deficiency.UNPLANNED_FAULT, text));
+    fault
+        .unplannedDatabaseFaults()
+        .forEach(text -> reasons.add(ReasonDetail.UNPLANNED_FAULT, text));
   }
 
   /**

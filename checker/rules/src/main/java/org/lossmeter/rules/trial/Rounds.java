@@ -18,7 +18,7 @@ import org.lossmeter.recording.observation.Observations;
 import org.lossmeter.recording.observation.ReadObservation;
 import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.recording.observation.StepObservation;
-import org.lossmeter.result.Deficiency;
+import org.lossmeter.result.ReasonDetail;
 import org.lossmeter.result.Reasons;
 
 /**
@@ -135,7 +135,7 @@ public final class Rounds {
   void checkOlderRows(int number, Reasons reasons) {
     for (Read read : reads) {
       if (hasOlderRowCounts() && read.round() == number && !read.olderRowsVerified()) {
-        reasons.add(Deficiency.OLDER_ROWS_UNVERIFIED, read.observation().node());
+        reasons.add(ReasonDetail.OLDER_ROWS_UNVERIFIED, read.observation().node());
       }
     }
   }

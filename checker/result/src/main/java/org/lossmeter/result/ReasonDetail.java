@@ -2,8 +2,8 @@ package org.lossmeter.result;
 
 import org.lossmeter.recording.Reason;
 
-/** Each finding that rules out zero loss in a valid trial, with its reason and its wording. */
-public enum Deficiency {
+/** Each case of a {@link Reason} in a valid trial, with its text for {@code reason_details}. */
+public enum ReasonDetail {
   UNCOVERED_WRITES(
       Reason.UNCOVERED_ABSENT, "no outcome was recorded for %s, which may have been acknowledged"),
   ANOMALY(Reason.ANOMALY, "the reads found %,d %s"),
@@ -65,7 +65,7 @@ public enum Deficiency {
   final Reason reason;
   final String template;
 
-  Deficiency(Reason reason, String template) {
+  ReasonDetail(Reason reason, String template) {
     this.reason = reason;
     this.template = template;
   }
