@@ -19,7 +19,7 @@ public record ProfileSummary(
     List<TrialSummary> trials,
     CampaignTotals totals,
     List<CampaignRow> rows,
-    List<Objection> objections) {
+    List<ProfileFinding> findings) {
 
   /** Takes the profile's name, variant, expectation and build from its {@code rows}. */
   public static ProfileSummary of(
@@ -27,7 +27,7 @@ public record ProfileSummary(
       @Nullable ServerSummary servers,
       List<TrialSummary> trials,
       CampaignTotals totals,
-      List<Objection> objections) {
+      List<ProfileFinding> findings) {
     CampaignRow row = rows.get(0);
     return new ProfileSummary(
         row.profile(),
@@ -38,7 +38,7 @@ public record ProfileSummary(
         trials,
         totals,
         rows,
-        objections);
+        findings);
   }
 
   public boolean isUnderTest() {

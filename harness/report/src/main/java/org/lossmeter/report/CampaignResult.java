@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.lossmeter.report.campaign.Findings;
+import org.lossmeter.report.campaign.FindingTexts;
 import org.lossmeter.report.campaign.Headline;
 import org.lossmeter.report.campaign.Warnings;
 import org.lossmeter.report.view.ControlProof;
@@ -37,7 +37,7 @@ public record CampaignResult(
     List<ProfileAnswer> profiles,
     Verdict verdict,
     String headline,
-    List<Finding> findings,
+    List<FindingText> findings,
     List<String> warnings,
     double targetBound,
     List<CampaignInfo> campaigns,
@@ -85,7 +85,7 @@ public record CampaignResult(
         tested.stream().map(ProfileAnswer::of).toList(),
         verdict,
         Headline.format(verdict, tested, totals),
-        Findings.listFindings(views),
+        FindingTexts.listFindings(views),
         views.stream().flatMap(view -> Warnings.listWarnings(view).stream()).toList(),
         targetBound,
         campaigns,

@@ -109,7 +109,7 @@ class CampaignVerdictTest {
 
     assertThat(result.findings())
         .containsExactly(
-            new Finding(
+            new FindingText(
                 Verdict.INCONCLUSIVE,
                 "Profile safe: no conclusive attempt for 1 of 2 planned trials."));
   }
@@ -205,7 +205,7 @@ class CampaignVerdictTest {
       throws IOException {
     assertThat(runCalibration(kind).findings())
         .singleElement()
-        .extracting(Finding::message)
+        .extracting(FindingText::message)
         .asString()
         .contains(expectedMessage);
   }

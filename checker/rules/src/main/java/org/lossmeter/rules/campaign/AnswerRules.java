@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.result.Answer;
-import org.lossmeter.result.Objection;
-import org.lossmeter.result.Objection.Kind;
+import org.lossmeter.result.ProfileFinding;
+import org.lossmeter.result.ProfileFinding.Kind;
 import org.lossmeter.result.ProfileSummary;
 import org.lossmeter.result.TrialSummary;
 
@@ -17,7 +17,7 @@ import org.lossmeter.result.TrialSummary;
  * @param targetBound the highest loss probability bound that a yes allows, for each fault
  */
 public record AnswerRules(List<ProfileSummary> profiles, double targetBound) {
-  /** The objections that no further attempt can remove. */
+  /** The findings that no further attempt can remove. */
   private static final Set<Kind> PERMANENT =
       Set.of(Kind.LOSS, Kind.UNRESOLVED_ATTEMPTS, Kind.CALIBRATION_FAILED);
 
@@ -46,14 +46,14 @@ public record AnswerRules(List<ProfileSummary> profiles, double targetBound) {
   }
 
   /**
-   * Returns the profile's own objections, those to the controls and calibrations that validate the
+   * Returns the profile's own findings, those of the controls and calibrations that validate the
    * count, and those to any variant that may hold one of the profile's uncounted faults.
    */
-  public List<Objection> listObjections(ProfileSummary profile) {
+  public List<ProfileFinding> listFindings(ProfileSummary profile) {
     return profiles.stream()
         .filter(
             other -> other.equals(profile) || !other.isUnderTest() || mayShareFault(profile, other))
-        .flatMap(other -> other.objections().stream())
+        .flatMap(other -> other.findings().stream())
         .toList();
   }
 
@@ -61,8 +61,7 @@ public record AnswerRules(List<ProfileSummary> profiles, double targetBound) {
   public boolean canReachYes(ProfileSummary profile) {
     return profile.isUnderTest()
         && (profile.servers() == null || profile.servers().listUnknownSettings().isEmpty())
-        && listObjections(profile).stream()
-            .noneMatch(objection -> PERMANENT.contains(objection.kind()));
+        && listFindings(profile).stream().noneMatch(finding -> PERMANENT.contains(finding.kind()));
   }
 
   private boolean meetsTarget(@Nullable Double bound) {
@@ -91,8 +90,8 @@ public record AnswerRules(List<ProfileSummary> profiles, double targetBound) {
   }
 
   private static boolean lacksExpectedLoss(ProfileSummary profile) {
-    return profile.objections().stream()
-        .map(Objection::kind)
+    return profile.findings().stream()
+        .map(ProfileFinding::kind)
         .anyMatch(Set.of(Kind.CONTROL_WITHOUT_LOSS, Kind.NOTHING_PLANTED)::contains);
   }
 

@@ -9,8 +9,8 @@ import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.CalibrationOutcome;
 import org.lossmeter.result.CampaignTotals;
 import org.lossmeter.result.Expectation;
-import org.lossmeter.result.Objection;
-import org.lossmeter.result.Objection.Kind;
+import org.lossmeter.result.ProfileFinding;
+import org.lossmeter.result.ProfileFinding.Kind;
 import org.lossmeter.result.ProfileSummary;
 import org.lossmeter.result.TrialSummary;
 import org.lossmeter.result.Verdict;
@@ -19,10 +19,10 @@ import org.lossmeter.result.Verdict;
 public final class CampaignRules {
   private CampaignRules() {}
 
-  /** Zero loss needs a profile under test, and no objection to any profile. */
+  /** Zero loss needs a profile under test, and no finding to any profile. */
   public static Verdict decideVerdict(List<ProfileSummary> profiles) {
     return profiles.stream().anyMatch(ProfileSummary::isUnderTest)
-        ? toVerdict(profiles.stream().flatMap(profile -> profile.objections().stream()).toList())
+        ? toVerdict(profiles.stream().flatMap(profile -> profile.findings().stream()).toList())
         : Verdict.INCONCLUSIVE;
   }
 
@@ -31,24 +31,24 @@ public final class CampaignRules {
     return toVerdict(checkTrials(List.of(trial)));
   }
 
-  /** Returns the objections to the profile that consists of {@code trials}. */
-  static List<Objection> checkProfile(List<TrialSummary> trials) {
-    List<Objection> objections = checkTrials(trials);
+  /** Returns the findings of the profile that consists of {@code trials}. */
+  static List<ProfileFinding> checkProfile(List<TrialSummary> trials) {
+    List<ProfileFinding> findings = checkTrials(trials);
     List<AttemptSummary> attempts = TrialSummary.listAttempts(trials);
     Expectation expectation = trials.get(0).expectation();
     if (expectation == Expectation.LOSS
         && attempts.stream().noneMatch(CampaignRules::hasPlannedLoss)) {
-      objections.add(new Objection(Kind.CONTROL_WITHOUT_LOSS, trials.size()));
+      findings.add(new ProfileFinding(Kind.CONTROL_WITHOUT_LOSS, trials.size()));
     }
     if (expectation == Expectation.CALIBRATION
         && attempts.stream().noneMatch(CampaignRules::hasPlantedLoss)) {
-      objections.add(new Objection(Kind.NOTHING_PLANTED, trials.size()));
+      findings.add(new ProfileFinding(Kind.NOTHING_PLANTED, trials.size()));
     }
-    return objections;
+    return findings;
   }
 
-  /** A control or a calibration is expected to lose writes, so a possible loss is no objection. */
-  private static List<Objection> checkTrials(List<TrialSummary> trials) {
+  /** A control or a calibration is expected to lose writes, so a possible loss is no finding. */
+  private static List<ProfileFinding> checkTrials(List<TrialSummary> trials) {
     CampaignTotals totals = RowRules.sumTrials(trials);
     boolean underTest = trials.get(0).expectation() == Expectation.ZERO_LOSS;
     int failedCount =
@@ -57,12 +57,13 @@ public final class CampaignRules {
         Lists.countMatches(
             trials, trial -> trial.attempts().stream().noneMatch(AttemptRules::isComplete));
     return Stream.of(
-            new Objection(Kind.LOSS, underTest ? totals.countWithLoss() : 0),
-            new Objection(Kind.UNRESOLVED_ATTEMPTS, underTest ? totals.unresolvedAttempts() : 0),
-            new Objection(Kind.UNCOVERED_WRITES, underTest ? totals.uncoveredRounds() : 0),
-            new Objection(Kind.CALIBRATION_FAILED, failedCount),
-            new Objection(Kind.NO_CONCLUSIVE_ATTEMPT, unfinishedCount))
-        .filter(objection -> objection.count() > 0)
+            new ProfileFinding(Kind.LOSS, underTest ? totals.countWithLoss() : 0),
+            new ProfileFinding(
+                Kind.UNRESOLVED_ATTEMPTS, underTest ? totals.unresolvedAttempts() : 0),
+            new ProfileFinding(Kind.UNCOVERED_WRITES, underTest ? totals.uncoveredRounds() : 0),
+            new ProfileFinding(Kind.CALIBRATION_FAILED, failedCount),
+            new ProfileFinding(Kind.NO_CONCLUSIVE_ATTEMPT, unfinishedCount))
+        .filter(finding -> finding.count() > 0)
         .collect(Collectors.toCollection(ArrayList::new));
   }
 
@@ -75,10 +76,10 @@ public final class CampaignRules {
         && attempt.calibration().status() != CalibrationOutcome.Status.NOTHING_PLANTED;
   }
 
-  private static Verdict toVerdict(List<Objection> objections) {
-    if (objections.stream().anyMatch(objection -> objection.kind() == Kind.LOSS)) {
+  private static Verdict toVerdict(List<ProfileFinding> findings) {
+    if (findings.stream().anyMatch(finding -> finding.kind() == Kind.LOSS)) {
       return Verdict.LOSS;
     }
-    return objections.isEmpty() ? Verdict.ZERO_LOSS : Verdict.INCONCLUSIVE;
+    return findings.isEmpty() ? Verdict.ZERO_LOSS : Verdict.INCONCLUSIVE;
   }
 }

@@ -164,7 +164,7 @@ record AnswerText(ProfileView view) {
       return "The findings rule out a yes, and further nights do not change that.";
     }
     return Phrases.joinSentences(
-        rules.listObjections(profile).isEmpty()
+        rules.listFindings(profile).isEmpty()
             ? ""
             : "The evidence is incomplete; see the findings.",
         profile.hasLegacyFormat() ? "Format 1 recordings never support a yes." : "",

@@ -12,7 +12,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.lossmeter.report.CampaignReport;
 import org.lossmeter.report.CampaignResult;
-import org.lossmeter.report.Finding;
+import org.lossmeter.report.FindingText;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.CampaignRow;
 import org.lossmeter.result.CampaignTotals;
@@ -145,7 +145,7 @@ public record CampaignView(CampaignReport report, List<ProfileView> profiles) {
                 "Findings",
                 result.findings().stream()
                     .filter(finding -> finding.verdict() != Verdict.LOSS)
-                    .map(Finding::message)
+                    .map(FindingText::message)
                     .toList()),
             Block.ofLines("Warnings", result.warnings()),
             Block.ofLines("Since the previous campaign", report.changes())),

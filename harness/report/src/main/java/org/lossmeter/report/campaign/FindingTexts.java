@@ -12,46 +12,46 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Reason;
-import org.lossmeter.report.Finding;
+import org.lossmeter.report.FindingText;
 import org.lossmeter.report.view.Phrases;
 import org.lossmeter.report.view.ProfileView;
 import org.lossmeter.result.AttemptSummary;
-import org.lossmeter.result.Objection;
+import org.lossmeter.result.ProfileFinding;
 import org.lossmeter.result.ProfileSummary;
 import org.lossmeter.result.Verdict;
 import org.lossmeter.rules.campaign.AttemptRules;
 import org.lossmeter.rules.campaign.SampleRules;
 
-/** Words the objections to zero loss. */
-public final class Findings {
-  private Findings() {}
+/** Words the findings against zero loss. */
+public final class FindingTexts {
+  private FindingTexts() {}
 
   /** Returns everything that stands against zero loss, losses first. */
-  public static List<Finding> listFindings(List<ProfileView> views) {
-    List<Finding> findings = new ArrayList<>();
+  public static List<FindingText> listFindings(List<ProfileView> views) {
+    List<FindingText> texts = new ArrayList<>();
     if (views.stream().noneMatch(view -> view.getProfile().isUnderTest())) {
-      findings.add(
-          new Finding(
+      texts.add(
+          new FindingText(
               Verdict.INCONCLUSIVE,
               "No profile is under test: each has expect: loss or database.calibration_loss."));
     }
     for (ProfileView view : views) {
-      for (Objection objection : view.getProfile().objections()) {
+      for (ProfileFinding finding : view.getProfile().findings()) {
         Verdict verdict =
-            objection.kind() == Objection.Kind.LOSS ? Verdict.LOSS : Verdict.INCONCLUSIVE;
-        describeObjection(view.getProfile(), objection)
+            finding.kind() == ProfileFinding.Kind.LOSS ? Verdict.LOSS : Verdict.INCONCLUSIVE;
+        describeFinding(view.getProfile(), finding)
             .forEach(
                 text ->
-                    findings.add(
-                        new Finding(verdict, "Profile " + view.getName() + ": " + text + ".")));
+                    texts.add(
+                        new FindingText(verdict, "Profile " + view.getName() + ": " + text + ".")));
       }
     }
-    findings.sort(Comparator.comparing(Finding::verdict));
-    return findings;
+    texts.sort(Comparator.comparing(FindingText::verdict));
+    return texts;
   }
 
-  private static Stream<String> describeObjection(ProfileSummary profile, Objection objection) {
-    return switch (objection.kind()) {
+  private static Stream<String> describeFinding(ProfileSummary profile, ProfileFinding finding) {
+    return switch (finding.kind()) {
       case LOSS ->
           profile.rows().stream()
               .filter(row -> row.totals().countWithLoss() > 0)
@@ -62,7 +62,7 @@ public final class Findings {
       case UNCOVERED_WRITES ->
           Stream.of(
               "a harness failure left writes unverified in "
-                  + formatCount(objection.count(), "round")
+                  + formatCount(finding.count(), "round")
                   + "; each such round counts as a loss in the bound");
       case CALIBRATION_FAILED ->
           profile.listAttempts().stream()
@@ -77,7 +77,7 @@ public final class Findings {
       case NO_CONCLUSIVE_ATTEMPT ->
           Stream.of(
               "no conclusive attempt for "
-                  + formatCount(objection.count())
+                  + formatCount(finding.count())
                   + " of "
                   + formatCount(profile.trials().size(), "planned trial"));
       case CONTROL_WITHOUT_LOSS ->
@@ -95,7 +95,7 @@ public final class Findings {
             Collectors.groupingBy(AttemptSummary::reasons, LinkedHashMap::new, Collectors.toList()))
         .values()
         .stream()
-        .map(Findings::describeAttempts);
+        .map(FindingTexts::describeAttempts);
   }
 
   /** {@code attempts} have the same reasons. */

@@ -5,7 +5,7 @@ package org.lossmeter.result;
  *
  * @param count the rounds, attempts or trials concerned
  */
-public record Objection(Kind kind, int count) {
+public record ProfileFinding(Kind kind, int count) {
   /** What is wrong. */
   public enum Kind {
     LOSS,
