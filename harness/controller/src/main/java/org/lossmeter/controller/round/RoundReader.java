@@ -169,16 +169,18 @@ final class RoundReader {
                   .thenCompose(
                       verified ->
                           firstRead
-                              .thenCompose(
-                                  read ->
-                                      verified.needsCompleteRead(
-                                              read.rows(), read.skippedRowCount())
-                                          ? recording.readNewRows(
-                                              new ReadRequest(node, RowReader.NO_CURSOR, name))
-                                          : firstRead)
+                              .thenCompose(read -> completeRead(node, name, verified, read))
                               .thenCompose(
                                   read -> storeScan(name, since, verified, read, nextCursor)));
             });
+  }
+
+  /** Returns {@code read}, or reads every row if its older rows are not verified. */
+  private CompletableFuture<NewRows> completeRead(
+      String node, String name, VerifiedRows verified, NewRows read) {
+    return verified.needsCompleteRead(read.rows(), read.skippedRowCount())
+        ? recording.readNewRows(new ReadRequest(node, RowReader.NO_CURSOR, name))
+        : CompletableFuture.completedFuture(read);
   }
 
   /** Leaves what the read of an intermediate primary found with the agents. */

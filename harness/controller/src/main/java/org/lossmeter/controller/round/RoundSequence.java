@@ -15,6 +15,8 @@ import org.lossmeter.controller.TrialContext;
 import org.lossmeter.controller.fault.HarnessFaults;
 import org.lossmeter.controller.log.LogKey;
 import org.lossmeter.controller.port.RecordingPort;
+import org.lossmeter.recording.RoundFindings;
+import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.recording.observation.RoundsFailure;
@@ -144,25 +146,27 @@ public final class RoundSequence {
         .thenCompose(
             report -> {
               watchFailover(report.observation());
-              if (report.degraded() && number > 1 && isStopRequested()) {
-                return CompletableFuture.completedFuture(Optional.of(End.ofStopRequest(null)));
-              }
               if (report.degraded()) {
-                context.progress().setActivity("degraded before the fault");
-                return CompletableFuture.completedFuture(
-                    Optional.of(
-                        number == 1
-                            ? new End(report, null)
-                            : new End(
-                                null,
-                                describeDegradation(number, report),
-                                false,
-                                findReplicationFailure(report))));
+                return endRounds(handleDegradation(number, report));
               }
               return number == count
                   ? finishLastRound(round, report, loadEnd.get()).thenApply(Optional::of)
                   : round.awaitSettled(report).thenCompose(this::readPrimary);
             });
+  }
+
+  private End handleDegradation(int number, RoundReport report) {
+    if (number > 1 && isStopRequested()) {
+      return End.ofStopRequest(null);
+    }
+    context.progress().setActivity("degraded before the fault");
+    return number == 1
+        ? new End(report, null)
+        : new End(null, describeDegradation(number, report), false, findReplicationFailure(report));
+  }
+
+  private static CompletableFuture<Optional<End>> endRounds(End end) {
+    return CompletableFuture.completedFuture(Optional.of(end));
   }
 
   private CompletableFuture<End> finishLastRound(
@@ -182,33 +186,23 @@ public final class RoundSequence {
     if (round.effectsEndMillis() != null) {
       long dueMillis =
           round.effectsEndMillis() + context.getFailoverSettings().deadline().toMillis();
-      context
-          .timers()
-          .superviseTask(
-              context
-                  .clock()
-                  .awaitTime(dueMillis)
-                  .thenRun(
-                      () -> {
-                        if (hadMissedFailover(dueMillis)) {
-                          List<String> primaries =
-                              context.monitor().getHistory().listPrimaries(dueMillis).stream()
-                                  .map(RoleObservation::node)
-                                  .toList();
-                          context
-                              .timers()
-                              .superviseTask(
-                                  context
-                                      .agents()
-                                      .recordRoundFindings(
-                                          InvalidityRules.describeMissedFailover(
-                                              finishedRounds.size() + 1, primaries)));
-                          context
-                              .timers()
-                              .superviseTask(context.processWatch().saveCheckpoint(dueMillis));
-                        }
-                      }));
+      CompletableFuture<Void> deadline = context.clock().awaitTime(dueMillis);
+      context.timers().superviseTask(deadline.thenRun(() -> checkFailover(dueMillis)));
     }
+  }
+
+  private void checkFailover(long dueMillis) {
+    if (!hadMissedFailover(dueMillis)) {
+      return;
+    }
+    List<String> primaries =
+        context.monitor().getHistory().listPrimaries(dueMillis).stream()
+            .map(RoleObservation::node)
+            .toList();
+    RoundFindings findings =
+        InvalidityRules.describeMissedFailover(finishedRounds.size() + 1, primaries);
+    context.timers().superviseTask(context.agents().recordRoundFindings(findings));
+    context.timers().superviseTask(context.processWatch().saveCheckpoint(dueMillis));
   }
 
   private boolean isStopRequested() {
@@ -221,21 +215,9 @@ public final class RoundSequence {
         context
             .workers()
             .observeLoad()
-            .thenCompose(
-                end ->
-                    reader
-                        .readSettledPrimary(
-                            Round.createSettleCondition(context, report.observation()))
-                        .thenApply(rows -> report.withRead(end, rows)))
+            .thenCompose(end -> addRead(report, end))
             .thenCompose(result -> reader.publishFindings(result).thenApply(unused -> result))
-            .thenCompose(
-                result ->
-                    CompletableFuture.allOf(
-                            context.monitor().saveObservations(),
-                            context
-                                .processWatch()
-                                .saveCheckpoint(result.observation().findEndMillis()))
-                        .thenApply(unused -> result));
+            .thenCompose(result -> saveObservations(result).thenApply(unused -> result));
     return decideOrEnd(
         read,
         getResultKey(),
@@ -245,20 +227,29 @@ public final class RoundSequence {
         "the read of round " + (finishedRounds.size() + 1));
   }
 
+  private CompletableFuture<RoundReport> addRead(RoundReport report, LoadObservation end) {
+    return reader
+        .readSettledPrimary(Round.createSettleCondition(context, report.observation()))
+        .thenApply(rows -> report.withRead(end, rows));
+  }
+
+  private CompletableFuture<Void> saveObservations(RoundReport report) {
+    return CompletableFuture.allOf(
+        context.monitor().saveObservations(),
+        context.processWatch().saveCheckpoint(report.observation().findEndMillis()));
+  }
+
   private CompletableFuture<Optional<End>> restoreCluster() {
     int number = finishedRounds.size();
     if (isStopRequested()) {
-      return CompletableFuture.completedFuture(Optional.of(End.ofStopRequest(null)));
+      return endRounds(End.ofStopRequest(null));
     }
     if (HarnessFailureRules.keepsFailingSteps(listFinishedRounds())) {
-      return CompletableFuture.completedFuture(
-          Optional.of(new End(null, "steps kept failing until round " + number)));
+      return endRounds(new End(null, "steps kept failing until round " + number));
     }
     if (context.log().isNearlyFull()) {
-      return CompletableFuture.completedFuture(
-          Optional.of(
-              new End(
-                  null, "the ledger's decisions reached their size limit after round " + number)));
+      return endRounds(
+          new End(null, "the ledger's decisions reached their size limit after round " + number));
     }
     context.progress().setRound(number, context.plan().settings().fault().count());
     context.progress().setActivity("restoring the cluster");
@@ -288,23 +279,20 @@ public final class RoundSequence {
       String description) {
     long startMillis = context.clock().getMillis();
     return task.handle(
-            (value, failure) ->
-                failure == null
-                    ? context
-                        .log()
-                        .decideValue(key, value)
-                        .thenAccept(listener)
-                        .thenApply(unused -> Optional.<End>empty())
-                    : CompletableFuture.completedFuture(
-                        Optional.of(
-                            new End(
-                                unreadRound,
-                                description + " failed: " + Failures.describeFailure(failure),
-                                false,
-                                new RoundsFailure(
-                                    classifier.apply(failure),
-                                    startMillis,
-                                    context.clock().getMillis())))))
+            (value, error) -> {
+              if (error == null) {
+                return context
+                    .log()
+                    .decideValue(key, value)
+                    .thenAccept(listener)
+                    .thenApply(unused -> Optional.<End>empty());
+              }
+              RoundsFailure failure =
+                  new RoundsFailure(
+                      classifier.apply(error), startMillis, context.clock().getMillis());
+              String message = description + " failed: " + Failures.describeFailure(error);
+              return endRounds(new End(unreadRound, message, false, failure));
+            })
         .thenCompose(Function.identity());
   }
 
