@@ -39,7 +39,7 @@ For the same reason the socket is read before a new link rule or a reply stall a
 
 ## Measurement
 
-`benchmarks/checks/capture_acks.py` counts the acks that the clients' TCP acknowledgement numbers cover. Async, 400
+`oracle/regressions/capture_acks.py` counts the acks that the clients' TCP acknowledgement numbers cover. Async, 400
 clients, 20,000 writes/s, `load.timeout` 5 s, one run per cell on an oversubscribed 32-core machine. Cells are acks that
 the kernel accepted and the recording lacks. "Stopped" sends the workers SIGSTOP for 200 ms at their first close.
 

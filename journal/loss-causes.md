@@ -58,7 +58,7 @@ These were not measured again. Their commands are those of that commit.
 for name in mysql postgresql redis higher-rate cases; do
   ./lossmeter campaign benchmarks/causes/$name.yaml --parallel 2 --output out/causes/$name
 done
-python3 benchmarks/checks/check_causes.py ./lossmeter out/causes/* --fix postgresql-on/split-brain
+python3 benchmarks/causes/check_causes.py ./lossmeter out/causes/* --fix postgresql-on/split-brain
 ```
 
 The campaigns ran on a busy 32-core machine, the first three with their data on tmpfs. All 42 losses got the cause that

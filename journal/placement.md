@@ -4,7 +4,7 @@ On sixteen 8-core machines behind a software tunnel, only 12 of 38 full-rate tri
 most 60% busy. Placement kept each trial's processes apart and counted no network traffic.
 
 Cluster figures are single runs with 409 clients at 59,900 writes/s, summarized by
-`benchmarks/checks/summarize_campaign.py` and `benchmarks/machine-load`. Processor speeds differed by up to a factor of 2.
+`benchmarks/summarize_campaign.py` and `benchmarks/machine-load`. Processor speeds differed by up to a factor of 2.
 
 ## What a trial sends
 

@@ -112,7 +112,7 @@ default network capacity.
 
 ```sh
 lossmeter campaign examples/full-rate-wave.yaml --inventory inventory.yaml --credentials credentials --output wave
-python3 benchmarks/checks/summarize_campaign.py wave
+python3 benchmarks/summarize_campaign.py wave
 ```
 
 | Figure | Default placement (compact) | `placement: spread` |

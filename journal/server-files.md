@@ -41,8 +41,8 @@ server-files-and-steps runs one file or step under the oracle,
 and searches the output for the examples' secrets:
 
 ```sh
-benchmarks/checks/server-files-and-steps out postgresql production
-benchmarks/checks/server-files-and-steps out redis /etc/redis/redis.conf
+oracle/regressions/server-files-and-steps out postgresql production
+oracle/regressions/server-files-and-steps out redis /etc/redis/redis.conf
 ```
 
 Lost writes at 100 writes/s from 8 clients on one machine. The oracle counted the same in every cell. Packaged files ran

@@ -24,7 +24,7 @@ None of the rejected options was built, so they have no numbers.
 The example adapter runs Redis under three Sentinels, which the harness does not know. It passed the kit with no change
 to the harness (`.ci/check-example-adapter`). No trial has yet used a named port or a router as the client endpoint.
 
-`benchmarks/checks/cluster-sizes`, once, at 500 writes/s: 42 trials, each with equal bounds that matched the oracle's true
+`oracle/regressions/cluster-sizes`, once, at 500 writes/s: 42 trials, each with equal bounds that matched the oracle's true
 loss, and no misclassified write. Ten ran the five real databases with 2 and 5 nodes. These async trials of the built-in
 database lost writes:
 

@@ -86,7 +86,7 @@ def check_leader_returning_within_one_hook(fixture):
 
 def check_unread_replies(fixture):
     """The workers are stopped while they close connections on which late acks arrive."""
-    capture = [sys.executable, ORACLE_DIRECTORY.parent / "benchmarks/checks/capture_acks.py", 400]
+    capture = [sys.executable, ORACLE_DIRECTORY / "regressions/capture_acks.py", 400]
     for pause_millis in (5000, 5050, 5100, 4900):
         pause = KILL_PRIMARY | {"signal": "stop", "duration": f"{pause_millis}ms"}
         steps = "fault.steps=" + json.dumps([pause, create_wait("6s")])

@@ -21,7 +21,7 @@ import org.lossmeter.settings.reader.FaultReader;
 
 /**
  * Writes three synthetic nights of 300 trials with 120 rounds and 200 million writes each, for
- * benchmarks/checks/screenshot-reports: a clean one, a mixed one, and one with harness failures.
+ * harness/report/screenshot-reports: a clean one, a mixed one, and one with harness failures.
  */
 final class SampleNights {
   private static final int TRIAL_COUNT = 300;
