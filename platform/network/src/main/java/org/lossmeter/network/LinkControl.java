@@ -22,10 +22,6 @@ public interface LinkControl {
    */
   CompletableFuture<List<LinkCount>> listCounts(String id);
 
-  default CompletableFuture<Long> getAffectedCount(String id) {
-    return listCounts(id).thenApply(counts -> counts.stream().mapToLong(LinkCount::count).sum());
-  }
-
   /**
    * Discards what {@code deadProcess} sent over links that are stalled or delayed, including bytes
    * still in socket buffers. Call it before removing those rules: delivering the bytes would save

@@ -83,7 +83,7 @@ class DialerTest {
     Channel channel = connectToDatabase(createDialer(WORKER)).sync().channel();
     links.addRule(createRule(LinkRule.Kind.STALL, DATABASE, WORKER)).join();
     sendText(registerResource(acceptConnection(listener)), "ack");
-    await().until(() -> links.getAffectedCount("fault").join() > 0);
+    await().until(() -> TestSockets.sumCounts(links, "fault") > 0);
 
     channel.close().sync();
     links.removeRules("fault").join();

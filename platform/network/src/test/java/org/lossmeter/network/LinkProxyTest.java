@@ -96,13 +96,13 @@ class LinkProxyTest {
     assertReceives(sockets.get(sender), "reverse");
     sockets.get(sender).close();
     assertSilent(sockets.get(receiver));
-    await().until(() -> links.getAffectedCount("fault").join() > 0);
+    await().until(() -> TestSockets.sumCounts(links, "fault") > 0);
 
     links.removeRules("fault").join();
 
     assertReceives(sockets.get(receiver), "held");
     assertClosed(sockets.get(receiver));
-    assertThat(links.getAffectedCount("fault").join()).isEqualTo(4);
+    assertThat(TestSockets.sumCounts(links, "fault")).isEqualTo(4);
   }
 
   @ParameterizedTest
@@ -128,7 +128,7 @@ class LinkProxyTest {
       throws IOException {
     links.addRule(createRule(kind, sender, receiver)).join();
     sendText(sockets.get(sender), "held");
-    await().until(() -> links.getAffectedCount("fault").join() > 0);
+    await().until(() -> TestSockets.sumCounts(links, "fault") > 0);
 
     links.discardFrom(sender).join();
     links.removeRules("fault").join();
@@ -177,9 +177,9 @@ class LinkProxyTest {
               return null;
             });
     executor.shutdown();
-    await().until(() -> links.getAffectedCount("fault").join() > 900_000);
+    await().until(() -> TestSockets.sumCounts(links, "fault") > 900_000);
     assertSilent(sockets.get(receiver));
-    assertThat(links.getAffectedCount("fault").join()).isLessThan(2 << 20);
+    assertThat(TestSockets.sumCounts(links, "fault")).isLessThan(2 << 20);
 
     links.removeRules("fault").join();
 
@@ -222,7 +222,7 @@ class LinkProxyTest {
     assertReceives(sockets.get(DIALER), text);
     assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
         .isGreaterThan(Duration.ofMillis(330));
-    assertThat(links.getAffectedCount("fault").join()).isEqualTo(text.length());
+    assertThat(TestSockets.sumCounts(links, "fault")).isEqualTo(text.length());
   }
 
   @Test
@@ -237,12 +237,12 @@ class LinkProxyTest {
                 Duration.ofHours(1)))
         .join();
     sendText(sockets.get(TARGET), "probe");
-    await().until(() -> links.getAffectedCount("latency").join() == 5);
+    await().until(() -> TestSockets.sumCounts(links, "latency") == 5);
 
     links.addRule(createRule(LinkRule.Kind.STALL, TARGET, DIALER)).join();
 
-    assertThat(links.getAffectedCount("fault").join()).isEqualTo(5);
-    assertThat(links.getAffectedCount("latency").join()).isEqualTo(5);
+    assertThat(TestSockets.sumCounts(links, "fault")).isEqualTo(5);
+    assertThat(TestSockets.sumCounts(links, "latency")).isEqualTo(5);
   }
 
   @Test
@@ -250,7 +250,7 @@ class LinkProxyTest {
     links.addRule(createRule(LinkRule.Kind.STALL, TARGET, DIALER)).join();
     try (Socket client = connectTo(proxy.getPort())) {
       sendText(client, "early");
-      await().until(() -> links.getAffectedCount("fault").join() > 0);
+      await().until(() -> TestSockets.sumCounts(links, "fault") > 0);
       assertSilent(client);
 
       links.removeRules("fault").join();
@@ -278,6 +278,6 @@ class LinkProxyTest {
     try (Socket client = connectTo(proxy.getPort())) {
       assertClosed(client);
     }
-    assertThat(links.getAffectedCount("fault").join()).isEqualTo(2);
+    assertThat(TestSockets.sumCounts(links, "fault")).isEqualTo(2);
   }
 }

@@ -90,6 +90,10 @@ public final class TestSockets {
     return new LinkRule("fault", Set.of(sender), Set.of(receiver), kind, Duration.ofHours(1));
   }
 
+  public static long sumCounts(LinkControl links, String ruleId) {
+    return links.listCounts(ruleId).join().stream().mapToLong(LinkCount::count).sum();
+  }
+
   private static Socket configureSocket(Socket socket) throws IOException {
     socket.setSoTimeout(TIMEOUT_MILLIS);
     socket.setTcpNoDelay(true);

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.lossmeter.common.Json;
 import org.lossmeter.network.EventLoops;
 import org.lossmeter.network.LinkRule;
+import org.lossmeter.network.TestSockets;
 import org.lossmeter.settings.ProcessConfiguration;
 
 @Timeout(60)
@@ -74,7 +75,7 @@ class RoleProcessTest {
     RoleProcessHandle handle = startProcess();
     handle.addRule(STALL);
     handle.awaitReady().join();
-    await().until(() -> handle.getAffectedCount("fault").join() > 0);
+    await().until(() -> TestSockets.sumCounts(handle, "fault") > 0);
 
     handle.removeRules("fault").join();
 

@@ -149,7 +149,7 @@ class BuiltinProtocolTest {
           .join();
 
       assertThat(admin.getStatus(NODE_1).primary()).isTrue();
-      assertThat(links.getAffectedCount("late").join()).isPositive();
+      assertThat(links.listCounts("late").join()).anyMatch(link -> link.count() > 0);
     }
   }
 

@@ -89,7 +89,7 @@ class PacketFilterTest {
       }
       filter.removeRules("cut").join();
 
-      assertThat(filter.getAffectedCount("cut").join()).isPositive();
+      assertThat(filter.listCounts("cut").join()).anyMatch(link -> link.count() > 0);
       assertThat(receiver.exchangeLines(discarded ? "2000\n" : "60000\n", "end"))
           .containsExactly(Boolean.toString(!discarded));
     } finally {
