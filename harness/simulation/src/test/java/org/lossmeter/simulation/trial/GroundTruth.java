@@ -25,11 +25,10 @@ import org.lossmeter.simulation.kernel.Simulator;
  */
 final class GroundTruth {
   /**
-   * A node became writable at {@code startNanos}, with {@code inheritedWriteIds}. It is {@code
-   * stale} if the primary of a later term was writable then.
+   * A node became writable at {@code startNanos}, with {@code inheritedWriteIds}. 
    */
   record Promotion(
-      String node, long term, long startNanos, Set<Integer> inheritedWriteIds, boolean stale) {
+      String node, long term, long startNanos, Set<Integer> inheritedWriteIds) {
     @Override
     public String toString() {
       return node + " in term " + term + " at " + startNanos / Simulator.MILLISECOND + " ms";
@@ -50,7 +49,7 @@ final class GroundTruth {
   private final List<FaultStep> faultSteps;
   private final List<Ack> acks = new ArrayList<>();
   private final Map<Object, Promotion> promotions = new LinkedHashMap<>();
-  private final Set<SimulatedServer> promotedNodes = new HashSet<>();
+  
   private final List<Long> disruptionNanos = new ArrayList<>();
   private final Map<FaultStep, Long> reversalNanos = new LinkedHashMap<>();
   private final Set<String> stalledNodes = new HashSet<>();
@@ -82,13 +81,8 @@ final class GroundTruth {
               node.getName(),
               node.getStatus().term(),
               simulator.getNowNanos(),
-              node.readInheritedIds(),
-              promotedNodes.stream()
-                  .anyMatch(
-                      other ->
-                          other.isPrimary()
-                              && other.getStatus().term() > node.getStatus().term())));
-      promotedNodes.add(node);
+              node.readInheritedIds()));
+      
     }
   }
 
