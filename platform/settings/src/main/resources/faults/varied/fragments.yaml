@@ -124,7 +124,7 @@
       steps:
         - {action: link-stall, target: primary, peers: replicas}
         - {action: wait, duration: "${past_commit}..1200ms"}
-        - {action: link-stall, target: "${each_replica}", peers: replicas, duration: 1500ms..3s}
+        - {action: link-stall, target: "${each_replica}", peers: replicas, duration: 1500ms..3s, duration_from: promotion}
         - {action: switchover}
         - {action: wait, duration: 1ms..300ms, trigger: promotion}
 

@@ -25,6 +25,8 @@ import org.lossmeter.settings.action.ProcessActions;
  * @param parameters the action with its own fields
  * @param unless the step is skipped if the latest wait for this condition saw it
  * @param offset the time between the {@code trigger} and the injection
+ * @param durationFrom the condition from which {@code duration} counts, instead of from the
+ *     injection
  */
 public record FaultStep(
     FaultAction parameters,
@@ -34,7 +36,9 @@ public record FaultStep(
     @Nullable Duration duration,
     @Nullable WaitCondition unless,
     @Nullable Trigger trigger,
-    @Nullable Duration offset) {
+    @Nullable Duration offset,
+    @Nullable WaitCondition durationFrom) {
+
   /**
    * The order and the defaults of the fields in a recording, for every action. Must not be
    * modified.
@@ -45,7 +49,7 @@ public record FaultStep(
       {"action": null, "name": null, "targets": [], "peers": [], "direction": "both", "signal": null,
        "delay": null, "duration": null, "until": null, "auto_restart": true, "wipe": "empty",
        "hook": null, "unless": null, "trigger": null, "offset": null, "bandwidth": null,
-       "factor": null, "bytes": null, "setting": null, "value": null}
+       "factor": null, "bytes": null, "setting": null, "value": null, "duration_from": null}
       """
               .getBytes(StandardCharsets.UTF_8),
           ObjectNode.class);
@@ -59,7 +63,8 @@ public record FaultStep(
       @Nullable Duration duration,
       @Nullable WaitCondition unless,
       @Nullable Trigger trigger,
-      @Nullable Duration offset) {}
+      @Nullable Duration offset,
+      @Nullable WaitCondition durationFrom) {}
 
   /** Returns a step without targets, whose effect has no {@code duration}. */
   public static FaultStep of(FaultAction parameters) {
@@ -73,6 +78,7 @@ public record FaultStep(
         List.of(),
         List.of(),
         duration,
+        null,
         null,
         null,
         null);
@@ -89,14 +95,16 @@ public record FaultStep(
         step.duration,
         step.unless,
         step.trigger,
-        step.offset);
+        step.offset,
+        step.durationFrom);
   }
 
   @JsonValue
   ObjectNode toJson() {
     ObjectNode json = DEFAULT_FIELDS.deepCopy();
     CommonFields common =
-        new CommonFields(action(), name, targets, peers, duration, unless, trigger, offset);
+        new CommonFields(
+            action(), name, targets, peers, duration, unless, trigger, offset, durationFrom);
     Stream.of(common, parameters)
         .forEach(part -> json.setAll(Json.getMapper().<ObjectNode>valueToTree(part)));
     json.properties().removeIf(field -> field.getValue().isNull());
@@ -147,6 +155,7 @@ public record FaultStep(
   }
 
   FaultStep withName(String newName) {
-    return new FaultStep(parameters, newName, targets, peers, duration, unless, trigger, offset);
+    return new FaultStep(
+        parameters, newName, targets, peers, duration, unless, trigger, offset, durationFrom);
   }
 }

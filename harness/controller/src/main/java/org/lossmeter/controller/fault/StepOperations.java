@@ -14,6 +14,7 @@ import org.lossmeter.common.Failures;
 import org.lossmeter.control.BoundStep;
 import org.lossmeter.controller.TrialContext;
 import org.lossmeter.controller.async.Futures;
+import org.lossmeter.controller.load.BurstRun;
 import org.lossmeter.recording.observation.ActionProperties;
 import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.settings.FaultStep;
@@ -176,8 +177,7 @@ final class StepOperations implements StepDriver {
   @Override
   public CompletableFuture<Void> startBurst(int factor) {
     burst =
-        context
-            .workers()
+        new BurstRun(context)
             .runBurst(factor, Objects.requireNonNull(getStep().duration()))
             .thenAccept(
                 count ->

@@ -186,13 +186,23 @@ final class StepRun {
     } else if (duration != null) {
       expiry = new CompletableFuture<>();
       // If the end is not confirmed, the effect stays active until the fault is lifted.
-      context
-          .timers()
-          .awaitDelay(duration)
+      awaitDurationStart()
+          .thenCompose(unused -> context.timers().awaitDelay(duration))
           .thenCompose(unused -> isEffectActive() ? liftEffect() : Futures.createCompleted())
           .whenComplete((unused, failure) -> expiry.complete(null));
     }
     saveState("end");
+  }
+
+  /** Without a promotion, the duration counts from {@code failover.deadline}. */
+  private CompletableFuture<?> awaitDurationStart() {
+    return step.durationFrom() == null
+        ? Futures.createCompleted()
+        : context
+            .monitor()
+            .waitUntil(
+                context.getFailoverSettings().deadline(),
+                () -> context.monitor().findElectedPrimary(startMillis).isPresent());
   }
 
   /** Ends the step's effect, and fails unless that is confirmed. */

@@ -59,7 +59,15 @@ record NodeReturn(TrialContext context, RoundPlan plan) {
   private FaultRun createRun(List<String> nodes) {
     FaultStep restart =
         new FaultStep(
-            new ProcessActions.Restart(), STEP_NAME, nodes, List.of(), null, null, null, null);
+            new ProcessActions.Restart(),
+            STEP_NAME,
+            nodes,
+            List.of(),
+            null,
+            null,
+            null,
+            null,
+            null);
     String marker = Marker.qualifyStep(plan.number(), STEP_NAME);
     return new FaultRun(
         context,

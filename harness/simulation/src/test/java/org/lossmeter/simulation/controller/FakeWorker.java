@@ -33,6 +33,10 @@ final class FakeWorker implements WorkerApi {
 
   long lastStartMillis;
   long markerDelayMillis;
+
+  /** Delays the replies to the requests for the status and the start. */
+  long replyDelayMillis;
+
   @Nullable String setupFailure;
   private final Simulator simulator;
   private final FakeCluster cluster;
@@ -58,6 +62,19 @@ final class FakeWorker implements WorkerApi {
 
   @Override
   public CompletableFuture<WorkerStatus> getStatus() {
+    return delayReply(readStatus());
+  }
+
+  private <T> CompletableFuture<T> delayReply(CompletableFuture<T> reply) {
+    if (replyDelayMillis == 0) {
+      return reply;
+    }
+    CompletableFuture<Void> delay = new CompletableFuture<>();
+    simulator.scheduleTask(replyDelayMillis * Simulator.MILLISECOND, () -> delay.complete(null));
+    return delay.thenCompose(unused -> reply);
+  }
+
+  private CompletableFuture<WorkerStatus> readStatus() {
     long skipped = slots.skippedBackpressure();
     return stopped
         ? new CompletableFuture<>()
@@ -92,7 +109,7 @@ final class FakeWorker implements WorkerApi {
       lastStartMillis = startMillis;
       simulator.scheduleTask(TICK_MILLIS * Simulator.MILLISECOND, this::handleTick);
     }
-    return Futures.createCompleted();
+    return delayReply(Futures.createCompleted());
   }
 
   @Override

@@ -118,6 +118,27 @@ class TriggersTest {
     assertThat(total.scheduled() - total.millis()).isEqualTo(1_400);
   }
 
+  @Test
+  void burstIsCompleteAndCountedWithSlowRepliesAndAWorkerClockThatIsAhead() {
+    FakeTrial trial = createTrial("{action: load-burst, factor: 2, duration: 400ms}", KILL);
+    trial.worker.replyDelayMillis = 600;
+    trial.electAt(16_000, "database-3", 2);
+
+    assertThat(trial.runRound().steps().get(0).effects().get(0).count()).isBetween(370L, 400L);
+  }
+
+  @Test
+  void durationFromThePromotionOutlastsASlowElection() {
+    FakeTrial trial =
+        createTrial(
+            "{name: stall, action: link-stall, target: replicas, duration: 2s, duration_from: promotion}",
+            KILL);
+    trial.electAt(17_000, "database-3", 2);
+    trial.runRound();
+
+    assertThat(trial.agent.revertedMillis.get("stall")).isBetween(19_000L, 19_200L);
+  }
+
   private static FakeTrial createTrial(String... steps) {
     return new FakeTrial("fault.steps=" + List.of(steps));
   }

@@ -49,9 +49,15 @@ final class StepReader {
             section.findDuration("duration", "1ms", "1h").orElse(null),
             fields.findChoice("unless", WaitCondition.values()),
             fields.findChoice("trigger", Trigger.values()),
-            section.findDuration("offset", "0s", "1h").orElse(null));
+            section.findDuration("offset", "0s", "1h").orElse(null),
+            parameters.hasLastingEffect()
+                ? fields.findChoice("duration_from", WaitCondition.values())
+                : null);
     fields.refuseOtherFields();
     checkTrigger(value, step);
+    if (step.durationFrom() != null && step.duration() == null) {
+      throw value.createError("has a step with duration_from, but no duration");
+    }
     return step;
   }
 
