@@ -53,6 +53,9 @@ public enum ReasonDetail {
   ACKS_AFTER_READ(
       Reason.UNREAD_PRIMARY,
       "a former primary may have acknowledged writes after the last read of its successor %s"),
+  CONCURRENT_PRIMARY(
+      Reason.UNREAD_PRIMARY,
+      "%s restarted as a primary while its successor was promoted, and may have lacked its acks"),
   UNOBSERVED_PRIMARY(
       Reason.UNREAD_PRIMARY,
       "%s acknowledged writes, but was not observed as a primary during the fault"),

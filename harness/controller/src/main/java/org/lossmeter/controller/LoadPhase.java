@@ -1,5 +1,6 @@
 package org.lossmeter.controller;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -30,6 +31,7 @@ import org.lossmeter.settings.TrialSettings;
 
 /** Runs the load, its rounds and the harness faults, and drains the workers. */
 final class LoadPhase {
+  private static final Duration MAX_START_DELAY = Duration.ofMillis(250);
   private static final LogKey<Report> LOAD_END = new LogKey<>("load/end", Report.class);
   private static final LogKey<LoadObservation> LOAD_DRAINED =
       new LogKey<>("load/drained", LoadObservation.class);
@@ -90,8 +92,12 @@ final class LoadPhase {
    * @param takeover whether one of them finished set-up
    */
   CompletableFuture<Result> runLoad(long publishedMillis, boolean takeover) {
+    long startNanos = context.timers().getNanos();
     Runnable startMonitor =
         () -> {
+          if (takeover || context.timers().getNanos() - startNanos > MAX_START_DELAY.toNanos()) {
+            context.clock().markLateStart();
+          }
           context.monitor().startPolling(setup.statuses(), takeover, loadStart.hasWorkerPosition());
           context.processWatch().startRecording();
         };

@@ -78,6 +78,7 @@ final class PrimaryRules {
     }
     for (int index = 1; index < tenures.size() - 1; index++) {
       findOverlapAfterRead(tenures.get(index), tenures.get(index + 1)).ifPresent(unverified::add);
+      findUnorderedOverlap(tenures.get(index), tenures.get(index + 1)).ifPresent(unverified::add);
     }
     history.listPromotions(fromMillis, untilMillis).stream()
         .filter(promotion -> tenures.stream().map(Tenure::promotion).noneMatch(promotion::equals))
@@ -121,12 +122,30 @@ final class PrimaryRules {
             .ifPresent(overlapping::addRanges);
       }
     }
-    IdentitySet unchecked = overlapping.subtract(read.covered()).subtract(absent);
+    return describeOverlap(
+        ReasonDetail.ACKS_AFTER_READ, tenure, overlapping.subtract(read.covered()));
+  }
+
+  /**
+   * A restarted primary that the polls saw just before {@code next} may have started after it, and
+   * then lacked its acks.
+   */
+  private Optional<Unverified> findUnorderedOverlap(Tenure tenure, Tenure next) {
+    if (isFirstOfNode(tenure)
+        || !history.mayHaveStartedBeside(tenure, next)
+        || !hasServedBesideSuccessor(tenure.promotion())) {
+      return Optional.empty();
+    }
+    return describeOverlap(ReasonDetail.CONCURRENT_PRIMARY, tenure, findPossibleAcks(next));
+  }
+
+  private Optional<Unverified> describeOverlap(
+      ReasonDetail deficiency, Tenure tenure, IdentitySet overlapping) {
+    IdentitySet unchecked = overlapping.subtract(absent);
     IdentitySet otherWrites = rounds.recording.outcomes().getIssued().subtract(unchecked);
     return unchecked.isEmpty()
         ? Optional.empty()
-        : Optional.of(
-            new Unverified(ReasonDetail.ACKS_AFTER_READ, tenure.getNode(), otherWrites, UNLIMITED));
+        : Optional.of(new Unverified(deficiency, tenure.getNode(), otherWrites, UNLIMITED));
   }
 
   /**

@@ -202,13 +202,17 @@ public final class RoleHistory {
         : hasReturned(primary, state);
   }
 
-  /** A former primary returns once it is the only writable node, or was elected again. */
+  /**
+   * A former primary returns once it is the only writable node, or was elected again. A successor
+   * that is merely unobserved may still be writable.
+   */
   private boolean hasReturned(RoleObservation primary, State state) {
     boolean elected =
         primary.term() == 0
             ? primary.equals(state.facts().role()) && replicaPromotions.contains(primary)
             : primary.term() > state.facts().earlierTerm();
-    return elected || state.findSolePrimary().isPresent();
+    return elected
+        || (state.facts().gapStartMillis() == null && state.findSolePrimary().isPresent());
   }
 
   /** Returns whether one process held both tenures, and replicated from no node in between. */
@@ -296,6 +300,14 @@ public final class RoleHistory {
                 state -> state.facts().role().node().equals(tenure.getNode()))
             .map(State::millis)
             .orElse(Long.MIN_VALUE);
+  }
+
+  /** Returns whether both were writable at once, and the polls do not show which began first. */
+  boolean mayHaveStartedBeside(Tenure tenure, Tenure next) {
+    long earliestMillis =
+        Math.max(findEarliestStart(next), next.startMillis() - MAX_POLL_DELAY_MILLIS);
+    return earliestMillis <= tenure.promotion().millis()
+        && listPrimaries(next.startMillis()).contains(tenure.promotion());
   }
 
   /** Returns the last time before {@code endMillis} until which {@code node} was seen writable. */

@@ -285,6 +285,16 @@ class PrimaryRulesTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"false, 0", "true, 21"})
+  void unmeasuredGapIsLong(boolean unmeasured, long upper) {
+    builder.injectFault();
+    builder.sendWrites(1, Outcome.UNCOVERED);
+    builder.roles.add(RoleObservation.ofGap(3_996, FIRST, unmeasured));
+    builder.roles.sort(Comparator.comparingLong(RoleObservation::millis));
+    assertBounds(0, upper);
+  }
+
+  @ParameterizedTest
   @CsvSource({"false, false, 0", "true, false, 20", "true, true, 0"})
   void primaryThatExitedInALongGapMayHaveRestartedThere(
       boolean exited, boolean linear, long upper) {
@@ -416,6 +426,10 @@ class PrimaryRulesTest {
   }
 
   private void declareLinearLog() {
+    declareLinearLog(LinearLog.WITHOUT_POSITION);
+  }
+
+  private void declareLinearLog(LinearLog log) {
     builder.roles.replaceAll(
         role ->
             role.role() != NodeRole.PRIMARY || role.linearLog() != null
@@ -428,7 +442,7 @@ class PrimaryRulesTest {
                     role.processIdentity(),
                     null,
                     false,
-                    LinearLog.WITHOUT_POSITION));
+                    log));
   }
 
   private void assertBounds(long lower, long upper, IdentitySet... finallyAbsent) {
@@ -495,5 +509,21 @@ class PrimaryRulesTest {
       lost.add(1, 21, 21);
     }
     assertBounds(lower, upper, lost);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3500, 11", "3960, 1"})
+  void primaryThatMayHaveRestartedAfterItsSuccessorsPromotionMayLackItsAcks(
+      long replicaMillis, long upper) {
+    builder.injectFault();
+    builder.roles.removeIf(role -> role.millis() == 4_000 && role.role() == NodeRole.REPLICA);
+    builder.roles.add(new RoleObservation(3_950, FIRST, NodeRole.PRIMARY, 1, "2", null, false));
+    observeRole(3_100, FIRST, NodeRole.UNREACHABLE);
+    observeRole(replicaMillis, SECOND, NodeRole.REPLICA);
+    declareLinearLog(new LinearLog(new LinearLog.End(1, 10)));
+    IdentitySet lost = new IdentitySet();
+    lost.add(1, 21, 21);
+    builder.outcomes.add(1, 21, 21, ACKNOWLEDGED, FIRST);
+    assertBounds(1, upper, lost);
   }
 }

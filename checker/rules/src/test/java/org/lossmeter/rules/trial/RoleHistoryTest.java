@@ -173,6 +173,16 @@ class RoleHistoryTest {
         .isEqualTo(expectedMillis);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "aP1 bP2 a? b? aP1 bP2, ab",
+    "aP1 bP2 b? a? bP2 aP1, ab",
+    "aP1 bP2 a? b? aP1 bX, aba"
+  })
+  void formerPrimaryDoesNotReturnWhileItsSuccessorIsUnobserved(String roles, String expected) {
+    assertThat(String.join("", parseHistory(roles).listSuccession(0, 9_000))).isEqualTo(expected);
+  }
+
   private static RoleHistory parseHistory(String text) {
     List<RoleObservation> roles = new ArrayList<>();
     for (String word : text.split(" ", -1)) {

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 public final class LoadClock {
   private final Timers timers;
   private @Nullable Long originNanos;
+  private boolean lateStart;
 
   public LoadClock(Timers timers) {
     this.timers = timers;
@@ -17,6 +18,15 @@ public final class LoadClock {
   /** {@code elapsedMillis} is positive if an earlier controller started the load. */
   public void startAt(long elapsedMillis) {
     originNanos = timers.getNanos() - TimeUnit.MILLISECONDS.toNanos(elapsedMillis);
+  }
+
+  public void markLateStart() {
+    lateStart = true;
+  }
+
+  /** Returns whether a worker may have started the load well before this clock's origin. */
+  public boolean hasLateStart() {
+    return lateStart;
   }
 
   public long getMillis() {

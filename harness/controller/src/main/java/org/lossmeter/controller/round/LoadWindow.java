@@ -33,8 +33,8 @@ final class LoadWindow {
   /**
    * Marks the window of an injection at {@code injectionMillis}, but not before {@code
    * earliestMillis}, and completes at its end. A window that starts late gets the full length,
-   * because it no longer covers all of the load. So does one after a takeover, whose length the
-   * clock may omit.
+   * because it no longer covers all of the load. So does one after a takeover or a slow start of
+   * the workers, whose length the clock may omit.
    */
   CompletableFuture<Void> runWindow(long earliestMillis, long injectionMillis) {
     long lengthMillis = Math.min(LENGTH_MILLIS, injectionMillis - earliestMillis);
@@ -46,7 +46,8 @@ final class LoadWindow {
               boolean late =
                   context.clock().getMillis()
                           > injectionMillis - lengthMillis + MAX_START_DELAY_MILLIS
-                      || context.monitor().hasGapSince(earliestMillis);
+                      || context.monitor().hasGapSince(earliestMillis)
+                      || (earliestMillis == 0 && context.clock().hasLateStart());
               return cancelled
                   ? Futures.createCompleted()
                   : markAndWait(late ? LENGTH_MILLIS : lengthMillis);

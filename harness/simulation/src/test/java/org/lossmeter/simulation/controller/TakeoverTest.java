@@ -143,6 +143,30 @@ class TakeoverTest {
   }
 
   @Test
+  void successorThatReachesNoWorkerObservesAFullWindow() {
+    FakeTrial trial = new FakeTrial("fault.at=2s");
+    trial.runAt(5, trial::killController);
+    trial.runAt(18_000, () -> trial.worker.stopped = true);
+    trial.runAt(18_005, trial::startController);
+    trial.runAt(18_500, () -> trial.worker.stopped = false);
+
+    RoundObservation round = trial.runRound();
+
+    assertThat(round.faultStart().millis() - round.windowStart().millis()).isEqualTo(5_000);
+  }
+
+  @Test
+  void slowStartOfTheWorkersGetsAFullWindow() {
+    FakeTrial trial = new FakeTrial("fault.at=2s");
+    trial.worker.replyDelayMillis = 200;
+
+    RoundObservation round = trial.runRound();
+
+    assertThat(round.faultStart().millis() - round.windowStart().millis())
+        .isGreaterThanOrEqualTo(5_000);
+  }
+
+  @Test
   void successorReconnectsANodeThatAnInterruptedPowerCutLeftRunning() {
     FakeTrial trial = new FakeTrial("fault.type=power-cut");
     trial.agent.droppedAction = Action.POWER_CUT;

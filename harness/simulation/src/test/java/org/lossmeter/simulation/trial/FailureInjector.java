@@ -81,7 +81,7 @@ final class FailureInjector {
   private void failMachine(MachineFailure failure) {
     SimulatedMachine machine = environment.getMachine(failure.process());
     if (machine.getProcess().isAlive() && !environment.failures().hasAttemptEnded()) {
-      environment.truth().recordMachineFailure(environment.cluster().listPrimaries());
+      environment.truth().recordMachineFailure(failure, environment.listPrimaries());
       environment.failures().recordMachineFailure(failure);
 
       machine.injectFailure(failure);

@@ -24,11 +24,8 @@ import org.lossmeter.simulation.kernel.Simulator;
  * agents, and uses nothing that the controller observed.
  */
 final class GroundTruth {
-  /**
-   * A node became writable at {@code startNanos}, with {@code inheritedWriteIds}. 
-   */
-  record Promotion(
-      String node, long term, long startNanos, Set<Integer> inheritedWriteIds) {
+  /** A node became writable at {@code startNanos}, with {@code inheritedWriteIds}. */
+  record Promotion(String node, long term, long startNanos, Set<Integer> inheritedWriteIds) {
     @Override
     public String toString() {
       return node + " in term " + term + " at " + startNanos / Simulator.MILLISECOND + " ms";
@@ -49,13 +46,14 @@ final class GroundTruth {
   private final List<FaultStep> faultSteps;
   private final List<Ack> acks = new ArrayList<>();
   private final Map<Object, Promotion> promotions = new LinkedHashMap<>();
-  
+
   private final List<Long> disruptionNanos = new ArrayList<>();
   private final Map<FaultStep, Long> reversalNanos = new LinkedHashMap<>();
   private final Set<String> stalledNodes = new HashSet<>();
   private final List<RoundEnd> roundEnds = new ArrayList<>();
   private final TreeSet<Long> restoreNanos = new TreeSet<>();
   private final Map<String, Set<Integer>> stateByRead = new TreeMap<>();
+  private final Set<Integer> missingAtReads = new HashSet<>();
   private RoundEnd finalRead;
   private final Set<Integer> hiddenWriteIds = new HashSet<>();
 
@@ -82,7 +80,6 @@ final class GroundTruth {
               node.getStatus().term(),
               simulator.getNowNanos(),
               node.readInheritedIds()));
-      
     }
   }
 
@@ -95,24 +92,18 @@ final class GroundTruth {
     firstStepPending = true;
   }
 
-  /**
-   * No observation tells a failure during the delivery of the first step from that step's effect.
-   */
-  void recordMachineFailure(List<? extends SimulatedServer> primaries) {
+  /** No observation tells a pause during the delivery of the first step from that step's effect. */
+  void recordMachineFailure(MachineFailure failure, List<? extends SimulatedServer> primaries) {
     if (endBeforeFailure == null) {
       endBeforeFailure = observeEnd(primaries);
     }
-    if (firstStepPending) {
+    if (firstStepPending && failure.isPause()) {
       recordDisruption();
     }
   }
 
   void recordHiddenRows(Set<Integer> writeIds) {
     hiddenWriteIds.addAll(writeIds);
-  }
-
-  Set<Integer> getHiddenWriteIds() {
-    return hiddenWriteIds;
   }
 
   /** Must run before each part of a restore changes a node. */
@@ -142,10 +133,27 @@ final class GroundTruth {
   }
 
   /** Keeps the writes that were in the node's state at every attempt of the read {@code name}. */
-  void recordRead(String name, SimulatedServer node) {
+  void recordRead(String name, SimulatedServer node, List<? extends SimulatedServer> primaries) {
+    if (primaries.equals(List.of(node))) {
+      Set<Integer> missingIds = observeEnd(primaries).missingWriteIds();
+      acks.stream()
+          .filter(ack -> ack.primary().startNanos() > getPromotion(node).startNanos())
+          .map(Ack::writeId)
+          .filter(missingIds::contains)
+          .forEach(missingAtReads::add);
+    }
     endBeforeFailure = null;
     Set<Integer> state = node.readStateIds();
+    hiddenWriteIds.stream().filter(id -> !state.contains(id)).forEach(missingAtReads::add);
     stateByRead.computeIfAbsent(name, unused -> new HashSet<>(state)).retainAll(state);
+  }
+
+  /**
+   * Returns the hidden rows of the nodes that were read, and the successors' acks that a former
+   * primary lacked when it was read as the only one.
+   */
+  Set<Integer> getMissingAtReads() {
+    return missingAtReads;
   }
 
   Set<Integer> getStateAtRead(String name) {

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import org.lossmeter.recording.Reason;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.result.Verdict;
 import org.lossmeter.settings.TrialSettings;
@@ -43,12 +44,14 @@ record RoundChecker(
         database == DatabaseModel.GTID_DESTROYING_STATE ? round.counts().acknowledgedLogOnly() : 0;
     TrialInvariant.UNDISTURBED_COUNT_IS_EXACT.check(
         round.lossBounds().upper() == round.lossBounds().lower() + logOnlyCount
-            || truth.listPromotions().stream()
-                .skip(1)
-                .filter(
-                    promotion ->
-                        isInRound(promotion.startNanos()) && !end.primaries().contains(promotion))
-                .anyMatch(promotion -> hasNodeAck(promotion.node())),
+            || (round.reasons().contains(Reason.UNREAD_PRIMARY)
+                && truth.listPromotions().stream()
+                    .skip(1)
+                    .filter(
+                        promotion ->
+                            isInRound(promotion.startNanos())
+                                && !end.primaries().contains(promotion))
+                    .anyMatch(promotion -> hasNodeAck(promotion.node()))),
         round);
   }
 

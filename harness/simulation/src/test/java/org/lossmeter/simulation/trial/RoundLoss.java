@@ -8,7 +8,7 @@ import org.lossmeter.simulation.kernel.Simulator;
 
 /**
  * The true loss of one round: the acks that a new primary lacked for the first time. A primary
- * counts if it ends the round, or if the ledger holds one of its acks. 
+ * counts if it ends the round, or if the ledger holds one of its acks.
  */
 record RoundLoss(long endNanos, Set<Integer> writeIds) {
   /** Returns one element for each of {@code ends}. */
@@ -19,8 +19,7 @@ record RoundLoss(long endNanos, Set<Integer> writeIds) {
     for (GroundTruth.RoundEnd end : ends) {
       Set<Integer> writeIds = new HashSet<>(end.missingWriteIds());
       for (GroundTruth.Promotion promotion : truth.listPromotions()) {
-        if ( promotion.startNanos() > startNanos
-            && promotion.startNanos() <= end.nanos()) {
+        if (promotion.startNanos() > startNanos && promotion.startNanos() <= end.nanos()) {
           listLackedAcks(truth, promotion).forEach(ack -> writeIds.add(ack.writeId()));
         }
       }

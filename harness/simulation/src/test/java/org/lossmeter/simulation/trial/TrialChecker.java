@@ -115,7 +115,8 @@ final class TrialChecker {
 
   private void checkLostWrites(Classification classes, Set<Integer> missingAtRoundEnds) {
     Set<Integer> missingIds = new HashSet<>(missingAtRoundEnds);
-    missingIds.addAll(truth.getHiddenWriteIds());
+
+    missingIds.addAll(truth.getMissingAtReads());
     for (GroundTruth.Promotion promotion : truth.listPromotions()) {
       RoundLoss.listLackedAcks(truth, promotion).forEach(ack -> missingIds.add(ack.writeId()));
     }

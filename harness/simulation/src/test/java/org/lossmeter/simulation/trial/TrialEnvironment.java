@@ -28,6 +28,9 @@ record TrialEnvironment(
    */
   List<? extends SimulatedServer> listPrimaries() {
     List<GroundTruth.Promotion> promotions = truth.listPromotions();
+    if (promotions.isEmpty()) {
+      return List.of();
+    }
     SimulatedServer latest = cluster.getNode(promotions.get(promotions.size() - 1).node());
     return failures.hasDisturbedTrial() && latest.isPrimary()
         ? List.of(latest)
