@@ -68,8 +68,15 @@ final class LoadPhase {
     this.rounds = new RoundSequence(context, recording, setup.primary(), harnessFaults);
   }
 
-  /** Returns the failures that interrupt the load, except those that followed a missed failover. */
+  /**
+   * Returns the failures that interrupt the load, except those that followed a missed failover. It
+   * returns none while an agent is silent, because that one may have failed first and disturbed an
+   * earlier round.
+   */
   List<UnplannedFault> listInterruptingFaults() {
+    if (context.processWatch().hasSilentAgent()) {
+      return List.of();
+    }
     return context.processWatch().listFaults().stream()
         .filter(
             fault ->

@@ -1,6 +1,7 @@
 package org.lossmeter.rules.trial;
 
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -187,9 +188,12 @@ public record HarnessFailureRules(
     return 2 * failedCount > nodes.size();
   }
 
+  /** The earliest failure comes first. */
   private Stream<UnplannedFault> streamFailures(ProcessKind... ignoredKinds) {
     return faults.stream()
         .filter(fault -> CAUSES.containsKey(fault.kind()))
+        .sorted(
+            Comparator.comparingLong(fault -> Objects.requireNonNullElse(fault.startMillis(), 0L)))
         .filter(
             fault ->
                 Stream.of(ignoredKinds).noneMatch(kind -> topology.hasKind(fault.process(), kind)));

@@ -137,10 +137,16 @@ public final class ProcessWatch {
   private CompletableFuture<Void> awaitReplyOrLoss(AgentPort agent) {
     return timers.repeatUntil(
         RETRY_INTERVAL,
-        () ->
-            pollAgent(agent, clock.getMillis())
-                .thenApply(
-                    unused -> lostAgents.contains(agent) || !silenceStartNanos.containsKey(agent)));
+        () -> pollAgent(agent, clock.getMillis()).thenApply(unused -> !isSilent(agent)));
+  }
+
+  /** Returns whether an agent that the attempt needs has stopped replying, and is not lost yet. */
+  public boolean hasSilentAgent() {
+    return agents.getHosts(agents.listNonLedgerProcesses()).stream().anyMatch(this::isSilent);
+  }
+
+  private boolean isSilent(AgentPort agent) {
+    return silenceStartNanos.containsKey(agent) && !lostAgents.contains(agent);
   }
 
   public List<UnplannedFault> listFaults() {

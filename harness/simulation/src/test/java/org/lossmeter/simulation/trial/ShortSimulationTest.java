@@ -1,8 +1,11 @@
 package org.lossmeter.simulation.trial;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.common.Json;
 import org.lossmeter.result.Answer;
 import org.lossmeter.result.Verdict;
@@ -20,6 +23,13 @@ class ShortSimulationTest {
   void trialsSatisfyEveryInvariant() {
     assertThat(new Seeds(0, 50).runAll(seed -> TrialSimulation.runSeed(seed).result().verdict()))
         .contains(Verdict.values());
+  }
+
+  /** Each of these seeds once found a wrong answer. */
+  @ParameterizedTest
+  @ValueSource(longs = {4_716, 56_685, 68_983, 69_373, 91_118})
+  void formerCounterexampleSatisfiesEveryInvariant(long seed) {
+    assertThatNoException().isThrownBy(() -> TrialSimulation.runSeed(seed));
   }
 
   @Test
