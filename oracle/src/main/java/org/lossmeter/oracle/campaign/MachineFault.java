@@ -1,6 +1,7 @@
 package org.lossmeter.oracle.campaign;
 
 import java.io.IOException;
+import java.time.Duration;
 import org.lossmeter.oracle.Libc;
 
 /** The ways in which a whole machine fails. */
@@ -11,7 +12,7 @@ enum MachineFault {
   PAUSE,
   FULL_DISK;
 
-  private static final int PAUSE_MILLIS = 20_000;
+  private static final Duration PAUSE_DURATION = Duration.ofSeconds(20);
 
   void injectFault(LocalMachine machine) throws IOException, InterruptedException {
     switch (this) {
@@ -22,7 +23,7 @@ enum MachineFault {
       }
       case PAUSE -> {
         machine.sendSignal(Libc.SIGSTOP);
-        Thread.sleep(PAUSE_MILLIS);
+        Thread.sleep(PAUSE_DURATION.toMillis());
         machine.sendSignal(Libc.SIGCONT);
       }
       case FULL_DISK -> machine.fillDisk();
