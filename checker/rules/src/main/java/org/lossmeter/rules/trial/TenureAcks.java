@@ -19,6 +19,8 @@ import org.lossmeter.recording.observation.StepObservation;
  * and each client's order of writes tell that node's tenures apart.
  */
 record TenureAcks(RoundRules round, RoleHistory history) {
+  private record MarkedStep(long startMillis, Map<Integer, Marker> markers) {}
+
   private record NodeAcks(String node, IdentityRange range) {}
 
   /** Returns whether a client may have sent one write to several primaries. */
@@ -71,11 +73,16 @@ record TenureAcks(RoundRules round, RoleHistory history) {
   Map<String, IdentitySet> findUnobservedAcks(long fromMillis, long untilMillis) {
     Map<String, IdentitySet> unobserved = new TreeMap<>();
     Map<Integer, Long> millisByClient = new HashMap<>();
+    List<MarkedStep> steps =
+        round.observed().steps().stream()
+            .map(step -> new MarkedStep(step.startMillis(), round.getMarkers(step.name())))
+            .toList();
     for (NodeAcks acks : listAcksInOrder()) {
       IdentityRange range = acks.range();
       long sentMillis = millisByClient.getOrDefault(range.clientId(), fromMillis);
       history
-          .findWritableMillis(acks.node(), Math.max(sentMillis, findSentMillis(range)), untilMillis)
+          .findWritableMillis(
+              acks.node(), Math.max(sentMillis, findSentMillis(range, steps)), untilMillis)
           .ifPresentOrElse(
               millis -> millisByClient.put(range.clientId(), millis),
               () ->
@@ -132,10 +139,10 @@ record TenureAcks(RoundRules round, RoleHistory history) {
   }
 
   /** Returns the start of the last step that preceded the last write of {@code range}. */
-  private long findSentMillis(IdentityRange range) {
+  private static long findSentMillis(IdentityRange range, List<MarkedStep> steps) {
     long millis = Long.MIN_VALUE;
-    for (StepObservation step : round.observed().steps()) {
-      Marker marker = round.getMarkers(step.name()).get(range.clientId());
+    for (MarkedStep step : steps) {
+      Marker marker = step.markers().get(range.clientId());
       if (marker != null && marker.after() < range.lastSequence()) {
         millis = step.startMillis();
       }
