@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import org.lossmeter.control.Phase;
 import org.lossmeter.controller.agents.ProcessReport;
 import org.lossmeter.controller.async.Futures;
+import org.lossmeter.controller.async.LoadClock;
 import org.lossmeter.controller.cluster.ClusterSetup;
 import org.lossmeter.controller.fault.HarnessFaults;
 import org.lossmeter.controller.load.LoadStart;
@@ -114,18 +115,17 @@ final class LoadPhase {
         .thenCompose(
             recoveredMillis ->
                 continueLoad(Math.max(recoveredMillis, publishedMillis), startMonitor))
-        .thenCompose(
-            report ->
-                metrics
-                    .markLoadEnd()
-                    .thenCombine(
-                        drainLoad(report),
-                        (unused, totalLoad) ->
-                            new Result(
-                                loadStart.getSettings(),
-                                report,
-                                rounds.listRounds(report.end()),
-                                totalLoad)));
+        .thenCompose(this::finishLoad);
+  }
+
+  private CompletableFuture<Result> finishLoad(Report report) {
+    return metrics
+        .markLoadEnd()
+        .thenCombine(
+            drainLoad(report),
+            (unused, totalLoad) ->
+                new Result(
+                    loadStart.getSettings(), report, rounds.listRounds(report.end()), totalLoad));
   }
 
   private CompletableFuture<Report> continueLoad(long elapsedMillis, Runnable startMonitor) {
@@ -151,13 +151,13 @@ final class LoadPhase {
                       context.processWatch().requestReport().thenAccept(processListener));
               return report;
             })
-        .thenCompose(
-            report -> {
-              running = false;
-              context.monitor().saveObservations();
+        .thenCompose(this::decideLoadEnd);
+  }
 
-              return context.log().decideValue(LOAD_END, report);
-            });
+  private CompletableFuture<Report> decideLoadEnd(Report report) {
+    running = false;
+    context.monitor().saveObservations();
+    return context.log().decideValue(LOAD_END, report);
   }
 
   private CompletableFuture<Report> runRounds() {
@@ -224,26 +224,25 @@ final class LoadPhase {
   private CompletableFuture<Void> awaitConfiguredLength() {
     LoadSettings load = loadStart.getSettings().load();
     long durationMillis = load.computeDuration().toMillis();
-    long writeCount = Objects.requireNonNullElse(load.writes(), 0L);
+    Long writeCount = load.writes();
+    CompletableFuture<Void> scheduleEnd =
+        context.clock().awaitTime(loadStart.getOriginMillis() + durationMillis);
+    return writeCount == null
+        ? scheduleEnd
+        : scheduleEnd.thenCompose(unused -> awaitWrites(writeCount, durationMillis));
+  }
+
+  /** Slots skipped during the failover issue no write, so load.writes outlasts its schedule. */
+  private CompletableFuture<Void> awaitWrites(long writeCount, long durationMillis) {
+    LoadClock clock = context.clock();
+    long deadlineMillis =
+        clock.getMillis() + durationMillis + context.getFailoverSettings().deadline().toMillis();
     return context
-        .clock()
-        .awaitTime(loadStart.getOriginMillis() + durationMillis)
-        .thenCompose(
-            unused -> {
-              // Slots skipped during the failover issue no write, so load.writes takes longer than
-              // its schedule.
-              long deadlineMillis =
-                  context.clock().getMillis()
-                      + durationMillis
-                      + context.getFailoverSettings().deadline().toMillis();
-              return context
-                  .timers()
-                  .waitUntil(
-                      () ->
-                          load.writes() == null
-                              || context.workers().getKnownCounters().sent() >= writeCount
-                              || context.clock().getMillis() >= deadlineMillis);
-            });
+        .timers()
+        .waitUntil(
+            () ->
+                context.workers().getKnownCounters().sent() >= writeCount
+                    || clock.getMillis() >= deadlineMillis);
   }
 
   /** The workers' counters end with their processes, so a successor reads them from the ledger. */
