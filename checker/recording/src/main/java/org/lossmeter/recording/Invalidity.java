@@ -2,12 +2,12 @@ package org.lossmeter.recording;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
-import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.SnakeCaseLabeled;
 
 /**
  * Why an attempt has no counts. No rule reads {@code detail}.
@@ -29,7 +29,7 @@ public record Invalidity(
         List<RoundFindings> roundFindings,
     @Nullable Integer firstDisturbedRound) {
   /** An observed event in the harness that ended an attempt, whatever the database did. */
-  public enum Cause {
+  public enum Cause implements SnakeCaseLabeled {
     /** The coordinator was cancelled or exited. */
     INTERRUPTED,
     /** An agent of the attempt exited, restarted or became unreachable. */
@@ -37,13 +37,7 @@ public record Invalidity(
     /** The disk of a machine that the attempt needs was full. */
     DISK_FULL,
     /** A fault step failed, so the cluster did not get the planned fault. */
-    STEP_FAILED;
-
-    /** Returns the lowercase name used in files. */
-    @JsonValue
-    public String getLabel() {
-      return name().toLowerCase(Locale.ROOT);
-    }
+    STEP_FAILED
   }
 
   public Invalidity {

@@ -1,10 +1,9 @@
 package org.lossmeter.recording;
 
-import com.fasterxml.jackson.annotation.JsonValue;
-import java.util.Locale;
+import org.lossmeter.common.SnakeCaseLabeled;
 
 /** What the sealed ledger says about an issued write. */
-public enum Outcome {
+public enum Outcome implements SnakeCaseLabeled {
   /** The client read a success reply, and that fact is durable on a ledger majority. */
   ACKNOWLEDGED,
   /** A timeout, a disconnect or an ambiguous error: the client saw no ack. */
@@ -12,11 +11,5 @@ public enum Outcome {
   /** The database refused the write before logging it. */
   REJECTED,
   /** No outcome was recorded, so the client may have seen an ack. */
-  UNCOVERED;
-
-  /** Returns the lowercase name used in files and reports. */
-  @JsonValue
-  public String getLabel() {
-    return name().toLowerCase(Locale.ROOT);
-  }
+  UNCOVERED
 }

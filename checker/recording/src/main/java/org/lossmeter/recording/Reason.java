@@ -1,10 +1,9 @@
 package org.lossmeter.recording;
 
-import com.fasterxml.jackson.annotation.JsonValue;
-import java.util.Locale;
+import org.lossmeter.common.SnakeCaseLabeled;
 
 /** Why a trial is invalid or cannot support zero loss. */
-public enum Reason {
+public enum Reason implements SnakeCaseLabeled {
   // Reasons for an invalid trial.
   LEDGER_MAJORITY_LOST,
   NO_PRIMARY,
@@ -31,11 +30,5 @@ public enum Reason {
   /** The read of a round failed, although the final read succeeded. */
   ROUND_READ_FAILED,
   /** The cluster did not return to healthy replication after a round. */
-  RESTORE_FAILED;
-
-  /** Returns the lowercase name used in files and reports. */
-  @JsonValue
-  public String getLabel() {
-    return name().toLowerCase(Locale.ROOT);
-  }
+  RESTORE_FAILED
 }

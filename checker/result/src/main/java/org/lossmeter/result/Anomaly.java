@@ -1,12 +1,11 @@
 package org.lossmeter.result;
 
-import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.SnakeCaseLabeled;
 import org.lossmeter.recording.IdentityRange;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.ReadRows;
@@ -62,7 +61,7 @@ public record Anomaly(
   }
 
   /** How a row is anomalous. */
-  public enum Kind {
+  public enum Kind implements SnakeCaseLabeled {
     LOG_ONLY,
     STATE_ONLY,
     DUPLICATE,
@@ -79,12 +78,6 @@ public record Anomaly(
      */
     TORN_TRANSFER,
     /** Counts the nodes, once per round, that a restore found damaged. It has no identities. */
-    DAMAGED_NODE;
-
-    /** Returns the lowercase name used in files and reports. */
-    @JsonValue
-    public String getLabel() {
-      return name().toLowerCase(Locale.ROOT);
-    }
+    DAMAGED_NODE
   }
 }

@@ -1,10 +1,9 @@
 package org.lossmeter.result;
 
-import com.fasterxml.jackson.annotation.JsonValue;
-import java.util.Locale;
+import org.lossmeter.common.SnakeCaseLabeled;
 
 /** Whether zero loss can be promised for a profile under test. */
-public enum Answer {
+public enum Answer implements SnakeCaseLabeled {
   YES,
   NOT_YET,
   NO;
@@ -14,10 +13,4 @@ public enum Answer {
 
   /** The lowest supported target, which takes 300,000 failovers without loss. */
   public static final double MIN_TARGET = 1e-5;
-
-  /** Returns the lowercase name used in files. */
-  @JsonValue
-  public String getLabel() {
-    return name().toLowerCase(Locale.ROOT);
-  }
 }

@@ -1,7 +1,6 @@
 package org.lossmeter.result;
 
-import com.fasterxml.jackson.annotation.JsonValue;
-import java.util.Locale;
+import org.lossmeter.common.SnakeCaseLabeled;
 
 /**
  * The comparison of a trial's lost writes with those that the database dropped on purpose.
@@ -19,16 +18,10 @@ public record CalibrationOutcome(
     long plantedMisclassified,
     long unplantedLost) {
   /** The conclusion of the comparison. */
-  public enum Status {
+  public enum Status implements SnakeCaseLabeled {
     PASSED,
     FAILED,
     /** No acknowledged write was planted, so the comparison shows nothing. */
-    NOTHING_PLANTED;
-
-    /** Returns the lowercase name used in files and reports. */
-    @JsonValue
-    public String getLabel() {
-      return name().toLowerCase(Locale.ROOT);
-    }
+    NOTHING_PLANTED
   }
 }

@@ -1,10 +1,9 @@
 package org.lossmeter.result;
 
-import com.fasterxml.jackson.annotation.JsonValue;
-import java.util.Locale;
+import org.lossmeter.common.SnakeCaseLabeled;
 
 /** The conclusion of a trial or a campaign, in order of precedence. */
-public enum Verdict {
+public enum Verdict implements SnakeCaseLabeled {
   /** No count can be trusted. */
   INVALID,
   /** At least one acknowledged write is absent from the new primary. */
@@ -17,11 +16,5 @@ public enum Verdict {
   /** Returns whether the trial counts as one failover of evidence. */
   public boolean isConclusive() {
     return this == LOSS || this == ZERO_LOSS;
-  }
-
-  /** Returns the lowercase name used in files and reports. */
-  @JsonValue
-  public String getLabel() {
-    return name().toLowerCase(Locale.ROOT);
   }
 }

@@ -1,10 +1,9 @@
 package org.lossmeter.recording.cause;
 
-import com.fasterxml.jackson.annotation.JsonValue;
-import java.util.Locale;
+import org.lossmeter.common.SnakeCaseLabeled;
 
 /** A way to lose acknowledged writes. It explains a loss, and no rule reads it. */
-public enum LossMechanism {
+public enum LossMechanism implements SnakeCaseLabeled {
   CALIBRATION("writes dropped on purpose"),
   REPLACED_DISK("primary restarted without its data"),
   RESTARTED_PRIMARY("restarted primary resumed its role"),
@@ -35,11 +34,5 @@ public enum LossMechanism {
 
   public String getTitle() {
     return title;
-  }
-
-  /** Returns the lowercase name used in files. */
-  @JsonValue
-  public String getLabel() {
-    return name().toLowerCase(Locale.ROOT);
   }
 }

@@ -1,8 +1,7 @@
 package org.lossmeter.recording.observation;
 
-import com.fasterxml.jackson.annotation.JsonValue;
-import java.util.Locale;
 import java.util.Objects;
+import org.lossmeter.common.SnakeCaseLabeled;
 
 /**
  * What a step does and how its effect shows. The rules know an action only by these facts.
@@ -12,7 +11,7 @@ import java.util.Objects;
  */
 public record ActionProperties(Impact impact, Evidence evidence, boolean external) {
   /** What the step does to its targets. */
-  public enum Impact {
+  public enum Impact implements SnakeCaseLabeled {
     /** It cannot disturb a running process. */
     NONE,
     /** Its targets go on working, but slower. */
@@ -28,16 +27,11 @@ public record ActionProperties(Impact impact, Evidence evidence, boolean externa
     /** It may cause an election, although clients still reach its targets. */
     DISRUPTION,
     /** It may do any of the above. */
-    UNKNOWN;
-
-    @JsonValue
-    public String getLabel() {
-      return name().toLowerCase(Locale.ROOT);
-    }
+    UNKNOWN
   }
 
   /** What shows that the step took effect. */
-  public enum Evidence {
+  public enum Evidence implements SnakeCaseLabeled {
     /** The step's confirmation suffices. */
     NONE(""),
     PROCESSES("processes affected"),
@@ -58,11 +52,6 @@ public record ActionProperties(Impact impact, Evidence evidence, boolean externa
 
     public String getUnit() {
       return unit;
-    }
-
-    @JsonValue
-    public String getLabel() {
-      return name().toLowerCase(Locale.ROOT);
     }
   }
 

@@ -1,10 +1,9 @@
 package org.lossmeter.recording.observation;
 
-import com.fasterxml.jackson.annotation.JsonValue;
-import java.util.Locale;
+import org.lossmeter.common.SnakeCaseLabeled;
 
 /** The function of a process, which decides when its links carry traffic. */
-public enum ProcessKind {
+public enum ProcessKind implements SnakeCaseLabeled {
   CONTROLLER,
   LEDGER,
   WORKER,
@@ -14,10 +13,5 @@ public enum ProcessKind {
   /** A process of the failover tool that uses each of its links all the time. */
   MONITOR,
   /** A member of a consensus store. Its clients use one member at a time. */
-  STORE_MEMBER;
-
-  @JsonValue
-  public String getLabel() {
-    return name().toLowerCase(Locale.ROOT);
-  }
+  STORE_MEMBER
 }
