@@ -3,6 +3,7 @@ package org.lossmeter.network;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -140,10 +142,24 @@ public final class Dialer implements AutoCloseable {
         target,
         loop,
         channel -> {
-          channel
-              .pipeline()
-              .addLast(
-                  new HttpProxyHandler(new InetSocketAddress(tap.host(), tap.port()), headers));
+          ChannelPipeline pipeline = channel.pipeline();
+          HttpProxyHandler proxy =
+              new HttpProxyHandler(new InetSocketAddress(tap.host(), tap.port()), headers);
+          // The proxy and its codec leave an open tunnel, so the tap checks the direct socket path.
+          List<ChannelHandler> tunnelHandlers =
+              pipeline.addLast(proxy).toMap().values().stream().toList();
+          proxy
+              .connectFuture()
+              .addListener(
+                  connected ->
+                      loop.execute(
+                          () ->
+                              tunnelHandlers.stream()
+                                  .filter(
+                                      handler ->
+                                          connected.isSuccess()
+                                              && pipeline.context(handler) != null)
+                                  .forEach(pipeline::remove)));
           initializer.accept(channel);
         });
   }

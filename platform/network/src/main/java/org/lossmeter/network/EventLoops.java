@@ -28,7 +28,8 @@ public final class EventLoops {
 
   /**
    * Creates one event loop that ignores its sockets until its next timer or task while {@code
-   * inputCanWait} holds. The condition is evaluated on the loop.
+   * inputCanWait} holds. The condition is evaluated on the loop. Only on such a loop can a {@link
+   * DirectHandler} skip the pipeline.
    */
   public static EventLoopGroup createPacedGroup(String name, BooleanSupplier inputCanWait) {
     return new MultiThreadIoEventLoopGroup(

@@ -4,14 +4,16 @@ import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoRegistration;
+import io.netty.channel.epoll.EpollIoHandle;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.network.channel.DirectSocket;
 
 /**
  * Lets an event loop sleep until its next timer and then read all its sockets at once. A thread
  * that blocks on its sockets is woken by every message, which costs both sides more CPU than the
- * message.
+ * message. Every epoll channel gets a {@link DirectSocket}.
  */
 final class PacedIoHandler implements IoHandler {
   private static final IoHandlerContext NON_BLOCKING =
@@ -34,6 +36,7 @@ final class PacedIoHandler implements IoHandler {
 
   private final IoHandler delegate;
   private final BooleanSupplier inputCanWait;
+  private DirectSocket.@Nullable Buffers buffers;
   private volatile @Nullable Thread parkedThread;
 
   PacedIoHandler(IoHandler delegate, BooleanSupplier inputCanWait) {
@@ -78,7 +81,13 @@ final class PacedIoHandler implements IoHandler {
 
   @Override
   public IoRegistration register(IoHandle handle) throws Exception {
-    return delegate.register(handle);
+    if (!(handle instanceof EpollIoHandle epollHandle)) {
+      return delegate.register(handle);
+    }
+    if (buffers == null) {
+      buffers = new DirectSocket.Buffers();
+    }
+    return new DirectSocket(delegate, epollHandle, buffers);
   }
 
   @Override

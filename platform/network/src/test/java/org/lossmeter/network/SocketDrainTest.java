@@ -10,7 +10,6 @@ import static org.lossmeter.network.TestSockets.createRule;
 import static org.lossmeter.network.TestSockets.openListener;
 import static org.lossmeter.network.TestSockets.sendText;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
@@ -18,7 +17,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.SimpleChannelInboundHandler;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -40,7 +38,7 @@ class SocketDrainTest {
   private static final String DATABASE = "database-1";
   private static final long LOOPBACK_DELIVERY_MILLIS = 100;
 
-  private final EventLoopGroup group = EventLoops.createGroup(1, "test");
+  private final EventLoopGroup group = EventLoops.createPacedGroup("test", () -> false);
   private final LinkTable links = new LinkTable();
   private final ReplyDelivery delivery = new ReplyDelivery();
   private final List<String> replies = new CopyOnWriteArrayList<>();
@@ -50,10 +48,10 @@ class SocketDrainTest {
   @BeforeEach
   void connectClient() throws Exception {
     ChannelHandler recorder =
-        new SimpleChannelInboundHandler<ByteBuf>() {
+        new DirectHandler() {
           @Override
-          protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
-            replies.add(bytes.toString(UTF_8));
+          public void receiveBytes(byte[] bytes, int length) {
+            replies.add(new String(bytes, 0, length, UTF_8));
           }
         };
     try (ServerSocket listener = openListener()) {

@@ -45,7 +45,7 @@ public final class DatabaseServer implements AutoCloseable {
             StateStore.DEFAULT_MEMTABLE_BYTES);
     Path runtimeDirectory = Path.of(configuration.runtimeDirectory());
     Storage runtimeStorage = FileStorage.open(runtimeDirectory, runtimeDirectory);
-    ServerLoop loop = new ServerLoop();
+    ServerLoop loop = new ServerLoop(!options.groupCommitInterval().isZero());
     NodeEnvironment environment =
         new NodeEnvironment(
             storage,

@@ -1,9 +1,9 @@
 package org.lossmeter.adapters.resp;
 
-import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.util.List;
 import org.lossmeter.network.Resp;
+import org.lossmeter.network.SendBuffer;
 
 /** Parses the replies to a dialect's setup commands and to {@code INFO replication}. */
 final class RespHandshake {
@@ -19,7 +19,7 @@ final class RespHandshake {
     missingStatusCount = dialect.setupCommands().size();
   }
 
-  static void writeRequests(RespDialect dialect, ByteBuf output) {
+  static void writeRequests(RespDialect dialect, SendBuffer output) {
     dialect.setupCommands().forEach(command -> output.writeBytes(Resp.encodeRequest(command)));
     output.writeBytes(Resp.encodeRequest(List.of("INFO", "replication")));
   }

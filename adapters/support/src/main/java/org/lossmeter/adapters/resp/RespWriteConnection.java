@@ -1,17 +1,12 @@
 package org.lossmeter.adapters.resp;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import static java.util.Objects.requireNonNull;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.handler.codec.DecoderException;
-import io.netty.util.ReferenceCountUtil;
 import java.io.EOFException;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -26,8 +21,10 @@ import org.lossmeter.adapter.WriteConnection;
 import org.lossmeter.adapter.WriteListener;
 import org.lossmeter.adapters.ClientTls;
 import org.lossmeter.adapters.NodeResolver;
+import org.lossmeter.network.DirectHandler;
 import org.lossmeter.network.ReplyDelivery;
 import org.lossmeter.network.Resp;
+import org.lossmeter.network.SendBuffer;
 import org.lossmeter.recording.Outcome;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,8 +33,7 @@ import org.slf4j.LoggerFactory;
  * Sends pipelined {@code RPUSH} commands to a RESP2 primary, without retries and without allocation
  * per write. Confined to its event loop.
  */
-public final class RespWriteConnection extends ChannelInboundHandlerAdapter
-    implements WriteConnection {
+public final class RespWriteConnection extends DirectHandler implements WriteConnection {
   /** Error codes that a server sends only before it executes a command. */
   private static final Set<String> REJECTION_CODES =
       Set.of(
@@ -62,6 +58,7 @@ public final class RespWriteConnection extends ChannelInboundHandlerAdapter
   private final byte[] keyPrefix;
   private final CompletableFuture<WriteConnection> ready = new CompletableFuture<>();
   private final ReplyDelivery delivery = new ReplyDelivery();
+  private final SendBuffer output = new SendBuffer();
   private final StringBuilder line = new StringBuilder();
 
   /** The number of writes before the outstanding confirmation, or 0 if there is none. */
@@ -71,8 +68,6 @@ public final class RespWriteConnection extends ChannelInboundHandlerAdapter
   private final ArrayDeque<Outcome> unconfirmedOutcomes = new ArrayDeque<>();
 
   private @Nullable RespHandshake handshake;
-  private @Nullable ChannelHandlerContext context;
-  private @Nullable ByteBuf output;
   private @Nullable String answeringNode;
   private int unflushedWriteCount;
   private long pendingWriteCount;
@@ -124,18 +119,14 @@ public final class RespWriteConnection extends ChannelInboundHandlerAdapter
 
   @Override
   public boolean isWritable() {
-    boolean groupFull =
-        groupSize > 0 && output != null && output.readableBytes() >= MAX_GROUP_BYTES;
-    return !closed && !demoted && !groupFull && context != null && context.channel().isWritable();
+    boolean groupFull = groupSize > 0 && output.getLength() >= MAX_GROUP_BYTES;
+    return !closed && !demoted && !groupFull && isChannelWritable();
   }
 
   @Override
   public void send(byte[] key, int keyLength, byte[] value, int valueLength) {
     if (closed) {
       return;
-    }
-    if (output == null) {
-      output = requireNonNull(context).alloc().ioBuffer();
     }
     output.writeBytes(RPUSH_PREFIX);
     Resp.writeBulk(output, keyPrefix, key, keyLength);
@@ -150,23 +141,20 @@ public final class RespWriteConnection extends ChannelInboundHandlerAdapter
    */
   @Override
   public void flush() {
-    ByteBuf requests = output;
-    if (requests == null || context == null || groupSize > 0) {
+    if (unflushedWriteCount == 0 || closed || groupSize > 0) {
       return;
     }
     if (confirmationRequest.length > 0) {
-      requests.writeBytes(confirmationRequest);
+      output.writeBytes(confirmationRequest);
       groupSize = unflushedWriteCount;
     }
-    output = null;
     unflushedWriteCount = 0;
-    context.writeAndFlush(requests, context.voidPromise());
+    sendBuffer(output);
   }
 
   @Override
   public long getQueuedWriteCount() {
-    ChannelOutboundBuffer sendQueue =
-        context == null ? null : context.channel().unsafe().outboundBuffer();
+    ChannelOutboundBuffer sendQueue = getContext().channel().unsafe().outboundBuffer();
     return sendQueue != null && sendQueue.isEmpty() ? unflushedWriteCount : pendingWriteCount;
   }
 
@@ -183,27 +171,21 @@ public final class RespWriteConnection extends ChannelInboundHandlerAdapter
   @Override
   public void close() {
     closed = true;
-    ReferenceCountUtil.release(output);
-    output = null;
-    if (context != null) {
-      context.close();
-    }
+    output.clear();
+    getContext().close();
   }
 
   @Override
   public void channelActive(ChannelHandlerContext activeContext) {
-    context = activeContext;
-    ByteBuf requests = activeContext.alloc().ioBuffer();
-    RespHandshake.writeRequests(dialect, requests);
-    activeContext.writeAndFlush(requests).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+    RespHandshake.writeRequests(dialect, output);
+    sendBuffer(output);
   }
 
   @Override
-  public void channelRead(ChannelHandlerContext readContext, Object message) throws IOException {
-    ByteBuf input = (ByteBuf) message;
+  public void receiveBytes(byte[] bytes, int length) throws IOException {
     try {
-      while (input.isReadable() && !desynchronized) {
-        char next = (char) input.readUnsignedByte();
+      for (int index = 0; index < length && !desynchronized; index++) {
+        char next = (char) Byte.toUnsignedInt(bytes[index]);
         if (next == '\n') {
           acceptLine();
           line.setLength(0);
@@ -216,8 +198,6 @@ public final class RespWriteConnection extends ChannelInboundHandlerAdapter
     } catch (IOException | RuntimeException e) {
       desynchronized = true;
       throw e;
-    } finally {
-      input.release();
     }
   }
 
@@ -263,7 +243,7 @@ public final class RespWriteConnection extends ChannelInboundHandlerAdapter
         } else {
           resolver
               .resolveNode(handshake.getReplicationId())
-              .whenCompleteAsync(this::finishHandshake, requireNonNull(context).executor());
+              .whenCompleteAsync(this::finishHandshake, getContext().executor());
         }
       }
       return;

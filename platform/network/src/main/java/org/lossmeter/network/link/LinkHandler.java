@@ -21,6 +21,7 @@ import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.network.channel.DirectSocket;
 
 /**
  * Emulates both directions of a link at the head of the dialing side's pipeline. Confined to the
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * stall hides it as a partition would. A local {@code close} takes effect at once and drops the
  * held bytes of both directions: no reply is delivered after it.
  */
-public final class LinkHandler extends ChannelDuplexHandler {
+public final class LinkHandler extends ChannelDuplexHandler implements DirectSocket.Bypassable {
   private final String self;
   private final String peer;
   private final BiFunction<String, String, Impairment> impairments;
@@ -62,11 +63,19 @@ public final class LinkHandler extends ChannelDuplexHandler {
     channel.closeFuture().addListener(closed -> discardQueues());
   }
 
+  @Override
+  public boolean isTransparent() {
+    return outbound.isTransparent() && inbound.isTransparent();
+  }
+
   /** Applies the current rules. */
   public void refreshRules() {
     SocketDrain.readQueuedBytes(ownContext.channel());
     outbound.setImpairment(impairments.apply(self, peer));
+    // Released inbound bytes can cause a write, which must already obey the outbound rules.
+    DirectSocket.recheckPipeline(ownContext.channel());
     inbound.setImpairment(impairments.apply(peer, self));
+    DirectSocket.recheckPipeline(ownContext.channel());
     Runnable connect = deferredConnect;
     if (connect != null) {
       deferredConnect = null;

@@ -9,6 +9,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.lossmeter.network.ReplyDelivery;
+import org.lossmeter.network.channel.DirectSocket;
 
 /**
  * Makes a chosen share of a worker's writes time out, by dropping all replies on a connection from
@@ -40,12 +41,18 @@ public final class ReplyStalls {
     return (long) (meanHealthyNanos * random.nextExponential());
   }
 
-  private final class ReplyDiscarder extends ChannelInboundHandlerAdapter {
+  private final class ReplyDiscarder extends ChannelInboundHandlerAdapter
+      implements DirectSocket.Bypassable {
     private final ReplyDelivery delivery;
     private boolean scheduled;
 
     ReplyDiscarder(ReplyDelivery delivery) {
       this.delivery = delivery;
+    }
+
+    @Override
+    public boolean isTransparent() {
+      return scheduled && !delivery.isStalled();
     }
 
     @Override
@@ -66,6 +73,7 @@ public final class ReplyStalls {
           () -> {
             SocketDrain.readQueuedBytes(channel);
             delivery.markStalled();
+            DirectSocket.recheckPipeline(channel);
           };
       Future<?> timer =
           channel.eventLoop().schedule(startStall, drawHealthyNanos(), TimeUnit.NANOSECONDS);

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.channels.NotYetConnectedException;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.network.ReplyDelivery;
+import org.lossmeter.network.channel.DirectSocket;
 
 /**
  * Reads everything that a socket has accepted before the socket is closed. It is first in the
@@ -24,7 +25,7 @@ import org.lossmeter.network.ReplyDelivery;
  * readable and answers further ones with a reset, so the reads that follow miss nothing. Neither
  * {@code SHUT_RD} nor {@code SHUT_WR} alone has that effect.
  */
-public final class SocketDrain extends ChannelDuplexHandler {
+public final class SocketDrain extends ChannelDuplexHandler implements DirectSocket.Bypassable {
   private static final int READ_BYTES = 64 << 10;
 
   private final ReplyDelivery delivery;
@@ -51,6 +52,11 @@ public final class SocketDrain extends ChannelDuplexHandler {
     if (context != null && socket != null && channel.config().isAutoRead()) {
       readUntilEmpty(context, socket);
     }
+  }
+
+  @Override
+  public boolean isTransparent() {
+    return true;
   }
 
   @Override

@@ -1,6 +1,6 @@
 package org.lossmeter.database.protocol;
 
-import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
 import org.lossmeter.database.format.ByteSlices;
 import org.lossmeter.database.format.MalformedDataException;
 
@@ -14,8 +14,7 @@ public final class RequestParser {
 
   public static final int MAX_ARGUMENT_COUNT = 4096;
 
-  /** Covers a write with the default payload. */
-  private static final int LOOKAHEAD_BYTES = 128;
+  private static final byte[] NO_INPUT = new byte[0];
 
   private enum State {
     TYPE,
@@ -28,11 +27,10 @@ public final class RequestParser {
 
   private final ByteSlices request = new ByteSlices();
 
-  /** A copy of the input's next bytes. The quick compiler does not inline a buffer's accessors. */
-  private final byte[] window = new byte[1024];
-
-  private int windowOffset;
-  private int windowLength;
+  private byte[] input = NO_INPUT;
+  private int inputOffset;
+  private int inputLength;
+  private boolean inputBorrowed;
   private State state = State.TYPE;
   private int missingArgumentCount;
   private int availableBytes;
@@ -44,33 +42,54 @@ public final class RequestParser {
     return request;
   }
 
+  /** Appends input. {@code bytes} must not change until {@link #retainInput}. */
+  public void addInput(byte[] bytes, int length) {
+    int unparsedLength = inputLength - inputOffset;
+    inputBorrowed = unparsedLength == 0;
+    if (inputBorrowed) {
+      input = bytes;
+    } else {
+      input = Arrays.copyOfRange(input, inputOffset, inputLength + length);
+      System.arraycopy(bytes, 0, input, unparsedLength, length);
+    }
+    inputOffset = 0;
+    inputLength = unparsedLength + length;
+  }
+
+  /** Copies the unparsed input, if it is still in the caller's array. */
+  public void retainInput() {
+    if (inputBorrowed && hasInput()) {
+      input = takeInput();
+      inputOffset = 0;
+      inputLength = input.length;
+      inputBorrowed = false;
+    }
+  }
+
+  /** Removes and returns the unparsed input. */
+  public byte[] takeInput() {
+    byte[] unparsed = Arrays.copyOfRange(input, inputOffset, inputLength);
+    inputOffset = inputLength;
+    return unparsed;
+  }
+
+  public boolean hasInput() {
+    return inputOffset < inputLength;
+  }
+
   /**
-   * Consumes {@code input} up to the end of a request and returns true, or all of it and returns
-   * false.
+   * Consumes the input up to the end of a request and returns true, or all of it and returns false.
    *
    * @throws MalformedDataException if the request is invalid or exceeds {@code maxRequestBytes}
    */
-  public boolean parseRequest(ByteBuf input, int maxRequestBytes) {
-    boolean complete = false;
-    while (!complete && input.isReadable()) {
-      int expectedBytes = LOOKAHEAD_BYTES + (state == State.CONTENT ? number : 0);
-      windowLength = Math.min(input.readableBytes(), Math.min(expectedBytes, window.length));
-      windowOffset = 0;
-      input.getBytes(input.readerIndex(), window, 0, windowLength);
-      complete = parseWindow(maxRequestBytes);
-      input.skipBytes(windowOffset);
-    }
-    return complete;
-  }
-
-  private boolean parseWindow(int maxRequestBytes) {
-    while (windowOffset < windowLength) {
+  public boolean parseRequest(int maxRequestBytes) {
+    while (inputOffset < inputLength) {
       switch (state) {
         case TYPE -> {
           expectByte(missingArgumentCount == 0 ? '*' : '$', State.DIGITS);
           number = -1;
         }
-        case DIGITS -> parseDigit(window[windowOffset++]);
+        case DIGITS -> parseDigit(input[inputOffset++]);
         case LENGTH_LINE_FEED -> {
           expectByte('\n', missingArgumentCount == 0 ? State.TYPE : State.CONTENT);
           acceptLength(maxRequestBytes);
@@ -121,9 +140,9 @@ public final class RequestParser {
   }
 
   private void copyContent() {
-    int byteCount = Math.min(number, windowLength - windowOffset);
-    System.arraycopy(window, windowOffset, request.getArray(), contentOffset, byteCount);
-    windowOffset += byteCount;
+    int byteCount = Math.min(number, inputLength - inputOffset);
+    System.arraycopy(input, inputOffset, request.getArray(), contentOffset, byteCount);
+    inputOffset += byteCount;
     contentOffset += byteCount;
     number -= byteCount;
     if (number == 0) {
@@ -132,7 +151,7 @@ public final class RequestParser {
   }
 
   private void expectByte(char expected, State nextState) {
-    int actual = Byte.toUnsignedInt(window[windowOffset++]);
+    int actual = Byte.toUnsignedInt(input[inputOffset++]);
     if (actual != expected) {
       throw new MalformedDataException("expected byte " + (int) expected + ", found " + actual);
     }

@@ -172,10 +172,18 @@ public final class PrimaryRole {
   }
 
   private void runGroupCommit() throws IOException {
+    boolean writersPolled = scheduler.pollWriters();
     groupCommitScheduled = false;
     nextGroupCommitNanos = scheduler.getNanoTime() + groupCommitNanos;
-    if (!stopped && openBatch.getByteCount() > 0) {
+    if (stopped) {
+      scheduler.releaseWriters();
+      return;
+    }
+    if (openBatch.getByteCount() > 0) {
       appendOpenBatch();
+    }
+    if (writersPolled) {
+      scheduleGroupCommit();
     }
     advanceCommit();
   }

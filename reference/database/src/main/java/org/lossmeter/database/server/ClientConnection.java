@@ -1,15 +1,10 @@
 package org.lossmeter.database.server;
 
-import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.unix.UnixChannel;
-import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
-import java.util.ArrayDeque;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.IoFutures;
@@ -20,29 +15,35 @@ import org.lossmeter.database.protocol.RequestParser;
 import org.lossmeter.database.replication.WriteSession;
 import org.lossmeter.database.runtime.IoTask;
 import org.lossmeter.database.state.ListRange;
+import org.lossmeter.network.DirectHandler;
 import org.lossmeter.network.Resp;
+import org.lossmeter.network.SendBuffer;
 
 /**
  * One client's requests and replies, in order. Writes are pipelined. Any other request waits until
  * the connection's writes are acknowledged, and reading stops while a request waits or the client
  * does not take its replies. Confined to the event loop.
  */
-public final class ClientConnection extends ChannelInboundHandlerAdapter implements WriteSession {
+public final class ClientConnection extends DirectHandler implements WriteSession {
   private static final int MAX_UNAUTHENTICATED_REQUEST_BYTES = 16 << 10;
   private static final int REPLY_CHUNK_BYTES = 64 << 10;
-  private static final int POLL_BUFFER_BYTES = 1 << 10;
+
+  /** This many empty reads cost about as much as a return to epoll. */
+  private static final int MAX_EMPTY_POLL_COUNT = 8;
 
   private final Channel channel;
   private final ServerLoop loop;
   private final CommandDispatcher dispatcher;
   private final RequestParser parser = new RequestParser();
-  private final ArrayDeque<ByteBuf> unparsedInput = new ArrayDeque<>(2);
+  private final SendBuffer output = new SendBuffer();
   private final IoTask processTask = this::processRequests;
-  private @Nullable ByteBuf output;
   private @Nullable ListRange unsentRange;
   private @Nullable String protocolError;
   private String name = "";
   private int pendingWriteCount;
+  private int emptyPollCount;
+  private boolean polled;
+  private boolean readSuspended;
   private boolean requestWaiting;
   private boolean replyDeferred;
   private boolean resumeRequested;
@@ -56,13 +57,11 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter impleme
   }
 
   @Override
-  public void channelRead(ChannelHandlerContext context, Object message) {
-    if (finished) {
-      ReferenceCountUtil.release(message);
-      return;
+  public void receiveBytes(byte[] bytes, int length) {
+    if (!finished) {
+      parser.addInput(bytes, length);
+      loop.runTask(processTask);
     }
-    unparsedInput.add((ByteBuf) message);
-    loop.runTask(processTask);
   }
 
   @Override
@@ -79,23 +78,23 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter impleme
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
+    super.handlerAdded(context);
     dispatcher.addConnection(this);
   }
 
   @Override
   public void handlerRemoved(ChannelHandlerContext context) {
+    super.handlerRemoved(context);
     finished = true;
     dispatcher.removeConnection(this);
     loop.removeProbeConnection(this);
-    unparsedInput.forEach(ByteBuf::release);
-    unparsedInput.clear();
   }
 
   @Override
   public void acknowledgeWrite(long listLength) {
     pendingWriteCount--;
     if (!finished) {
-      Resp.writeInteger(getOutput(), listLength);
+      Resp.writeInteger(output, listLength);
       if (!resumeRequested) {
         resumeRequested = true;
         loop.resumeAfterTask(this);
@@ -111,54 +110,50 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter impleme
   /** Executes the buffered requests that need not wait, and sends the replies. */
   void processRequests() throws IOException {
     resumeRequested = false;
-    while (!finished && !replyDeferred && channel.isWritable() && processNextRequest()) {
-      if (output != null && output.readableBytes() >= REPLY_CHUNK_BYTES) {
-        flushOutput();
+    while (!finished && !replyDeferred && isChannelWritable() && processNextRequest()) {
+      if (output.getLength() >= REPLY_CHUNK_BYTES) {
+        sendBuffer(output);
       }
     }
-    flushOutput();
-    if (!finished && channel.config().isAutoRead() != unparsedInput.isEmpty()) {
-      channel.config().setAutoRead(unparsedInput.isEmpty());
+    parser.retainInput();
+    sendBuffer(output);
+    if (!finished && readSuspended != parser.hasInput()) {
+      readSuspended = parser.hasInput();
+      channel.config().setAutoRead(!readSuspended);
     }
   }
 
   /**
-   * Reads and executes requests without waiting for a readiness event. Needs the epoll transport.
+   * Reads and executes requests without a readiness event. Returns false if the connection needs
+   * such an event, or has become idle.
    */
-  void pollSocket() throws IOException {
-    if (finished
-        || !channel.isActive()
-        || !unparsedInput.isEmpty()
-        || !(channel instanceof UnixChannel socket)) {
-      return;
-    }
-    ByteBuf input = channel.alloc().directBuffer(POLL_BUFFER_BYTES);
-    try {
-      // The end of the stream is left to the readiness event.
-      input.writerIndex(
-          Math.max(
-              0, socket.fd().read(input.nioBuffer(0, POLL_BUFFER_BYTES), 0, POLL_BUFFER_BYTES)));
-    } catch (IOException e) {
-      close();
-    }
-    if (input.isReadable()) {
-      unparsedInput.add(input);
-      processRequests();
-    } else {
-      input.release();
-    }
+  boolean pollSocket() {
+    int length = tryReceive();
+    emptyPollCount = length == 0 ? emptyPollCount + 1 : 0;
+    return length >= 0 && emptyPollCount < MAX_EMPTY_POLL_COUNT;
   }
 
-  ByteBuf getOutput() {
-    if (output == null) {
-      output = channel.alloc().ioBuffer();
+  /** Polls a connection that writes, and returns whether it relies on the next call. */
+  boolean pollWrites() {
+    polled = pollSocket() && trySuspendEvents();
+    if (!polled) {
+      resumeEvents();
     }
+    return polled;
+  }
+
+  void stopPolling() {
+    polled = false;
+    resumeEvents();
+  }
+
+  SendBuffer getOutput() {
     return output;
   }
 
   /** Replies with {@code range}, as fast as the client reads it. */
   void sendRange(ListRange range) {
-    Resp.writeArrayHeader(getOutput(), range.getRowCount());
+    Resp.writeArrayHeader(output, range.getRowCount());
     unsentRange = range;
   }
 
@@ -170,7 +165,11 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter impleme
           ByteWriter bytes = IoFutures.awaitResult(content);
           replyDeferred = false;
           if (!finished) {
-            Resp.writeBulk(getOutput(), bytes.getArray(), 0, bytes.getLength());
+            // The content can be too large for a second copy on the heap.
+            Resp.writeBulkHeader(output, bytes.getLength());
+            sendBuffer(output);
+            sendBytes(bytes.getArray(), bytes.getLength());
+            Resp.writeLineEnd(output);
             processRequests();
           }
         };
@@ -181,8 +180,13 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter impleme
     return pendingWriteCount > 0;
   }
 
+  /** The caller must submit the write, whose group commit then polls this connection. */
   void addPendingWrite() {
     pendingWriteCount++;
+    if (!polled) {
+      emptyPollCount = 0;
+      polled = loop.addWriter(this);
+    }
   }
 
   boolean isAuthenticated() {
@@ -204,17 +208,18 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter impleme
   /** Ends RESP on this connection and passes it, with its unparsed input, to {@code handler}. */
   void replaceHandler(ChannelHandler handler) {
     finished = true;
-    flushOutput();
-    List<ByteBuf> input = List.copyOf(unparsedInput);
-    unparsedInput.clear();
+    sendBuffer(output);
+    byte[] input = parser.takeInput();
     channel.config().setAutoRead(true);
     channel.pipeline().replace(this, null, handler);
-    input.forEach(channel.pipeline()::fireChannelRead);
+    if (input.length > 0) {
+      channel.pipeline().fireChannelRead(Unpooled.wrappedBuffer(input));
+    }
   }
 
   void close() {
     finished = true;
-    flushOutput();
+    sendBuffer(output);
     channel.close();
   }
 
@@ -226,7 +231,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter impleme
     }
     if (!requestWaiting && !parseNextRequest()) {
       if (protocolError != null && !hasPendingWrites()) {
-        Resp.writeError(getOutput(), protocolError);
+        Resp.writeError(output, protocolError);
         close();
       }
       return false;
@@ -238,18 +243,12 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter impleme
   private boolean parseNextRequest() {
     int maxBytes =
         authenticated ? RequestParser.MAX_REQUEST_BYTES : MAX_UNAUTHENTICATED_REQUEST_BYTES;
-    boolean complete = false;
-    while (!complete && protocolError == null && !unparsedInput.isEmpty()) {
-      try {
-        complete = parser.parseRequest(unparsedInput.element(), maxBytes);
-      } catch (MalformedDataException e) {
-        protocolError = "ERR Protocol error: " + e.getMessage();
-      }
-      if (!unparsedInput.element().isReadable()) {
-        unparsedInput.remove().release();
-      }
+    try {
+      return protocolError == null && parser.parseRequest(maxBytes);
+    } catch (MalformedDataException e) {
+      protocolError = "ERR Protocol error: " + e.getMessage();
+      return false;
     }
-    return complete;
   }
 
   private void sendValues(@Nullable ByteReader values) {
@@ -259,15 +258,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter impleme
     }
     while (values.hasRemaining()) {
       int length = values.readSize();
-      Resp.writeBulk(getOutput(), values.getArray(), values.skipBytes(length), length);
-    }
-  }
-
-  private void flushOutput() {
-    ByteBuf replies = output;
-    if (replies != null) {
-      output = null;
-      channel.writeAndFlush(replies, channel.voidPromise());
+      Resp.writeBulk(output, values.getArray(), values.skipBytes(length), length);
     }
   }
 }

@@ -2,7 +2,6 @@ package org.lossmeter.database.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.security.MessageDigest;
 import java.util.HashSet;
@@ -14,6 +13,7 @@ import org.lossmeter.database.replication.DatabaseNode;
 import org.lossmeter.database.replication.PrimaryRole;
 import org.lossmeter.database.runtime.RefusedCommandException;
 import org.lossmeter.network.Resp;
+import org.lossmeter.network.SendBuffer;
 import org.lossmeter.settings.AttemptPlan;
 
 /** Authenticates connections and routes their requests. Confined to the event loop. */
@@ -134,7 +134,7 @@ public final class CommandDispatcher {
     Resp.writeInteger(requester.getOutput(), selected.size());
   }
 
-  private static void answerPing(ByteSlices request, ByteBuf output) {
+  private static void answerPing(ByteSlices request, SendBuffer output) {
     if (request.getCount() == 1) {
       Resp.writeStatus(output, "PONG");
     } else {

@@ -2,7 +2,6 @@ package org.lossmeter.database.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,6 +13,7 @@ import org.lossmeter.database.runtime.RefusedCommandException;
 import org.lossmeter.database.state.ListRange;
 import org.lossmeter.database.state.StateStore;
 import org.lossmeter.network.Resp;
+import org.lossmeter.network.SendBuffer;
 
 /** {@code RPUSH}, {@code LRANGE} and {@code SCAN}. */
 final class ListCommands {
@@ -63,7 +63,7 @@ final class ListCommands {
   }
 
   /** The cursor is a key's index in creation order, so a scan returns each key exactly once. */
-  void scanKeys(ByteSlices request, ByteBuf output) {
+  void scanKeys(ByteSlices request, SendBuffer output) {
     if (request.getCount() % 2 != 0) {
       throw new RefusedCommandException("ERR each SCAN option needs a value");
     }

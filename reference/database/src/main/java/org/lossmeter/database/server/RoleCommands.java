@@ -1,6 +1,5 @@
 package org.lossmeter.database.server;
 
-import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -12,6 +11,7 @@ import org.lossmeter.database.protocol.Command;
 import org.lossmeter.database.replication.DatabaseNode;
 import org.lossmeter.database.replication.NodeReport;
 import org.lossmeter.network.Resp;
+import org.lossmeter.network.SendBuffer;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.Role;
@@ -29,7 +29,8 @@ final class RoleCommands {
   }
 
   /** Executes {@code command} and replies with the resulting {@link NodeReport} as JSON. */
-  void executeAdminCommand(Command command, ByteSlices request, ByteBuf output) throws IOException {
+  void executeAdminCommand(Command command, ByteSlices request, SendBuffer output)
+      throws IOException {
     switch (command) {
       case FENCE -> node.fence(Arguments.parseLong(request, 1));
       case PROMOTE ->
@@ -52,7 +53,7 @@ final class RoleCommands {
   }
 
   /** Replies in the form of Redis's {@code ROLE}. Offsets are record counts. */
-  void writeRole(ByteBuf output) {
+  void writeRole(SendBuffer output) {
     NodeReport report = node.createReport();
     if (report.primary()) {
       Resp.writeArrayHeader(output, 3);
@@ -71,7 +72,7 @@ final class RoleCommands {
     Resp.writeInteger(output, report.received().recordCount());
   }
 
-  void writeInfo(ByteBuf output) {
+  void writeInfo(SendBuffer output) {
     NodeReport report = node.createReport();
     Resp.writeBulk(
         output,

@@ -35,11 +35,17 @@ public final class ServerLoop implements Scheduler, AutoCloseable {
   private final EventLoop eventLoop = group.next();
   private final List<ExecutorService> executors = new CopyOnWriteArrayList<>();
   private final ArrayDeque<ClientConnection> connectionsToResume = new ArrayDeque<>();
+  private final ArrayDeque<ClientConnection> writers = new ArrayDeque<>();
+  private final boolean groupCommitEnabled;
   private final Set<ClientConnection> probeConnections = new CopyOnWriteArraySet<>();
   private volatile @Nullable EventLoopGroup exportGroup;
   private volatile boolean stopped;
   private long lastProbePollNanos = System.nanoTime();
   private int taskDepth;
+
+  public ServerLoop(boolean groupCommitEnabled) {
+    this.groupCommitEnabled = groupCommitEnabled;
+  }
 
   /** Leaves the sockets unread until the next timer while {@code condition} holds. */
   public void deferInputWhile(BooleanSupplier condition) {
@@ -65,6 +71,24 @@ public final class ServerLoop implements Scheduler, AutoCloseable {
     } else {
       eventLoop.schedule(() -> runTask(task), delayNanos, TimeUnit.NANOSECONDS);
     }
+  }
+
+  @Override
+  public boolean pollWriters() {
+    for (int remainingCount = writers.size(); remainingCount > 0; remainingCount--) {
+      ClientConnection connection = writers.remove();
+      if (connection.pollWrites()) {
+        writers.add(connection);
+      }
+      pollProbesIfDue();
+    }
+    return !writers.isEmpty();
+  }
+
+  @Override
+  public void releaseWriters() {
+    writers.forEach(ClientConnection::stopPolling);
+    writers.clear();
   }
 
   @Override
@@ -110,6 +134,11 @@ public final class ServerLoop implements Scheduler, AutoCloseable {
     }
   }
 
+  /** Has {@code connection} polled before each group commit. Returns false without group commit. */
+  boolean addWriter(ClientConnection connection) {
+    return groupCommitEnabled && writers.add(connection);
+  }
+
   /** Serves {@code connection} ahead of the others whenever the event loop falls behind. */
   void addProbeConnection(ClientConnection connection) {
     probeConnections.add(connection);
@@ -138,10 +167,9 @@ public final class ServerLoop implements Scheduler, AutoCloseable {
    * waited for its turn would report a working node as unreachable. A nested task does not poll,
    * because a command must not run in the middle of another.
    */
-  private void pollProbesIfDue() throws IOException {
-    long nowNanos = System.nanoTime();
-    if (taskDepth == 1 && nowNanos - lastProbePollNanos >= PROBE_POLL_INTERVAL_NANOS) {
-      lastProbePollNanos = nowNanos;
+  private void pollProbesIfDue() {
+    if (taskDepth == 1 && System.nanoTime() - lastProbePollNanos >= PROBE_POLL_INTERVAL_NANOS) {
+      lastProbePollNanos = System.nanoTime();
       for (ClientConnection connection : probeConnections) {
         connection.pollSocket();
       }

@@ -4,9 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -20,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.database.format.ByteSlices;
 import org.lossmeter.database.format.MalformedDataException;
 import org.lossmeter.network.Resp;
+import org.lossmeter.network.SendBuffer;
 
 class RequestParserTest {
   private static final int MAX_BYTES = 1000;
@@ -28,7 +26,7 @@ class RequestParserTest {
   void shouldParseRequestsSplitAtAnyByte(
       @ForAll @Size(max = 4) List<@Size(min = 1, max = 10) List<byte @Size(max = 90) []>> requests,
       @ForAll @IntRange(min = 1, max = 50) int chunkBytes) {
-    ByteBuf input = Unpooled.buffer();
+    SendBuffer input = new SendBuffer();
     for (List<byte[]> request : requests) {
       Resp.writeArrayHeader(input, request.size());
       request.forEach(argument -> Resp.writeBulk(input, argument));
@@ -36,12 +34,20 @@ class RequestParserTest {
     RequestParser parser = new RequestParser();
     List<List<byte[]>> parsed = new ArrayList<>();
 
-    while (input.isReadable()) {
-      ByteBuf chunk = input.readSlice(Math.min(chunkBytes, input.readableBytes()));
-      while (parser.parseRequest(chunk, RequestParser.MAX_REQUEST_BYTES)) {
+    byte[] bytes = input.toByteArray();
+    byte[] chunk = new byte[chunkBytes];
+    for (int offset = 0; offset < bytes.length || parser.hasInput(); offset += chunkBytes) {
+      if (offset < bytes.length) {
+        int length = Math.min(chunkBytes, bytes.length - offset);
+        System.arraycopy(bytes, offset, chunk, 0, length);
+        parser.addInput(chunk, length);
+      }
+      if (parser.parseRequest(RequestParser.MAX_REQUEST_BYTES)) {
         ByteSlices request = parser.getRequest();
         parsed.add(IntStream.range(0, request.getCount()).mapToObj(request::copyBytes).toList());
       }
+      parser.retainInput();
+      Arrays.fill(chunk, (byte) 0);
     }
 
     assertThat(parsed).usingRecursiveComparison().isEqualTo(requests);
@@ -52,12 +58,11 @@ class RequestParserTest {
       @ForAll @IntRange(max = 30) int index, @ForAll byte replacement) {
     byte[] bytes = Resp.encodeRequest(List.of("RPUSH", "key", "v"));
     bytes[index] = replacement;
-    ByteBuf input = Unpooled.wrappedBuffer(bytes);
-    RequestParser parser = new RequestParser();
+    RequestParser parser = createParser(bytes);
 
     try {
-      if (!parser.parseRequest(input, MAX_BYTES)) {
-        assertThat(input.isReadable()).isFalse();
+      if (!parser.parseRequest(MAX_BYTES)) {
+        assertThat(parser.hasInput()).isFalse();
         return;
       }
     } catch (MalformedDataException refusal) {
@@ -65,24 +70,25 @@ class RequestParserTest {
     }
 
     ByteSlices request = parser.getRequest();
-    ByteBuf encoded = Unpooled.buffer();
+    SendBuffer encoded = new SendBuffer();
     Resp.writeArrayHeader(encoded, request.getCount());
     IntStream.range(0, request.getCount())
         .forEach(argument -> Resp.writeBulk(encoded, request.copyBytes(argument)));
-    assertThat(ByteBufUtil.getBytes(encoded)).isEqualTo(Arrays.copyOf(bytes, input.readerIndex()));
+    assertThat(encoded.toByteArray())
+        .isEqualTo(Arrays.copyOf(bytes, bytes.length - parser.takeInput().length));
   }
 
   @Property(tries = 3001, seed = "3")
   void shouldStopAtTheEndOfEachPipelinedRequest(@ForAll @IntRange(max = 3000) int valueLength) {
     String value = "0123456".repeat(valueLength).substring(0, valueLength);
     byte[] request = Resp.encodeRequest(List.of("RPUSH", "key", value));
-    ByteBuf input = Unpooled.copiedBuffer(request, request);
-    RequestParser parser = new RequestParser();
+    RequestParser parser = createParser(request);
+    parser.addInput(request, request.length);
 
     for (int count = 1; count <= 2; count++) {
-      assertThat(parser.parseRequest(input, RequestParser.MAX_REQUEST_BYTES)).isTrue();
+      assertThat(parser.parseRequest(RequestParser.MAX_REQUEST_BYTES)).isTrue();
       assertThat(parser.getRequest().getText(2)).isEqualTo(value);
-      assertThat(input.readerIndex()).isEqualTo(count * request.length);
+      assertThat(parser.hasInput()).isEqualTo(count == 1);
     }
   }
 
@@ -101,8 +107,13 @@ class RequestParserTest {
         "*2\r\n$1\r\na\r\n$1000"
       })
   void shouldRefuseMalformedOrOversizedInputWithoutWaitingForMore(String input) {
-    assertThatThrownBy(
-            () -> new RequestParser().parseRequest(Unpooled.copiedBuffer(input, UTF_8), MAX_BYTES))
+    assertThatThrownBy(() -> createParser(input.getBytes(UTF_8)).parseRequest(MAX_BYTES))
         .isInstanceOf(MalformedDataException.class);
+  }
+
+  private static RequestParser createParser(byte[] input) {
+    RequestParser parser = new RequestParser();
+    parser.addInput(input, input.length);
+    return parser;
   }
 }
