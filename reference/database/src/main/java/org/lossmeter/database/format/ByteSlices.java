@@ -47,6 +47,31 @@ public final class ByteSlices {
     count += source.count;
   }
 
+  /** Makes room in an empty list, so that it does not grow by copying. */
+  public void ensureCapacity(int sliceCount, int byteCount) {
+    if (sliceCount >= offsets.length) {
+      offsets = new int[sliceCount + 1];
+    }
+    bytes.ensureCapacity(byteCount);
+  }
+
+  /**
+   * Loads the slices {@code indexes[start..end)} into the CPU's cache, in loops so short that their
+   * misses overlap. The caller must store the result, or the compiler removes the loads.
+   */
+  public int prefetchSlices(int[] indexes, int start, int end) {
+    int[] sliceOffsets = offsets;
+    byte[] array = getArray();
+    int sum = 0;
+    for (int rank = start; rank < end; rank++) {
+      sum += sliceOffsets[indexes[rank]];
+    }
+    for (int rank = start; rank < end; rank++) {
+      sum += array[sliceOffsets[indexes[rank]]] + array[sliceOffsets[indexes[rank] + 1]];
+    }
+    return sum;
+  }
+
   /** Returns the total length of the slices. */
   public int getByteCount() {
     return bytes.getLength();

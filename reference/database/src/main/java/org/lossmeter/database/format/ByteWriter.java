@@ -82,7 +82,7 @@ public final class ByteWriter {
     return Arrays.copyOf(array, length);
   }
 
-  private void ensureCapacity(int byteCount) {
+  void ensureCapacity(int byteCount) {
     if (byteCount > array.length - length - Long.BYTES) {
       int capacity = Math.addExact(length + Long.BYTES, byteCount);
       array = Arrays.copyOf(array, Math.max(capacity, length + length / 2));

@@ -27,6 +27,14 @@ final class Memtable {
   private final IntColumn previousLinks = new IntColumn();
 
   private int[] lastLinks = new int[0];
+  private int unreservedBytes;
+
+  /**
+   * The first append allocates {@code expectedBytes}, so that the arrays do not grow by copying.
+   */
+  Memtable(int expectedBytes) {
+    this.unreservedBytes = expectedBytes;
+  }
 
   int getByteCount() {
     return values.getByteCount() + ROW_OVERHEAD_BYTES * values.getCount();
@@ -39,6 +47,9 @@ final class Memtable {
 
   /** Appends each of {@code newValues} under the key ID at the same index. */
   void appendRows(int[] newKeyIds, ByteSlices newValues) {
+    if (unreservedBytes > 0 && newValues.getCount() > 0) {
+      reserveRows(newValues.getByteCount() / newValues.getCount());
+    }
     int firstRow = values.getCount();
     values.addSlices(newValues);
     System.arraycopy(
@@ -77,7 +88,7 @@ final class Memtable {
   }
 
   Memtable copyRows() {
-    Memtable copy = new Memtable();
+    Memtable copy = new Memtable(0);
     copy.appendRows(keyIds.resize(keyIds.getCount()), values);
     return copy;
   }
@@ -87,6 +98,14 @@ final class Memtable {
     values.clear();
     previousLinks.resize(0);
     Arrays.fill(lastLinks, 0);
+  }
+
+  private void reserveRows(int valueBytes) {
+    // The last batch ends after the expected size.
+    int rowCount = (unreservedBytes + unreservedBytes / 32) / (valueBytes + ROW_OVERHEAD_BYTES);
+    unreservedBytes = 0;
+    values.ensureCapacity(rowCount, rowCount * valueBytes);
+    keyIds.resize(rowCount);
   }
 
   private void linkNewRows() {

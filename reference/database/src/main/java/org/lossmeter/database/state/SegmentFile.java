@@ -29,7 +29,6 @@ final class SegmentFile implements Closeable {
   private final Storage storage;
   private final StorageFile file;
   private final FrameReader reader;
-  private final ByteWriter segment = new ByteWriter();
   private final Block block = new Block();
 
   SegmentFile(Storage storage) throws IOException {
@@ -66,13 +65,7 @@ final class SegmentFile implements Closeable {
       Checkpoint base, Memtable memtable, LogHistory history, byte[] encodedKeys, int keyCount)
       throws IOException {
     ListIndex index = base.index().copyWithKeyCount(keyCount);
-    segment.clear();
-    SegmentEncoder.encodeSegment(memtable, index, base.getEnd().stateOffset(), segment);
-    // The JDK copies each write through a direct buffer of the same size, so the size is bounded.
-    ByteReader bytes = segment.asReader();
-    while (bytes.hasRemaining()) {
-      file.append(bytes.readSlice(Math.min(bytes.getRemaining(), 1 << 20)).asByteBuffer());
-    }
+    SegmentEncoder.writeSegment(memtable, index, file);
     file.sync();
     Checkpoint checkpoint = base.withSegment(file.getLength(), history, index);
     saveCheckpoint(checkpoint, encodedKeys);

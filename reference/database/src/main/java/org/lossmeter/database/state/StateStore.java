@@ -34,10 +34,10 @@ public final class StateStore implements Closeable {
   private final int memtableBytes;
   private final Runnable flushListener;
   private final LogRecords records = new LogRecords();
-  private Memtable activeMemtable = new Memtable();
+  private Memtable activeMemtable;
 
   /** Holds the rows between the checkpoint and the active memtable; empty except during a flush. */
-  private Memtable flushingMemtable = new Memtable();
+  private Memtable flushingMemtable;
 
   private KeyDictionary keys;
   private ListLengths lengths;
@@ -61,6 +61,8 @@ public final class StateStore implements Closeable {
     this.flushWorker = flushWorker;
     this.memtableBytes = memtableBytes;
     this.flushListener = flushListener;
+    this.activeMemtable = new Memtable(memtableBytes);
+    this.flushingMemtable = new Memtable(memtableBytes);
     SegmentFile.Recovery recovery = segments.recover(log);
     this.keys = recovery.keys();
     this.checkpoint = recovery.checkpoint();
@@ -185,7 +187,7 @@ public final class StateStore implements Closeable {
     return () -> {
       ByteWriter blocks = new ByteWriter();
       ListIndex index = new ListIndex(keyCount);
-      memtables.forEach(memtable -> SegmentEncoder.encodeSegment(memtable, index, 0, blocks));
+      memtables.forEach(memtable -> SegmentEncoder.encodeSegment(memtable, index, blocks));
       return blocks.asReader();
     };
   }
