@@ -6,7 +6,6 @@ import org.agrona.AsciiEncoding;
 import org.apache.commons.rng.UniformRandomProvider;
 import org.apache.commons.rng.sampling.distribution.AliasMethodDiscreteSampler;
 import org.apache.commons.rng.sampling.distribution.DiscreteSampler;
-import org.apache.commons.rng.sampling.distribution.RejectionInversionZipfSampler;
 import org.lossmeter.recording.ProbeCodec;
 import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.PayloadSize;
@@ -29,7 +28,7 @@ final class AppendWorkload implements Workload {
   AppendWorkload(String attemptId, LoadSettings load, UniformRandomProvider random) {
     this.codec = new ProbeCodec(attemptId);
     this.random = random;
-    keySampler = RejectionInversionZipfSampler.of(random, load.keys(), load.keySkew());
+    keySampler = new ZipfSampler(random, load.keys(), load.keySkew());
     sizeSampler =
         AliasMethodDiscreteSampler.of(
             random, load.payloadBytes().stream().mapToDouble(PayloadSize::weight).toArray());
