@@ -101,13 +101,13 @@ public record Recording(
     return new Recording(trial, events, outcomes, markers, RowScan.empty(), RowScan.empty());
   }
 
-  /**
-   * Returns a lookup from a marker's name to its markers by client ID. It caches the last result.
-   */
+  /** Returns a lookup from a marker's name to its markers by client ID. It caches one round. */
   public Function<String, Map<Integer, Marker>> indexMarkers() {
     Map<String, Map<Integer, Marker>> cache = new HashMap<>();
     return name -> {
-      cache.keySet().retainAll(Set.of(name));
+      if (!cache.containsKey(name)) {
+cache.keySet().removeIf(cached -> !Marker.haveSameRound(cached, name));
+}
       return cache.computeIfAbsent(name, markers::decodeStep);
     };
   }
