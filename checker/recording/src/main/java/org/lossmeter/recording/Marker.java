@@ -21,12 +21,13 @@ public record Marker(int clientId, String step, long before, long after) {
   }
 
   /** Compares two results of {@link #qualifyStep}. */
-static boolean haveSameRound(String firstName, String secondName) {
-int prefixLength = firstName.indexOf('/') + 1;
-return secondName.indexOf('/') + 1 == prefixLength && firstName.regionMatches(0, secondName, 0, prefixLength);
-}
+  static boolean haveSameRound(String firstName, String secondName) {
+    int prefixLength = firstName.indexOf('/') + 1;
+    return secondName.indexOf('/') + 1 == prefixLength
+        && firstName.regionMatches(0, secondName, 0, prefixLength);
+  }
 
-/** Returns the name of a read and of its cut marker. {@code index} is unique in the round. */
+  /** Returns the name of a read and of its cut marker. {@code index} is unique in the round. */
   public static String formatReadName(int roundNumber, int index) {
     return qualifyStep(roundNumber, "lossmeter:read-" + index);
   }

@@ -4,7 +4,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -106,8 +105,8 @@ public record Recording(
     Map<String, Map<Integer, Marker>> cache = new HashMap<>();
     return name -> {
       if (!cache.containsKey(name)) {
-cache.keySet().removeIf(cached -> !Marker.haveSameRound(cached, name));
-}
+        cache.keySet().removeIf(cached -> !Marker.haveSameRound(cached, name));
+      }
       return cache.computeIfAbsent(name, markers::decodeStep);
     };
   }

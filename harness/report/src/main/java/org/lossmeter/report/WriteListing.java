@@ -5,8 +5,8 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import org.apache.commons.csv.CSVFormat;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.Csv;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.recording.IdentityRange;
 import org.lossmeter.recording.IdentitySet;
@@ -113,7 +113,9 @@ public final class WriteListing {
   private void appendRange(OutcomeRange range, @Nullable Marker marker, String lineEnd) {
     // Only these columns can need quoting, and a range of millions of writes shares them.
     String suffix =
-        "," + CSVFormat.DEFAULT.format(range.outcome().getLabel(), range.node()) + lineEnd;
+        ","
+            + Csv.formatLine(List.of(range.outcome().getLabel(), range.node())).stripTrailing()
+            + lineEnd;
     for (long sequence = range.firstSequence(); sequence <= range.lastSequence(); sequence++) {
       chunk.append(range.clientId()).append(',').append(sequence).append(',');
       if (marker != null) {

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.apache.commons.csv.CSVRecord;
 import org.lossmeter.common.StreamedContent;
 import org.lossmeter.recording.CorruptRow;
 import org.lossmeter.recording.IdentitySet;
@@ -126,7 +125,7 @@ public final class AnomalyTable {
           valid.getCardinality() + duplicateRowCount + corruptRowCount);
     }
 
-    void addRow(CSVRecord row) {
+    void addRow(List<String> row) {
       boolean hasIdentity = !row.get(0).isEmpty();
       long rowCount = Long.parseLong(row.get(5));
       switch (row.get(3)) {

@@ -2,25 +2,22 @@ package org.lossmeter.recording.file;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvRecord;
+import de.siegmar.fastcsv.writer.CsvWriter;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.OutputStreamWriter;
 import java.io.UncheckedIOException;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.apache.commons.csv.CSVFormat;
-import org.apache.commons.csv.CSVParser;
-import org.apache.commons.csv.CSVRecord;
+import org.lossmeter.common.Csv;
 
-/** An RFC 4180 table with a fixed header, in UTF-8 with line feeds. */
+/** A {@link Csv} table with a fixed header. */
 final class CsvTable {
-  private static final CSVFormat FORMAT =
-      CSVFormat.DEFAULT.builder().setRecordSeparator('\n').get();
-
-  private static final int CHUNK_CHARS = 1 << 16;
-
   private final List<String> header;
 
   CsvTable(String... header) {
@@ -28,61 +25,47 @@ final class CsvTable {
   }
 
   void encode(Stream<List<?>> rows, OutputStream output) throws IOException {
-    StringBuilder chunk = new StringBuilder();
+    CsvWriter writer = Csv.openWriter(new OutputStreamWriter(output, UTF_8));
     try {
-      Stream.concat(Stream.of(header), rows)
-          .forEachOrdered(
-              row -> {
-                try {
-                  FORMAT.printRecord(chunk, row.toArray());
-                  if (chunk.length() >= CHUNK_CHARS) {
-                    flushChunk(chunk, output);
-                  }
-                } catch (IOException e) {
-                  throw new UncheckedIOException(e);
-                }
-              });
+      Csv.writeLine(writer, header);
+      rows.forEachOrdered(row -> Csv.writeLine(writer, row));
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
-    flushChunk(chunk, output);
-  }
-
-  private static void flushChunk(StringBuilder chunk, OutputStream output) throws IOException {
-    output.write(chunk.toString().getBytes(UTF_8));
-    chunk.setLength(0);
+    writer.flush();
   }
 
   /**
    * Passes each row after the header to {@code consumer}; throws an unchecked exception if
    * malformed. Leaves {@code content} open.
    */
-  void decode(InputStream content, Consumer<CSVRecord> consumer) {
+  void decode(InputStream content, Consumer<List<String>> consumer) {
     try {
-      Iterator<CSVRecord> rows = CSVParser.parse(content, UTF_8, FORMAT).iterator();
-      if (!rows.hasNext() || !rows.next().toList().equals(header)) {
+      Iterator<CsvRecord> rows = Csv.openReader(content).iterator();
+      if (!rows.hasNext() || !rows.next().getFields().equals(header)) {
         throw new IllegalArgumentException("expected the header " + String.join(",", header));
       }
-      rows.forEachRemaining(row -> decodeRow(row, consumer));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      for (long number = 2; rows.hasNext(); number++) {
+        decodeRow(number, rows.next().getFields(), consumer);
+      }
+    } catch (CsvParseException e) {
+      // The parser wraps even an OutOfMemoryError, which is no evidence of damage.
+      if (e.getCause() instanceof Error error) {
+        throw error;
+      }
+      throw new IllegalArgumentException(e.getMessage(), e);
     }
   }
 
-  private void decodeRow(CSVRecord row, Consumer<CSVRecord> consumer) {
+  private void decodeRow(long number, List<String> row, Consumer<List<String>> consumer) {
     if (row.size() != header.size()) {
       throw new IllegalArgumentException(
-          "row "
-              + row.getRecordNumber()
-              + " has "
-              + row.size()
-              + " columns, expected "
-              + header.size());
+          "row " + number + " has " + row.size() + " columns, expected " + header.size());
     }
     try {
       consumer.accept(row);
     } catch (IllegalArgumentException e) {
-      throw new IllegalArgumentException("row " + row.getRecordNumber() + ": " + e.getMessage(), e);
+      throw new IllegalArgumentException("row " + number + ": " + e.getMessage(), e);
     }
   }
 }

@@ -14,7 +14,6 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
-import org.apache.commons.csv.CSVRecord;
 import org.lossmeter.common.StreamedContent;
 import org.lossmeter.recording.IdentityRange;
 import org.lossmeter.recording.IdentitySet;
@@ -145,7 +144,7 @@ public final class PackedTable {
     } while (ranges.hasNext());
   }
 
-  private void decodeRanges(CSVRecord row, Consumer<IdentityRange> consumer) {
+  private void decodeRanges(List<String> row, Consumer<IdentityRange> consumer) {
     Map<Integer, Long> previousEnds = getPreviousEnds(row.get(2));
     long[] clientDeltas = parseNumbers(row.get(3));
     long[] startDeltas = parseNumbers(row.get(4));

@@ -1,26 +1,22 @@
 package org.lossmeter.recording.file;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import de.siegmar.fastcsv.reader.CsvRecord;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.apache.commons.csv.CSVFormat;
-import org.apache.commons.csv.CSVParser;
-import org.apache.commons.csv.CSVRecord;
+import org.lossmeter.common.Csv;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.ProbeCodec;
 
 /** Reads the lists in which a calibration trial's nodes log the writes that they drop. */
 public final class PlantedLog {
   private static final String PLANTED_FILE_NAME = "planted.csv";
-  private static final CSVFormat FORMAT =
-      CSVFormat.DEFAULT.builder().setHeader().setLenientEof(true).get();
-  private static final String VALUE_COLUMN = "value_hex";
+  private static final int VALUE_COLUMN = 1;
   private static final Pattern PROBE_HEADER =
       Pattern.compile("\\p{XDigit}{" + 2 * ProbeCodec.HEADER_BYTES + "}");
 
@@ -41,10 +37,12 @@ public final class PlantedLog {
   }
 
   private static void readFile(Path file, IdentitySet planted) throws IOException {
-    try (CSVParser rows = CSVParser.parse(file, UTF_8, FORMAT)) {
-      for (CSVRecord row : rows) {
+    try (InputStream input = Files.newInputStream(file)) {
+      for (CsvRecord row : Csv.openReader(input)) {
         // A kill can tear the last line. Lines are written before the ack, so that write has none.
-        Matcher header = PROBE_HEADER.matcher(row.isSet(VALUE_COLUMN) ? row.get(VALUE_COLUMN) : "");
+        Matcher header =
+            PROBE_HEADER.matcher(
+                row.getFieldCount() > VALUE_COLUMN ? row.getField(VALUE_COLUMN) : "");
         if (header.lookingAt()) {
           byte[] value = HexFormat.of().parseHex(header.group());
           long sequence = ProbeCodec.readSequence(value, 0);

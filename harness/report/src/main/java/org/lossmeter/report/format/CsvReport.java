@@ -8,8 +8,8 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
-import org.apache.commons.csv.CSVFormat;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.Csv;
 import org.lossmeter.report.CampaignReport;
 import org.lossmeter.report.CampaignResult;
 import org.lossmeter.report.view.Phrases;
@@ -36,12 +36,12 @@ public final class CsvReport {
   public static String format(CampaignReport report) throws IOException {
     List<Column> columns = listColumns(report.result());
     StringBuilder text = new StringBuilder();
-    CSVFormat format = CSVFormat.DEFAULT.builder().setRecordSeparator('\n').get();
-    format.printRecord(text, columns.stream().map(Column::title).toArray());
+    text.append(Csv.formatLine(columns.stream().map(Column::title).toList()));
     for (ProfileView view : report.result().describeProfiles()) {
       for (CampaignRow row : view.getProfile().rows()) {
-        format.printRecord(
-            text, columns.stream().map(column -> column.accessor().apply(view, row)).toArray());
+        text.append(
+            Csv.formatLine(
+                columns.stream().map(column -> column.accessor().apply(view, row)).toList()));
       }
     }
     return text.toString();

@@ -3,7 +3,8 @@ package org.lossmeter.database.format;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.HexFormat;
-import org.apache.commons.csv.CSVFormat;
+import java.util.List;
+import org.lossmeter.common.Csv;
 
 /** The CSV form of rows in the calibration list and in truncated log tails. */
 public final class RowCsv {
@@ -13,9 +14,9 @@ public final class RowCsv {
 
   public static String formatLine(
       byte[] key, int keyOffset, int keyLength, byte[] value, int valueOffset, int valueLength) {
-    return CSVFormat.DEFAULT.format(
+    return Csv.formatLine(
+        List.of(
             new String(key, keyOffset, keyLength, UTF_8),
-            HexFormat.of().formatHex(value, valueOffset, valueOffset + valueLength))
-        + "\n";
+            HexFormat.of().formatHex(value, valueOffset, valueOffset + valueLength)));
   }
 }
