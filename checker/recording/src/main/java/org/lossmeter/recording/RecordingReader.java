@@ -40,9 +40,7 @@ public final class RecordingReader {
 
   private Recording readRecording() throws IOException {
     // Decoding damaged bytes could exhaust the heap, or blame the damage on the file's writer.
-    for (String fileName : manifest.listFiles()) {
-      manifest.verifyFile(directory, fileName);
-    }
+    manifest.verifyFiles(directory);
     int formatVersion =
         decodeFile(
             Manifest.TRIAL,

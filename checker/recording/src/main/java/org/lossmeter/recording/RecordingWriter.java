@@ -49,8 +49,8 @@ public final class RecordingWriter {
    */
   public static void commit(Path directory, String checksums) throws IOException {
     Manifest manifest = Manifest.parse(checksums);
+    manifest.verifyFiles(directory);
     for (String fileName : manifest.listFiles()) {
-      manifest.verifyFile(directory, fileName);
       // The file may be a copy that its writer did not fsync.
       DurableFiles.sync(directory.resolve(fileName));
     }

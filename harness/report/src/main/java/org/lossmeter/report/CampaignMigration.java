@@ -55,18 +55,20 @@ final class CampaignMigration {
    * its recording is kept as published, so that verification reports it.
    */
   CampaignResult migrateCampaign(Path campaignDirectory) throws IOException {
-    List<TrialSummary> trials = new ArrayList<>();
-    for (TrialSummary trial : published.trials()) {
-      List<AttemptSummary> attempts = new ArrayList<>();
-      for (AttemptSummary entry : trial.attempts()) {
-        AttemptSummary current =
-            AttemptReader.readSummary(
-                campaignDirectory, campaignDirectory.resolve(entry.directory()));
-        attempts.add(matchesRecording(entry, current) ? current : entry);
-      }
-      trials.add(trial.withAttempts(attempts));
+    return computeResult(
+        ParallelAnalysis.mapInputs(
+            published.trials(), trial -> migrateTrial(campaignDirectory, trial)));
+  }
+
+  private TrialSummary migrateTrial(Path campaignDirectory, TrialSummary trial) throws IOException {
+    List<AttemptSummary> attempts = new ArrayList<>();
+    for (AttemptSummary entry : trial.attempts()) {
+      AttemptSummary current =
+          AttemptReader.readSummary(
+              campaignDirectory, campaignDirectory.resolve(entry.directory()));
+      attempts.add(matchesRecording(entry, current) ? current : entry);
     }
-    return computeResult(trials);
+    return trial.withAttempts(attempts);
   }
 
   /**

@@ -1,18 +1,14 @@
 package org.lossmeter.report;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import org.lossmeter.recording.file.Manifest;
 import org.lossmeter.report.campaign.RecordedSettings;
@@ -31,8 +27,6 @@ public record Verification(int recordingCount, List<String> problems, List<Strin
 
   /** Deep enough for {@code trials/TRIAL/ATTEMPT/recording/SHA256SUMS}. */
   private static final int MAX_MANIFEST_DEPTH = 4;
-
-  private static final long HEAP_BYTES_PER_THREAD = 512L << 20;
 
   /** Checks a trial's recording, and that it reproduces {@code result.json} byte for byte. */
   public static Verification verifyTrial(Path trialDirectory) throws IOException {
@@ -86,54 +80,31 @@ public record Verification(int recordingCount, List<String> problems, List<Strin
     return new Verification(listedDirectories.size(), problems, corrections);
   }
 
-  /** Verifies the attempts in parallel, on as many threads as the cores and the heap allow. */
   private static List<Verification> verifyAttempts(Path campaignDirectory, CampaignResult campaign)
       throws IOException {
-    Runtime runtime = Runtime.getRuntime();
-    long threadCount =
-        Math.min(runtime.availableProcessors(), runtime.maxMemory() / HEAP_BYTES_PER_THREAD);
-    ExecutorService executor = Executors.newFixedThreadPool((int) Math.max(1, threadCount));
-    try {
-      List<CompletableFuture<Verification>> results = new ArrayList<>();
-      for (TrialSummary trial : campaign.trials()) {
-        for (AttemptSummary attempt : trial.attempts()) {
-          results.add(
-              CompletableFuture.supplyAsync(
-                  () -> verifyAttempt(campaignDirectory, trial, attempt), executor));
-        }
-      }
-      return results.stream().map(CompletableFuture::join).toList();
-    } catch (CompletionException e) {
-      if (e.getCause() instanceof UncheckedIOException cause) {
-        throw cause.getCause();
-      }
-      throw e.getCause() instanceof RuntimeException cause ? cause : e;
-    } finally {
-      executor.shutdownNow();
-    }
+    return ParallelAnalysis.mapInputs(
+        campaign.trials().stream()
+            .flatMap(trial -> trial.attempts().stream().map(attempt -> Map.entry(trial, attempt)))
+            .toList(),
+        entry -> verifyAttempt(campaignDirectory, entry.getKey(), entry.getValue()));
   }
 
   private static Verification verifyAttempt(
-      Path campaignDirectory, TrialSummary trial, AttemptSummary attempt) {
-    try {
-      Path directory = campaignDirectory.resolve(attempt.directory());
-      Path recordingDirectory = directory.resolve(TrialFiles.RECORDING);
-      TrialResult result = TrialAnalyzer.analyze(recordingDirectory);
-      ResultCheck check =
-          ResultCheck.compareResult(
-              directory.resolve(TrialFiles.RESULT), recordingDirectory, result);
-      Optional<String> problem =
-          check.problem().isPresent()
-              ? check.problem()
-              : checkEntry(campaignDirectory, trial, attempt, result);
-      String prefix = attempt.directory() + ": ";
-      return new Verification(
-          1,
-          problem.map(prefix::concat).stream().toList(),
-          check.correction().map(prefix::concat).stream().toList());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+      Path campaignDirectory, TrialSummary trial, AttemptSummary attempt) throws IOException {
+    Path directory = campaignDirectory.resolve(attempt.directory());
+    Path recordingDirectory = directory.resolve(TrialFiles.RECORDING);
+    TrialResult result = TrialAnalyzer.analyze(recordingDirectory);
+    ResultCheck check =
+        ResultCheck.compareResult(directory.resolve(TrialFiles.RESULT), recordingDirectory, result);
+    Optional<String> problem =
+        check.problem().isPresent()
+            ? check.problem()
+            : checkEntry(campaignDirectory, trial, attempt, result);
+    String prefix = attempt.directory() + ": ";
+    return new Verification(
+        1,
+        problem.map(prefix::concat).stream().toList(),
+        check.correction().map(prefix::concat).stream().toList());
   }
 
   private static Optional<String> checkEntry(

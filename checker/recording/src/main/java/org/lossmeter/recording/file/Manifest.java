@@ -102,9 +102,11 @@ public final class Manifest {
     return Collections.unmodifiableSet(digestsByFile.keySet());
   }
 
-  /** Checks the digest of {@code fileName}. */
-  public void verifyFile(Path directory, String fileName) throws IOException {
-    readVerified(directory, fileName, input -> fileName);
+  /** Checks the digest of every listed file. */
+  public void verifyFiles(Path directory) throws IOException {
+    for (String fileName : listFiles()) {
+      readVerified(directory, fileName, input -> fileName);
+    }
   }
 
   /**

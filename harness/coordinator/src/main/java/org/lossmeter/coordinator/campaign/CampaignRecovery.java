@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -26,6 +27,8 @@ import org.lossmeter.coordinator.attempt.DataRetention;
 import org.lossmeter.coordinator.fleet.Replies;
 import org.lossmeter.coordinator.fleet.StoredAttempt;
 import org.lossmeter.report.AttemptReader;
+import org.lossmeter.report.ParallelAnalysis;
+import org.lossmeter.report.SummaryCache;
 import org.lossmeter.report.TrialAnalyzer;
 import org.lossmeter.report.TrialFiles;
 import org.lossmeter.report.TrialReport;
@@ -62,16 +65,29 @@ final class CampaignRecovery {
             .filter(Objects::nonNull)
             .collect(Collectors.toSet()));
     Path trialsDirectory = context.directory().resolve(AttemptKey.TRIALS_DIRECTORY_NAME);
+    Map<Path, AttemptInfo> infos = new TreeMap<>();
     try (DirectoryStream<Path> directories =
         Files.newDirectoryStream(Files.createDirectories(trialsDirectory))) {
       for (Path directory : directories) {
         Optional<AttemptInfo> info = AttemptInfo.readFrom(directory);
         if (info.isPresent()) {
-          restoreAttempt(directory, info.get(), stored.get(AttemptKey.of(info.get())));
+          infos.put(directory, info.get());
         } else if (ResumeCheck.hasRecording(directory)) {
           throw ResumeCheck.createRefusal(directory, "has a recording but no attempt.json");
         }
       }
+    }
+    infos
+        .entrySet()
+        .removeIf(
+            entry -> needsAdoption(entry.getKey(), stored.get(AttemptKey.of(entry.getValue()))));
+    List<Map.Entry<Path, AttemptInfo>> attempts = List.copyOf(infos.entrySet());
+    List<AttemptSummary> summaries =
+        ParallelAnalysis.mapInputs(
+            attempts, entry -> restoreSummary(entry.getKey(), entry.getValue()));
+    for (int index = 0; index < attempts.size(); index++) {
+      context.retention().restoreDecision(attempts.get(index).getKey());
+      queue.recordResult(AttemptKey.of(attempts.get(index).getValue()), summaries.get(index));
     }
     new EndedCampaigns(context.getFleet()).setEnded(context.identity(), false);
     adoptUncollected(stored);
@@ -125,14 +141,19 @@ final class CampaignRecovery {
     return deletion;
   }
 
-  private void restoreAttempt(Path directory, AttemptInfo info, @Nullable StoredAttempt stored)
-      throws IOException {
-    boolean finished = Files.exists(directory.resolve(TrialFiles.RESULT));
-    // Adoption replaces a fetched recording with an invalid one if no agent can deliver it again.
-    if (!finished
+  /** Adoption replaces a fetched recording with an invalid one if no agent can deliver it again. */
+  private static boolean needsAdoption(Path directory, @Nullable StoredAttempt stored) {
+    return !Files.exists(directory.resolve(TrialFiles.RESULT))
         && stored != null
-        && (stored.committedDigest() != null || !ResumeCheck.hasRecording(directory))) {
-      return;
+        && (stored.committedDigest() != null || !ResumeCheck.hasRecording(directory));
+  }
+
+  /** Runs on any thread, and changes only {@code directory}. */
+  private AttemptSummary restoreSummary(Path directory, AttemptInfo info) throws IOException {
+    boolean finished = Files.exists(directory.resolve(TrialFiles.RESULT));
+    Optional<AttemptSummary> cached = SummaryCache.readSummary(context.directory(), directory);
+    if (finished && cached.isPresent()) {
+      return cached.get();
     }
     Path recordingDirectory = directory.resolve(TrialFiles.RECORDING);
     if (!finished && !ResumeCheck.hasRecording(directory)) {
@@ -147,9 +168,9 @@ final class CampaignRecovery {
     if (!finished) {
       TrialReport.write(directory, result);
     }
-    context.retention().restoreDecision(directory);
-    queue.recordResult(
-        AttemptKey.of(info), AttemptReader.readSummary(context.directory(), directory, result));
+    AttemptSummary summary = AttemptReader.readSummary(context.directory(), directory, result);
+    SummaryCache.writeSummary(directory, summary);
+    return summary;
   }
 
   private void adoptUncollected(Map<AttemptKey, StoredAttempt> stored) {

@@ -22,6 +22,7 @@ import org.lossmeter.coordinator.attempt.ProgressText;
 import org.lossmeter.coordinator.placement.Placement;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.report.AttemptReader;
+import org.lossmeter.report.SummaryCache;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.Expectation;
 import org.lossmeter.result.TrialResult;
@@ -139,6 +140,7 @@ final class RunningAttempts implements AutoCloseable {
                   : runner.adoptAttempt(existingPlan);
           AttemptSummary summary =
               AttemptReader.readSummary(context.directory(), directory, result);
+          SummaryCache.writeSummary(directory, summary);
           runner.stopProcesses(
               context.retention(), result, lossExpected && !summary.hasFailedCalibration());
           // Remote copies stay until the campaign ends, in case this machine loses its disk.

@@ -7,10 +7,15 @@ import gg.jte.TemplateEngine;
 import gg.jte.output.StringOutput;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.lossmeter.report.CampaignReport;
+import org.lossmeter.report.ParallelAnalysis;
 import org.lossmeter.report.TrialAnalyzer;
 import org.lossmeter.report.TrialFiles;
 import org.lossmeter.report.view.CampaignView;
@@ -33,6 +38,9 @@ public final class HtmlRenderer {
           HtmlRenderer.class.getClassLoader(),
           "org.lossmeter.report.html.generated");
 
+  /** An attempt that may get a section. The worst attempt of a bar has rank 0. */
+  private record Candidate(LossBar bar, int rank) {}
+
   private HtmlRenderer() {}
 
   public static String renderTrial(Path trialDirectory, TrialResult result) throws IOException {
@@ -42,26 +50,48 @@ public final class HtmlRenderer {
   }
 
   /**
-   * Renders a campaign, analyzing one recording at a time. Every bar gets a section for its worst
-   * attempt; the next worst follow in turn until the size limit.
+   * Renders a campaign from its recordings. Every bar gets a section for its worst attempt; the
+   * next worst follow in turn until the size limit.
    */
   public static String renderCampaign(CampaignReport report) throws IOException {
     CampaignView view = CampaignView.of(report);
     List<LossBar> bars = LossBar.listBars(FaultResult.listResults(view.profiles()));
-    List<LossBar> worstFirst = bars.stream().sorted(LossBar.WORST_FIRST).toList();
-    Map<String, String> sections = new HashMap<>();
-    int rankCount = bars.stream().mapToInt(bar -> bar.entries().size()).max().orElse(0);
-    long byteCount = 0;
-    for (int rank = 0; rank < rankCount; rank++) {
-      for (LossBar bar : worstFirst) {
-        if (rank < bar.entries().size() && (rank == 0 || byteCount < MAX_ATTEMPT_SECTION_BYTES)) {
-          String section = renderAttempt(report.baseDirectory(), bar, rank);
-          byteCount += section.getBytes(UTF_8).length;
-          sections.put(bar.entries().get(rank).attempt().directory(), section);
-        }
-      }
-    }
+    Map<String, String> sections = renderSections(report.baseDirectory(), listCandidates(bars));
     return renderTemplate("campaign.jte", Map.of("page", new CampaignPage(view, bars, sections)));
+  }
+
+  private static List<Candidate> listCandidates(List<LossBar> bars) {
+    return bars.stream()
+        .sorted(LossBar.WORST_FIRST)
+        .flatMap(
+            bar ->
+                IntStream.range(0, bar.entries().size()).mapToObj(rank -> new Candidate(bar, rank)))
+        .sorted(Comparator.comparingInt(Candidate::rank))
+        .toList();
+  }
+
+  private static Map<String, String> renderSections(Path baseDirectory, List<Candidate> candidates)
+      throws IOException {
+    Map<String, String> sections = new HashMap<>();
+    Deque<String> rendered = new ArrayDeque<>();
+    long byteCount = 0;
+    for (int index = 0; index < candidates.size(); index++) {
+      Candidate candidate = candidates.get(index);
+      if (candidate.rank() > 0 && byteCount >= MAX_ATTEMPT_SECTION_BYTES) {
+        break;
+      }
+      if (rendered.isEmpty()) {
+        List<Candidate> batch =
+            candidates.stream().skip(index).limit(ParallelAnalysis.countThreads()).toList();
+        rendered.addAll(
+            ParallelAnalysis.mapInputs(
+                batch, next -> renderAttempt(baseDirectory, next.bar(), next.rank())));
+      }
+      String section = rendered.remove();
+      byteCount += section.getBytes(UTF_8).length;
+      sections.put(candidate.bar().entries().get(candidate.rank()).attempt().directory(), section);
+    }
+    return sections;
   }
 
   private static String renderAttempt(Path baseDirectory, LossBar bar, int rank)

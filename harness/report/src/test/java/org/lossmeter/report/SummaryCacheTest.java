@@ -1,0 +1,80 @@
+package org.lossmeter.report;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.result.AttemptSummary;
+import org.lossmeter.result.Expectation;
+import org.lossmeter.result.Verdict;
+
+class SummaryCacheTest {
+  private Path campaignDirectory;
+  private Path attemptDirectory;
+  private AttemptSummary summary;
+
+  @BeforeEach
+  void cacheLoss(@TempDir Path directory) throws IOException {
+    SyntheticCampaign campaign =
+        new SyntheticCampaign(directory, 1)
+            .planTrial("safe", Expectation.ZERO_LOSS)
+            .addAttempts(SyntheticAttempt.LOSS, SyntheticAttempt.LEDGER_MAJORITY_LOST);
+    campaignDirectory = campaign.directory;
+    attemptDirectory = campaignDirectory.resolve("trials/attempt-1");
+    summary = AttemptReader.readSummary(campaignDirectory, attemptDirectory);
+    SummaryCache.writeSummary(attemptDirectory, summary);
+  }
+
+  @Test
+  void returnsSummaryOfUnchangedAttempt() {
+    assertThat(summary.verdict()).isEqualTo(Verdict.LOSS);
+    assertThat(SummaryCache.readSummary(campaignDirectory, attemptDirectory)).contains(summary);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "summary.json|\"loss\"|\"zero_loss\"",
+        "summary.json|13500|0",
+        "recording/state.csv|261001|261002"
+      })
+  void ignoresCacheAfterEdit(String fileName, String original, String replacement)
+      throws IOException {
+    Path file = attemptDirectory.resolve(fileName);
+    Files.writeString(file, Files.readString(file).replace(original, replacement));
+
+    assertThat(SummaryCache.readSummary(campaignDirectory, attemptDirectory)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "{", "null", "{}", "{\"summary\": {}}"})
+  void ignoresMalformedCache(String content) throws IOException {
+    Files.writeString(attemptDirectory.resolve(SummaryCache.FILE_NAME), content);
+
+    assertThat(SummaryCache.readSummary(campaignDirectory, attemptDirectory)).isEmpty();
+  }
+
+  @Test
+  void ignoresCacheOfReplacedRecording() throws IOException {
+    Path recording = attemptDirectory.resolve(TrialFiles.RECORDING);
+    Files.move(recording, attemptDirectory.resolve("replaced"));
+    Files.move(campaignDirectory.resolve("trials/attempt-2/recording"), recording);
+
+    assertThat(SummaryCache.readSummary(campaignDirectory, attemptDirectory)).isEmpty();
+  }
+
+  @Test
+  void ignoresCacheOfRenamedAttempt() throws IOException {
+    Path renamed = Files.move(attemptDirectory, attemptDirectory.resolveSibling("renamed"));
+
+    assertThat(SummaryCache.readSummary(campaignDirectory, renamed)).isEmpty();
+  }
+}
