@@ -28,7 +28,7 @@ public final class RowCollector {
     this.attemptId = attemptId;
   }
 
-  /** Returns a sink for one thread. Each sink retains about 200 KB. Thread-safe. */
+  /** Returns a sink for one thread. Each sink retains at most 1.4 MB. Thread-safe. */
   public synchronized RowSink createSink() {
     Sink sink = new Sink();
     sinks.add(sink);
@@ -68,14 +68,6 @@ public final class RowCollector {
     return sequence >= 0 && sequence <= RangeSet.MAX_VALUE;
   }
 
-  private static boolean hasSequencesInRange(RowBatch rows) {
-    boolean inRange = true;
-    for (int row = 0; row < rows.rowCount; row++) {
-      inRange &= isInRange(ProbeCodec.readSequence(rows.values, rows.valueOffsets[row]));
-    }
-    return inRange;
-  }
-
   private final class Sink implements RowSink {
     private final ProbeCodec codec = new ProbeCodec(attemptId);
     private final ShortProbeVerifier verifier = new ShortProbeVerifier(attemptId);
@@ -84,7 +76,7 @@ public final class RowCollector {
     /** The key of a short probe is shorter than the reserved prefix. */
     @Override
     public void acceptRows(RowBatch rows) {
-      if (verifier.verifyRows(rows) && hasSequencesInRange(rows)) {
+      if (verifier.verifyRows(rows)) {
         addIdentities(rows);
       } else {
         rows.readRows(this);

@@ -14,7 +14,7 @@ final class PageTable {
   /** Few keys collide at this density, which keeps the probe loop's branch predictable. */
   private static final int MIN_SLOTS_PER_PAGE = 8;
 
-  private static final long FIBONACCI_MULTIPLIER = 0x9E3779B97F4A7C15L;
+  static final long FIBONACCI_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   /** Holds a page number plus 1, or 0 for an empty slot. */
   private int[] slots = new int[MIN_SLOTS_PER_PAGE];

@@ -17,15 +17,18 @@ final class PagedBitset {
   /** A page holds 2^15 sequence numbers of one client in up to 4 KiB. */
   static final int PAGE_SHIFT = 15;
 
-  private static final int WORD_SHIFT = 6;
+  static final int WORD_SHIFT = 6;
   private static final int WORDS_PER_PAGE = 1 << (PAGE_SHIFT - WORD_SHIFT);
 
   private final PageTable pageTable = new PageTable();
   private long[][] pages = new long[1][];
   private int pageCount;
 
-  /** Sets the identity's bit and returns false if it was already set. */
-  boolean add(int clientId, long sequence) {
+  /**
+   * Sets {@code bits} in the word that holds {@code sequence}, and returns those that were already
+   * set.
+   */
+  long addWord(int clientId, long sequence, long bits) {
     int pageNumber = pageTable.resolvePage(clientId, sequence >>> PAGE_SHIFT);
     if (pageNumber == pageCount) {
       allocatePage();
@@ -36,10 +39,9 @@ final class PagedBitset {
       words = Arrays.copyOf(words, 2 * Integer.highestOneBit(wordIndex));
       pages[pageNumber] = words;
     }
-    long mask = 1L << sequence;
     long word = words[wordIndex];
-    words[wordIndex] = word | mask;
-    return (word & mask) == 0;
+    words[wordIndex] = word | bits;
+    return word & bits;
   }
 
   /** Converts {@code bitsets}, which must have no page in common, to ranges. */

@@ -9,15 +9,12 @@ import org.lossmeter.recording.RangeSet;
  * Collects identities from many threads and detects those added more than once.
  *
  * <p>Each bitset page belongs to one stripe, chosen by a hash of client ID and page index, so one
- * busy client spreads over all stripes. An {@link Inserter} batches identities by stripe and takes
- * the stripe's lock once per batch. There is one copy of the bits, whatever the thread count.
+ * busy client spreads over all stripes. An {@link Inserter} buffers identities and takes a stripe's
+ * lock once per word of 64. There is one copy of the bits, whatever the thread count.
  */
 public final class StripedIdentitySet {
   private static final int STRIPE_BITS = 6;
   private static final int STRIPE_COUNT = 1 << STRIPE_BITS;
-
-  /** Not a power of two, so that the stripes' write positions do not share CPU cache sets. */
-  private static final int BATCH_SIZE = 264;
 
   private final Stripe[] stripes =
       Stream.generate(Stripe::new).limit(STRIPE_COUNT).toArray(Stripe[]::new);
@@ -44,51 +41,43 @@ public final class StripedIdentitySet {
     private final PagedBitset duplicates = new PagedBitset();
   }
 
-  /** One thread's batches. Not thread-safe. */
-  public final class Inserter {
-    private final int[] clientIds = new int[STRIPE_COUNT * BATCH_SIZE];
-    private final long[] sequences = new long[STRIPE_COUNT * BATCH_SIZE];
-    private final int[] batchLengths = new int[STRIPE_COUNT];
+  private void addWord(int clientId, long sequence, long bits) {
+    long hash = PageTable.hashKey(clientId, sequence >>> PagedBitset.PAGE_SHIFT);
+    Stripe stripe = stripes[(int) (hash >>> (Long.SIZE - STRIPE_BITS))];
+    synchronized (stripe) {
+      long repeatedBits = stripe.identities.addWord(clientId, sequence, bits);
+      if (repeatedBits != 0) {
+        stripe.duplicates.addWord(clientId, sequence, repeatedBits);
+      }
+    }
+  }
 
+  /** One thread's access to the set. Not thread-safe. */
+  public final class Inserter {
+    private final IdentityBuffer buffer = new IdentityBuffer();
     private long insertedCount;
 
     private Inserter() {}
 
     /** Adds an identity whose {@code sequence} is between 0 and {@link RangeSet#MAX_VALUE}. */
     public void add(int clientId, long sequence) {
-      int stripeIndex =
-          (int)
-              (PageTable.hashKey(clientId, sequence >>> PagedBitset.PAGE_SHIFT)
-                  >>> (Long.SIZE - STRIPE_BITS));
-      int index = stripeIndex * BATCH_SIZE + batchLengths[stripeIndex];
-      clientIds[index] = clientId;
-      sequences[index] = sequence;
-      if (++batchLengths[stripeIndex] == BATCH_SIZE) {
-        flushBatch(stripeIndex);
+      if (!buffer.tryAdd(clientId, sequence)) {
+        insertWord(clientId, sequence, 1L << sequence);
+        if (buffer.isFull()) {
+          flush();
+        }
       }
     }
 
-    /** Inserts the pending batches and returns the number of identities added so far. */
+    /** Inserts the buffered identities and returns the number of identities added so far. */
     public long flush() {
-      for (int stripeIndex = 0; stripeIndex < STRIPE_COUNT; stripeIndex++) {
-        flushBatch(stripeIndex);
-      }
+      buffer.drainTo(this::insertWord);
       return insertedCount;
     }
 
-    private void flushBatch(int stripeIndex) {
-      int start = stripeIndex * BATCH_SIZE;
-      int length = batchLengths[stripeIndex];
-      Stripe stripe = stripes[stripeIndex];
-      synchronized (stripe) {
-        for (int index = start; index < start + length; index++) {
-          if (!stripe.identities.add(clientIds[index], sequences[index])) {
-            stripe.duplicates.add(clientIds[index], sequences[index]);
-          }
-        }
-      }
-      insertedCount += length;
-      batchLengths[stripeIndex] = 0;
+    private void insertWord(int clientId, long sequence, long bits) {
+      addWord(clientId, sequence, bits);
+      insertedCount += Long.bitCount(bits);
     }
   }
 }

@@ -1,0 +1,118 @@
+package org.lossmeter.recording.scan;
+
+import java.util.Arrays;
+
+/**
+ * One thread's recent identities, as small blocks of bits in one array. Rows that are read together
+ * were mostly written together, so few blocks take most of them and stay in the CPU cache. Not
+ * thread-safe.
+ */
+final class IdentityBuffer {
+  private static final int BLOCK_SHIFT = 9;
+  private static final int WORDS_PER_BLOCK = (1 << BLOCK_SHIFT) / Long.SIZE;
+
+  /** Keeps a block's index within the low half of its key. */
+  private static final long SEQUENCE_LIMIT = (long) Integer.MAX_VALUE << BLOCK_SHIFT;
+
+  private static final long NO_KEY = -1;
+  private static final int MAX_BLOCK_COUNT = 1 << 13;
+
+  /** Few keys collide at this density, which keeps the probe loop's branch predictable. */
+  private static final int SLOTS_PER_BLOCK = 8;
+
+  /** Receives the members among 64 sequence numbers, of which {@code firstSequence} is bit 0. */
+  interface WordConsumer {
+    void acceptWord(int clientId, long firstSequence, long bits);
+  }
+
+  private long[] keysBySlot = {};
+  private int[] blocksBySlot = {};
+  private long[] keysByBlock = {};
+  private long[] words = {};
+  private int blockCount;
+
+  IdentityBuffer() {
+    resize(1);
+  }
+
+  /**
+   * Returns false, without adding it, if the identity is a member, is too large or finds the buffer
+   * full.
+   */
+  boolean tryAdd(int clientId, long sequence) {
+    if (sequence >= SEQUENCE_LIMIT) {
+      return false;
+    }
+    long key = ((long) clientId << Integer.SIZE) | (sequence >>> BLOCK_SHIFT);
+    int slot = findSlot(key);
+    if (keysBySlot[slot] == NO_KEY) {
+      if (isFull()) {
+        return false;
+      }
+      slot = addBlock(key);
+    }
+    int index =
+        blocksBySlot[slot] * WORDS_PER_BLOCK
+            + ((int) (sequence >>> PagedBitset.WORD_SHIFT) & (WORDS_PER_BLOCK - 1));
+    long word = words[index];
+    words[index] = word | (1L << sequence);
+    return words[index] != word;
+  }
+
+  boolean isFull() {
+    return blockCount == MAX_BLOCK_COUNT;
+  }
+
+  /** Passes every member to {@code consumer} and removes it. */
+  void drainTo(WordConsumer consumer) {
+    for (int index = 0; index < blockCount * WORDS_PER_BLOCK; index++) {
+      if (words[index] != 0) {
+        long key = keysByBlock[index / WORDS_PER_BLOCK];
+        long blockStart = Integer.toUnsignedLong((int) key) << BLOCK_SHIFT;
+        consumer.acceptWord(
+            (int) (key >> Integer.SIZE),
+            blockStart + (long) (index % WORDS_PER_BLOCK) * Long.SIZE,
+            words[index]);
+        words[index] = 0;
+      }
+    }
+    blockCount = 0;
+    Arrays.fill(keysBySlot, NO_KEY);
+  }
+
+  private int findSlot(long key) {
+    int mask = keysBySlot.length - 1;
+    int slot = (int) ((key * PageTable.FIBONACCI_MULTIPLIER) >>> Long.numberOfLeadingZeros(mask));
+    while (keysBySlot[slot] != key && keysBySlot[slot] != NO_KEY) {
+      slot = (slot + 1) & mask;
+    }
+    return slot;
+  }
+
+  /** Returns the slot of the new block. */
+  private int addBlock(long key) {
+    if (blockCount == keysByBlock.length) {
+      resize(2 * blockCount);
+    }
+    keysByBlock[blockCount] = key;
+    return assignSlot(blockCount++);
+  }
+
+  private int assignSlot(int block) {
+    int slot = findSlot(keysByBlock[block]);
+    keysBySlot[slot] = keysByBlock[block];
+    blocksBySlot[slot] = block;
+    return slot;
+  }
+
+  private void resize(int blockCapacity) {
+    keysByBlock = Arrays.copyOf(keysByBlock, blockCapacity);
+    words = Arrays.copyOf(words, blockCapacity * WORDS_PER_BLOCK);
+    keysBySlot = new long[blockCapacity * SLOTS_PER_BLOCK];
+    blocksBySlot = new int[keysBySlot.length];
+    Arrays.fill(keysBySlot, NO_KEY);
+    for (int block = 0; block < blockCount; block++) {
+      assignSlot(block);
+    }
+  }
+}
