@@ -11,7 +11,9 @@ import java.util.Arrays;
 final class GroupedDeltas {
   private static final int MAX_GROUP_COUNT = 1 << 10;
 
-  private final boolean[] seen = new boolean[MAX_GROUP_COUNT];
+  /** All bits are set for a group that has no element yet. */
+  private final byte[] newMasks = new byte[MAX_GROUP_COUNT];
+
   private final int[] previous = new int[MAX_GROUP_COUNT];
   private final IntColumn firstElements = new IntColumn();
   private final IntColumn deltas = new IntColumn();
@@ -22,13 +24,13 @@ final class GroupedDeltas {
     int[] firstArray = firstElements.resize(count);
     int[] deltaArray = deltas.resize(count);
     int groupCount = 0;
-    Arrays.fill(seen, false);
+    Arrays.fill(newMasks, (byte) -1);
     for (int index = 0; index < count; index++) {
-      int group = computeGroup(slices, index);
-      if (seen[group]) {
+      int group = computeGroup(slices.getArray(), slices.getOffsets()[index]);
+      if (newMasks[group] == 0) {
         deltaArray[index - groupCount] = elements[index] - previous[group];
       } else {
-        seen[group] = true;
+        newMasks[group] = 0;
         firstArray[groupCount++] = elements[index];
       }
       previous[group] = elements[index];
@@ -52,15 +54,16 @@ final class GroupedDeltas {
     byte[] destination = slices.getArray();
     int[] offsets = slices.getOffsets();
     int groupCount = 0;
-    Arrays.fill(seen, false);
+    Arrays.fill(newMasks, (byte) -1);
     for (int index = 0; index < count; index++) {
-      int group = computeGroup(slices, index);
-      if (seen[group]) {
-        previous[group] += deltaArray[index - groupCount];
-      } else {
-        seen[group] = true;
-        previous[group] = firstArray[groupCount++];
-      }
+      int group = computeGroup(destination, offsets[index]);
+      // A branch on whether the group is new would often be mispredicted.
+      int newMask = newMasks[group];
+      newMasks[group] = 0;
+      previous[group] =
+          (firstArray[groupCount] & newMask)
+              | ((previous[group] + deltaArray[index - groupCount]) & ~newMask);
+      groupCount -= newMask;
       ByteWriter.INT.set(destination, offsets[index] + columnOffset, previous[group]);
     }
     if (groupCount != expectedGroupCount) {
@@ -69,9 +72,7 @@ final class GroupedDeltas {
     }
   }
 
-  private static int computeGroup(ByteSlices slices, int index) {
-    byte[] array = slices.getArray();
-    int offset = slices.getOffsets()[index];
-    return ((array[offset + 2] << Byte.SIZE) | (array[offset + 3] & 0xFF)) & (MAX_GROUP_COUNT - 1);
+  private static int computeGroup(byte[] array, int offset) {
+    return (int) ByteWriter.INT.get(array, offset) & (MAX_GROUP_COUNT - 1);
   }
 }

@@ -55,7 +55,7 @@ final class PackedInts {
   long unpackTotals(int[] totals, int count) {
     long total = 0;
     for (int index = 0; index < count; index++) {
-      total += minimum + readBits(array, offset, index * bitWidth, mask);
+      total += minimum + (bitWidth == 0 ? 0 : readBits(array, offset, index * bitWidth, mask));
       totals[index + 1] = (int) total;
     }
     return total;
