@@ -74,6 +74,23 @@ class RowCollectorTest {
   }
 
   @Test
+  void findsDuplicatesAmongScatteredRowsOfAnySequenceNumber() {
+    Random random = new Random(6);
+    IdentitySet expected = new IdentitySet();
+    IdentitySet expectedDuplicates = new IdentitySet();
+    for (int row = 0; row < 100_000; row++) {
+      int clientId = random.nextInt(1_000) - 1;
+      long sequence = (1L << random.nextInt(63)) - random.nextInt(2);
+      (expected.contains(clientId, sequence) ? expectedDuplicates : expected)
+          .add(clientId, sequence, sequence);
+      sendRow(sink, KEY, encodeProbe(ATTEMPT_ID, clientId, sequence));
+    }
+
+    assertThat(collector.finish())
+        .isEqualTo(new RowScan(expected, expectedDuplicates, List.of(), 0, 100_000));
+  }
+
+  @Test
   void treatsEveryFlippedBitAsCorrupt() {
     for (int bit = 0; bit < 24 * 8; bit++) {
       byte[] value = encodeProbe(ATTEMPT_ID, 1, 1);
