@@ -1,6 +1,7 @@
 package org.lossmeter.adapters.builtin;
 
 import org.lossmeter.database.format.SliceCodec;
+import org.lossmeter.database.log.WriteAheadLog;
 import org.lossmeter.database.state.StateStore;
 import org.lossmeter.settings.Action;
 import org.lossmeter.settings.LoadSettings;
@@ -41,7 +42,9 @@ final class DiskModel {
         computePackedBytes(writeCount / sumZipfWeights(load.clients(), load.clientSkew()));
     // A batch stores only the first sequence number of each client.
     double logSequenceShare =
-        load.clients() > MAX_GROUPED_CLIENTS ? 1 : Math.min(1, load.clients() * batchesPerWrite);
+        load.clients() > MAX_GROUPED_CLIENTS
+            ? 1
+            : estimateDistinctShare(1 / batchesPerWrite, load.clients(), load.clientSkew());
     double logBytes =
         valueBytes
             + estimateKeyBytes(load)
@@ -51,13 +54,33 @@ final class DiskModel {
         valueBytes
             + sequenceBytes
             + RUN_HEADER_BYTES
-                * Math.min(1, load.keys() * rowBytes / StateStore.DEFAULT_MEMTABLE_BYTES)
+                * estimateDistinctShare(
+                    StateStore.DEFAULT_MEMTABLE_BYTES / rowBytes, load.keys(), load.keySkew())
             + FRAME_HEADER_BYTES * Math.min(1, rowBytes / BLOCK_BYTES);
     int copyCount =
         settings.fault().steps().stream().anyMatch(step -> step.action() == Action.SNAPSHOT)
             ? 2
             : 1;
-    return (long) (copyCount * writeCount * (logBytes + stateBytes));
+    // A truncated row doubles in size, because its tail holds it in hexadecimal.
+    double tailBytes =
+        settings.fault().count() > 1
+            ? Math.min(WriteAheadLog.MAX_TAIL_BYTES, writeCount * rowBytes)
+            : 0;
+    return (long) (copyCount * (writeCount * (logBytes + stateBytes) + tailBytes));
+  }
+
+  /** Returns the expected number of distinct ranks per draw, in {@code drawCount} Zipf draws. */
+  private static double estimateDistinctShare(double drawCount, long rankCount, double skew) {
+    double drawsPerWeight = drawCount / sumZipfWeights(rankCount, skew);
+    double distinctCount = 0;
+    long rank = 1;
+    while (rank <= rankCount) {
+      long similarRankCount = Math.min(1 + rank / 16, rankCount - rank + 1);
+      distinctCount -=
+          (double) similarRankCount * Math.expm1(-drawsPerWeight * Math.pow((double) rank, -skew));
+      rank += similarRankCount;
+    }
+    return distinctCount / drawCount;
   }
 
   /** A key takes half a byte for its length and for each digit of its rank. */

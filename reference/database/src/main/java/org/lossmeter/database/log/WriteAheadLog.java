@@ -5,6 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Comparator;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.lossmeter.database.format.ByteReader;
 import org.lossmeter.database.format.FrameReader;
 import org.lossmeter.database.format.Frames;
@@ -17,6 +21,11 @@ import org.lossmeter.storage.StorageFile;
 /** The append-only file of {@link LogBatch} frames. Confined to the node's thread unless stated. */
 public final class WriteAheadLog implements Closeable {
   public static final String FILE_NAME = "log";
+
+  /** The size of the truncated tails that a node keeps. The newest is kept whatever its size. */
+  public static final long MAX_TAIL_BYTES = 64 << 20;
+
+  private static final Pattern TAIL_NAME = Pattern.compile("truncated-term-([0-9]+)-records-.*");
   private static final int CHUNK_BYTES = 256 << 10;
 
   private final Storage storage;
@@ -119,10 +128,11 @@ public final class WriteAheadLog implements Closeable {
 
   /** Moves the records after {@code end} into a CSV file and makes the rest durable. */
   public void truncate(LogPosition end) throws IOException {
-    saveTail(end);
+    String tailName = saveTail(end);
     sync();
     file.truncate(end.offset());
     history = history.withEnd(end);
+    deleteOldTails(tailName);
   }
 
   @Override
@@ -142,7 +152,36 @@ public final class WriteAheadLog implements Closeable {
     return extended;
   }
 
-  private void saveTail(LogPosition start) throws IOException {
+  /**
+   * Keeps {@code newestName}, and the tails of the highest terms that fit {@link #MAX_TAIL_BYTES}
+   * beside it.
+   */
+  private void deleteOldTails(String newestName) throws IOException {
+    List<String> names =
+        storage.listFiles().stream()
+            .filter(name -> !name.equals(newestName))
+            .map(TAIL_NAME::matcher)
+            .filter(Matcher::matches)
+            .sorted(Comparator.comparingLong(match -> -Long.parseLong(match.group(1))))
+            .map(Matcher::group)
+            .toList();
+    long byteCount = measureFile(newestName);
+    for (String name : names) {
+      byteCount += measureFile(name);
+      if (byteCount > MAX_TAIL_BYTES) {
+        storage.deleteFile(name);
+      }
+    }
+  }
+
+  private long measureFile(String name) throws IOException {
+    try (StorageFile tail = storage.openFile(name)) {
+      return tail.getLength();
+    }
+  }
+
+  /** Returns the name of the new file. */
+  private String saveTail(LogPosition start) throws IOException {
     LogPosition end = getEnd();
     String name =
         "truncated-term-"
@@ -172,5 +211,6 @@ public final class WriteAheadLog implements Closeable {
       }
       tail.sync();
     }
+    return name;
   }
 }

@@ -82,6 +82,21 @@ class WriteAheadLogTest {
         .isEqualTo("key,value_hex\n\"x,y\",41\nz,42\n");
   }
 
+  @Test
+  void shouldDeleteTheTailsOfTheLowestTermsBeyondTheLimit() throws IOException {
+    byte[] halfLimit = new byte[(int) WriteAheadLog.MAX_TAIL_BYTES / 2];
+    storage.replaceFile("truncated-term-9-records-1-9.csv", halfLimit);
+    storage.replaceFile("truncated-term-10-records-1-9.csv", halfLimit);
+    WriteAheadLog log = openLog();
+    TestLogs.appendBatch(log, 2, List.of("a=1"));
+
+    log.truncate(LogPosition.START);
+
+    assertThat(storage.listFiles())
+        .containsExactlyInAnyOrder(
+            "log", "truncated-term-10-records-1-9.csv", "truncated-term-2-records-1-1.csv");
+  }
+
   private WriteAheadLog openLog() throws IOException {
     WriteAheadLog log = new WriteAheadLog(storage);
     log.recover(LogHistory.EMPTY, () -> corruptionReported = true);
