@@ -39,14 +39,14 @@ public final class RecordingReader {
   }
 
   private Recording readRecording() throws IOException {
-    // Decoding damaged bytes could exhaust the heap, or blame the damage on the file's writer.
-    manifest.verifyFiles(directory);
+
     int formatVersion =
         decodeFile(
             Manifest.TRIAL,
             content -> decodeJson(content, JsonNode.class).required("format_version").asInt());
     if (formatVersion < TrialRecord.FIRST_FORMAT_VERSION
         || formatVersion > TrialRecord.FORMAT_VERSION) {
+      manifest.verifyFiles(directory);
       throw new UsageException(
           directory
               + " has format_version "

@@ -2,6 +2,7 @@ package org.lossmeter.recording.file;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -49,6 +50,10 @@ public final class Manifest {
   /** The files that a manifest without {@link #PACKED} lists, sorted by name. */
   public static final List<String> LISTED_FILES =
       List.of(ANOMALIES, EVENTS, LOG, MARKERS, OUTCOMES, STATE, TRIAL);
+
+  /** A larger file is streamed, and therefore hashed twice. */
+  private static final long MAX_BUFFERED_BYTES =
+      Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 64);
 
   private static final Pattern LINE = Pattern.compile("([0-9a-f]{64}) [ *](.+)");
 
@@ -105,25 +110,46 @@ public final class Manifest {
   /** Checks the digest of every listed file. */
   public void verifyFiles(Path directory) throws IOException {
     for (String fileName : listFiles()) {
-      readVerified(directory, fileName, input -> fileName);
+      streamFile(directory, fileName, input -> fileName);
     }
   }
 
   /**
-   * Streams {@code fileName} through {@code decoder}, and returns its result only if the bytes that
-   * it was given match their digest. The decoder must leave the stream open.
+   * Passes {@code fileName} to {@code decoder} once it matches its digest: decoding damaged bytes
+   * could exhaust the heap, or blame the damage on the file's writer. The decoder must leave the
+   * stream open.
    */
   public <T> T readVerified(Path directory, String fileName, Function<InputStream, T> decoder)
+      throws IOException {
+    if (directory.resolve(fileName).toFile().length() > MAX_BUFFERED_BYTES) {
+      streamFile(directory, fileName, input -> fileName);
+      return streamFile(directory, fileName, decoder);
+    }
+    try (InputStream input = openFile(directory, fileName)) {
+      byte[] content = input.readAllBytes();
+      checkDigest(fileName, Sha256.computeHex(content));
+      return decoder.apply(new ByteArrayInputStream(content));
+    }
+  }
+
+  /**
+   * Returns the result of {@code decoder} only if the bytes that it was given match their digest.
+   */
+  private <T> T streamFile(Path directory, String fileName, Function<InputStream, T> decoder)
       throws IOException {
     MessageDigest digest = Sha256.createDigest();
     try (InputStream input = new DigestInputStream(openFile(directory, fileName), digest)) {
       T result = decoder.apply(input);
       input.transferTo(OutputStream.nullOutputStream());
-      if (!HexFormat.of().formatHex(digest.digest()).equals(digestsByFile.get(fileName))) {
-        throw new DamagedRecordingException(
-            fileName + " does not match its checksum in " + FILE_NAME);
-      }
+      checkDigest(fileName, HexFormat.of().formatHex(digest.digest()));
       return result;
+    }
+  }
+
+  private void checkDigest(String fileName, String digest) throws DamagedRecordingException {
+    if (!digest.equals(digestsByFile.get(fileName))) {
+      throw new DamagedRecordingException(
+          fileName + " does not match its checksum in " + FILE_NAME);
     }
   }
 
