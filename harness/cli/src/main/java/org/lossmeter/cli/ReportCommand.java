@@ -69,7 +69,7 @@ final class ReportCommand implements Callable<Integer> {
     CampaignPool pool = new CampaignPool(outputDirectory == null ? Path.of("") : outputDirectory);
     for (Path directory : campaignDirectories) {
       CampaignResult campaign = CampaignFiles.read(directory);
-      Verification verification = Verification.verifyCampaign(directory, campaign);
+      Verification verification = Verification.verifyWithCache(directory, campaign);
       if (!verification.problems().isEmpty()) {
         return VerifyCommand.reportProblems(directory, verification);
       }

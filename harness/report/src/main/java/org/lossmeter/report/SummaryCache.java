@@ -12,45 +12,58 @@ import org.lossmeter.common.Sha256;
 import org.lossmeter.recording.RecordingWriter;
 import org.lossmeter.recording.file.Manifest;
 import org.lossmeter.result.AttemptSummary;
+import org.lossmeter.result.TrialResult;
 
 /**
- * Keeps an attempt's summary in {@code summary.json}, so that a resumed campaign need not analyze
- * its recording again. Verification never reads it.
+ * Keeps the outcome of an attempt's analysis in {@code summary.json}, so that a resumed campaign
+ * and a report need only hash its files. The command {@code verify} never reads it.
  */
 public final class SummaryCache {
   static final String FILE_NAME = "summary.json";
 
-  private record Entry(@Nullable AttemptSummary summary, @Nullable String checksum) {}
+  /** {@code resultDigest} is the SHA-256 that {@code result.json} must have. */
+  public record Entry(AttemptSummary summary, @Nullable String fault, String resultDigest) {}
+
+  private record Document(@Nullable Entry entry, @Nullable String checksum) {}
 
   private SummaryCache() {}
 
-  public static void writeSummary(Path attemptDirectory, AttemptSummary summary)
-      throws IOException {
+  /**
+   * Summarizes and caches {@code result}, which the caller computed from the recording in {@code
+   * attemptDirectory}.
+   */
+  public static AttemptSummary addResult(
+      Path campaignDirectory, Path attemptDirectory, TrialResult result) throws IOException {
+    Entry entry =
+        new Entry(
+            AttemptReader.readSummary(campaignDirectory, attemptDirectory, result),
+            result.fault(),
+            Sha256.computeHex(result::writeJson));
     DurableFiles.replaceWithoutSync(
         attemptDirectory.resolve(FILE_NAME),
-        Json.toBytes(new Entry(summary, computeChecksum(summary))));
+        Json.toBytes(new Document(entry, computeChecksum(entry))));
+    return entry.summary();
   }
 
   /**
-   * Returns the summary only if it is unaltered, and this build computed it from exactly the files
-   * of the attempt's recording.
+   * Returns the entry only if it is unaltered, and this build computed it from exactly the files of
+   * the attempt's recording.
    */
-  public static Optional<AttemptSummary> readSummary(
-      Path campaignDirectory, Path attemptDirectory) {
+  public static Optional<Entry> findEntry(Path campaignDirectory, Path attemptDirectory) {
     try {
-      Entry entry =
-          Json.getMapper().readValue(attemptDirectory.resolve(FILE_NAME).toFile(), Entry.class);
-      if (entry == null || entry.summary() == null) {
+      Document document =
+          Json.getMapper().readValue(attemptDirectory.resolve(FILE_NAME).toFile(), Document.class);
+      if (document == null || document.entry() == null) {
         return Optional.empty();
       }
-      AttemptSummary summary = entry.summary();
+      Entry entry = document.entry();
       boolean current =
-          computeChecksum(summary).equals(entry.checksum())
+          computeChecksum(entry).equals(document.checksum())
               && AttemptReader.relativizePath(campaignDirectory, attemptDirectory)
-                  .equals(summary.directory())
+                  .equals(entry.summary().directory())
               && computeVerifiedDigest(attemptDirectory.resolve(TrialFiles.RECORDING))
-                  .equals(summary.recordingDigest());
-      return current ? Optional.of(summary) : Optional.empty();
+                  .equals(entry.summary().recordingDigest());
+      return current ? Optional.of(entry) : Optional.empty();
     } catch (IOException missingOrDamaged) {
       return Optional.empty();
     }
@@ -62,7 +75,7 @@ public final class SummaryCache {
     return RecordingWriter.computeDigest(checksums);
   }
 
-  private static String computeChecksum(AttemptSummary summary) {
-    return Sha256.computeHex(Json.toBytes(List.of(BuildInfo.getVersion(), summary)));
+  private static String computeChecksum(Entry entry) {
+    return Sha256.computeHex(Json.toBytes(List.of(BuildInfo.getVersion(), entry)));
   }
 }

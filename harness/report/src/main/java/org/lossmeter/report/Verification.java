@@ -10,6 +10,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.Sha256;
 import org.lossmeter.recording.file.Manifest;
 import org.lossmeter.report.campaign.RecordedSettings;
 import org.lossmeter.result.AttemptSummary;
@@ -45,6 +47,20 @@ public record Verification(int recordingCount, List<String> problems, List<Strin
    */
   public static Verification verifyCampaign(Path campaignDirectory, CampaignResult campaign)
       throws IOException {
+    return checkCampaign(campaignDirectory, campaign, /* useCache= */ false);
+  }
+
+  /**
+   * Like {@link #verifyCampaign}, but only hashes an attempt whose files match its {@link
+   * SummaryCache}.
+   */
+  public static Verification verifyWithCache(Path campaignDirectory, CampaignResult campaign)
+      throws IOException {
+    return checkCampaign(campaignDirectory, campaign, /* useCache= */ true);
+  }
+
+  private static Verification checkCampaign(
+      Path campaignDirectory, CampaignResult campaign, boolean useCache) throws IOException {
     List<String> problems = new ArrayList<>();
     List<String> corrections = new ArrayList<>();
     Set<Path> listedDirectories = new HashSet<>();
@@ -55,7 +71,7 @@ public record Verification(int recordingCount, List<String> problems, List<Strin
         problems.add(attempt.directory() + ": attempt " + attempt.attemptId() + " is listed twice");
       }
     }
-    for (Verification attempt : verifyAttempts(campaignDirectory, campaign)) {
+    for (Verification attempt : verifyAttempts(campaignDirectory, campaign, useCache)) {
       problems.addAll(attempt.problems());
       corrections.addAll(attempt.corrections());
     }
@@ -80,13 +96,33 @@ public record Verification(int recordingCount, List<String> problems, List<Strin
     return new Verification(listedDirectories.size(), problems, corrections);
   }
 
-  private static List<Verification> verifyAttempts(Path campaignDirectory, CampaignResult campaign)
-      throws IOException {
+  private static List<Verification> verifyAttempts(
+      Path campaignDirectory, CampaignResult campaign, boolean useCache) throws IOException {
     return ParallelAnalysis.mapInputs(
         campaign.trials().stream()
             .flatMap(trial -> trial.attempts().stream().map(attempt -> Map.entry(trial, attempt)))
             .toList(),
-        entry -> verifyAttempt(campaignDirectory, entry.getKey(), entry.getValue()));
+        entry ->
+            useCache && matchesCache(campaignDirectory, entry.getKey(), entry.getValue())
+                ? new Verification(1, List.of(), List.of())
+                : verifyAttempt(campaignDirectory, entry.getKey(), entry.getValue()));
+  }
+
+  private static boolean matchesCache(
+      Path campaignDirectory, TrialSummary trial, AttemptSummary attempt) throws IOException {
+    Path directory = campaignDirectory.resolve(attempt.directory());
+    Path resultFile = directory.resolve(TrialFiles.RESULT);
+    SummaryCache.Entry cached = SummaryCache.findEntry(campaignDirectory, directory).orElse(null);
+    return cached != null
+        && cached.summary().equals(attempt)
+        && belongsToTrial(attempt, cached.fault(), trial)
+        && Files.exists(resultFile)
+        && Sha256.computeHex(resultFile).equals(cached.resultDigest());
+  }
+
+  private static boolean belongsToTrial(
+      AttemptSummary attempt, @Nullable String fault, TrialSummary trial) {
+    return trial.settingsDigest().equals(attempt.settingsDigest()) && trial.fault().equals(fault);
   }
 
   private static Verification verifyAttempt(
@@ -115,8 +151,7 @@ public record Verification(int recordingCount, List<String> problems, List<Strin
     if (!AttemptReader.readSummary(campaignDirectory, directory, result).equals(attempt)) {
       return Optional.of("the entry in campaign.json differs from the recording");
     }
-    if (!trial.settingsDigest().equals(attempt.settingsDigest())
-        || !trial.fault().equals(result.fault())) {
+    if (!belongsToTrial(attempt, result.fault(), trial)) {
       return Optional.of("the recorded settings are not those of trial " + trial.trialId());
     }
     return Optional.empty();

@@ -28,14 +28,19 @@ class SummaryCacheTest {
             .addAttempts(SyntheticAttempt.LOSS, SyntheticAttempt.LEDGER_MAJORITY_LOST);
     campaignDirectory = campaign.directory;
     attemptDirectory = campaignDirectory.resolve("trials/attempt-1");
-    summary = AttemptReader.readSummary(campaignDirectory, attemptDirectory);
-    SummaryCache.writeSummary(attemptDirectory, summary);
+    summary =
+        SummaryCache.addResult(
+            campaignDirectory,
+            attemptDirectory,
+            TrialAnalyzer.analyze(attemptDirectory.resolve(TrialFiles.RECORDING)));
   }
 
   @Test
   void returnsSummaryOfUnchangedAttempt() {
     assertThat(summary.verdict()).isEqualTo(Verdict.LOSS);
-    assertThat(SummaryCache.readSummary(campaignDirectory, attemptDirectory)).contains(summary);
+    assertThat(SummaryCache.findEntry(campaignDirectory, attemptDirectory))
+        .map(SummaryCache.Entry::summary)
+        .contains(summary);
   }
 
   @ParameterizedTest
@@ -51,7 +56,7 @@ class SummaryCacheTest {
     Path file = attemptDirectory.resolve(fileName);
     Files.writeString(file, Files.readString(file).replace(original, replacement));
 
-    assertThat(SummaryCache.readSummary(campaignDirectory, attemptDirectory)).isEmpty();
+    assertThat(SummaryCache.findEntry(campaignDirectory, attemptDirectory)).isEmpty();
   }
 
   @ParameterizedTest
@@ -59,7 +64,7 @@ class SummaryCacheTest {
   void ignoresMalformedCache(String content) throws IOException {
     Files.writeString(attemptDirectory.resolve(SummaryCache.FILE_NAME), content);
 
-    assertThat(SummaryCache.readSummary(campaignDirectory, attemptDirectory)).isEmpty();
+    assertThat(SummaryCache.findEntry(campaignDirectory, attemptDirectory)).isEmpty();
   }
 
   @Test
@@ -68,13 +73,13 @@ class SummaryCacheTest {
     Files.move(recording, attemptDirectory.resolve("replaced"));
     Files.move(campaignDirectory.resolve("trials/attempt-2/recording"), recording);
 
-    assertThat(SummaryCache.readSummary(campaignDirectory, attemptDirectory)).isEmpty();
+    assertThat(SummaryCache.findEntry(campaignDirectory, attemptDirectory)).isEmpty();
   }
 
   @Test
   void ignoresCacheOfRenamedAttempt() throws IOException {
     Path renamed = Files.move(attemptDirectory, attemptDirectory.resolveSibling("renamed"));
 
-    assertThat(SummaryCache.readSummary(campaignDirectory, renamed)).isEmpty();
+    assertThat(SummaryCache.findEntry(campaignDirectory, renamed)).isEmpty();
   }
 }

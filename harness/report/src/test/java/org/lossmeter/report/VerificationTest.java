@@ -14,7 +14,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.common.UsageException;
+import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.Expectation;
+import org.lossmeter.result.TrialSummary;
 
 class VerificationTest {
   private SyntheticCampaign campaign;
@@ -26,6 +28,13 @@ class VerificationTest {
             .planTrial("safe", Expectation.ZERO_LOSS)
             .addAttempts(SyntheticAttempt.LEDGER_MAJORITY_LOST, SyntheticAttempt.LOSS);
     CampaignFiles.writeJson(campaign.directory, campaign.build());
+    for (AttemptSummary attempt : TrialSummary.listAttempts(campaign.build().trials())) {
+      Path attemptDirectory = campaign.directory.resolve(attempt.directory());
+      SummaryCache.addResult(
+          campaign.directory,
+          attemptDirectory,
+          TrialAnalyzer.analyze(attemptDirectory.resolve(TrialFiles.RECORDING)));
+    }
   }
 
   @Test
@@ -73,11 +82,9 @@ class VerificationTest {
   }
 
   private void assertProblem(String expected) throws IOException {
-    assertThat(
-            Verification.verifyCampaign(campaign.directory, CampaignFiles.read(campaign.directory))
-                .problems())
-        .singleElement()
-        .asString()
-        .contains(expected);
+    CampaignResult published = CampaignFiles.read(campaign.directory);
+    Verification verification = Verification.verifyCampaign(campaign.directory, published);
+    assertThat(Verification.verifyWithCache(campaign.directory, published)).isEqualTo(verification);
+    assertThat(verification.problems()).singleElement().asString().contains(expected);
   }
 }

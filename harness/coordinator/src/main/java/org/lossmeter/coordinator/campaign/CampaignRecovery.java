@@ -26,7 +26,6 @@ import org.lossmeter.coordinator.attempt.AttemptInfo;
 import org.lossmeter.coordinator.attempt.DataRetention;
 import org.lossmeter.coordinator.fleet.Replies;
 import org.lossmeter.coordinator.fleet.StoredAttempt;
-import org.lossmeter.report.AttemptReader;
 import org.lossmeter.report.ParallelAnalysis;
 import org.lossmeter.report.SummaryCache;
 import org.lossmeter.report.TrialAnalyzer;
@@ -151,9 +150,9 @@ final class CampaignRecovery {
   /** Runs on any thread, and changes only {@code directory}. */
   private AttemptSummary restoreSummary(Path directory, AttemptInfo info) throws IOException {
     boolean finished = Files.exists(directory.resolve(TrialFiles.RESULT));
-    Optional<AttemptSummary> cached = SummaryCache.readSummary(context.directory(), directory);
+    Optional<SummaryCache.Entry> cached = SummaryCache.findEntry(context.directory(), directory);
     if (finished && cached.isPresent()) {
-      return cached.get();
+      return cached.get().summary();
     }
     Path recordingDirectory = directory.resolve(TrialFiles.RECORDING);
     if (!finished && !ResumeCheck.hasRecording(directory)) {
@@ -168,9 +167,7 @@ final class CampaignRecovery {
     if (!finished) {
       TrialReport.write(directory, result);
     }
-    AttemptSummary summary = AttemptReader.readSummary(context.directory(), directory, result);
-    SummaryCache.writeSummary(directory, summary);
-    return summary;
+    return SummaryCache.addResult(context.directory(), directory, result);
   }
 
   private void adoptUncollected(Map<AttemptKey, StoredAttempt> stored) {

@@ -21,7 +21,6 @@ import org.lossmeter.coordinator.attempt.DataRetention;
 import org.lossmeter.coordinator.attempt.ProgressText;
 import org.lossmeter.coordinator.placement.Placement;
 import org.lossmeter.recording.Reason;
-import org.lossmeter.report.AttemptReader;
 import org.lossmeter.report.SummaryCache;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.Expectation;
@@ -138,9 +137,7 @@ final class RunningAttempts implements AutoCloseable {
               existingPlan == null
                   ? runner.runAttempt(progress -> {})
                   : runner.adoptAttempt(existingPlan);
-          AttemptSummary summary =
-              AttemptReader.readSummary(context.directory(), directory, result);
-          SummaryCache.writeSummary(directory, summary);
+          AttemptSummary summary = SummaryCache.addResult(context.directory(), directory, result);
           runner.stopProcesses(
               context.retention(), result, lossExpected && !summary.hasFailedCalibration());
           // Remote copies stay until the campaign ends, in case this machine loses its disk.
