@@ -20,12 +20,13 @@ public final class BenchmarkMain implements Callable<Integer> {
     TRIAL,
     CPU,
     LEDGER,
-    VERDICT
+    VERDICT,
+    NIGHT
   }
 
   @Parameters(
       paramLabel = "SUITE",
-      description = "trial (lossmeter alone), cpu, ledger or verdict.")
+      description = "trial (lossmeter alone), cpu, ledger, verdict or night.")
   private List<Suite> suites = List.of(Suite.CPU, Suite.LEDGER, Suite.VERDICT);
 
   @Option(names = "--rounds", description = "Runs of each measurement.")
@@ -49,6 +50,7 @@ public final class BenchmarkMain implements Callable<Integer> {
           case TRIAL -> CpuSuite.measureDefaultTrial(options, figures);
           case CPU -> CpuSuite.runRound(options, figures);
           case LEDGER -> LedgerSuite.runRound(options, figures);
+          case NIGHT -> NightSuite.runRound(options, figures);
           case VERDICT -> VerdictSuite.runRound(options, figures);
         }
       }

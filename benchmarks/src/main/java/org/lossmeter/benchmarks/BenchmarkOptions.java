@@ -34,6 +34,14 @@ final class BenchmarkOptions {
   long rows = 200_000_000;
 
   @Option(
+      names = "--trial",
+      description = "The directory of a finished trial, which the night suite copies.")
+  Path trialDirectory = Path.of("out/trial");
+
+  @Option(names = "--nights", description = "Nights that the night suite pools in one report.")
+  int nightCount = 1;
+
+  @Option(
       names = "--work-directory",
       description = "Where temporary data goes. It must be on a real disk.")
   Path workDirectory = Path.of("target/benchmark");

@@ -1,0 +1,114 @@
+package org.lossmeter.benchmarks;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.apache.commons.io.FileUtils;
+import org.lossmeter.common.BuildInfo;
+import org.lossmeter.common.DurableFiles;
+import org.lossmeter.common.Json;
+import org.lossmeter.coordinator.attempt.AttemptInfo;
+import org.lossmeter.coordinator.attempt.AttemptPlans;
+import org.lossmeter.coordinator.attempt.JsonFiles;
+import org.lossmeter.coordinator.campaign.CampaignIdentity;
+import org.lossmeter.coordinator.campaign.CampaignPlan;
+import org.lossmeter.coordinator.campaign.CampaignTrial;
+import org.lossmeter.recording.file.Manifest;
+import org.lossmeter.report.CampaignBuilder;
+import org.lossmeter.report.CampaignFiles;
+import org.lossmeter.report.ParallelAnalysis;
+import org.lossmeter.report.SummaryCache;
+import org.lossmeter.report.TrialAnalyzer;
+import org.lossmeter.report.TrialFiles;
+import org.lossmeter.result.TrialResult;
+import org.lossmeter.settings.CampaignLoader;
+import org.lossmeter.settings.CampaignSettings;
+
+/** Writes campaign directories whose attempts are relabeled copies of one real trial. */
+final class ClonedNight {
+  private final Path template;
+  private final CampaignSettings settings;
+  private final String planDigest;
+
+  /**
+   * Writes {@code campaignFile}: every fault 25 times, with the number of rounds of {@code
+   * template}.
+   */
+  ClonedNight(Path template, Path campaignFile) throws IOException {
+    this.template = template;
+    Map<String, Object> trial =
+        Map.of(
+            "load.clients",
+            400,
+            "load.rate",
+            2_000,
+            "fault.count",
+            readTemplateRecord().at("/settings/fault/count").asInt(1));
+    JsonFiles.writeDurably(campaignFile, Map.of("faults", "all", "repeats", 25, "settings", trial));
+    settings = CampaignLoader.load(campaignFile, Runtime.getRuntime().availableProcessors());
+    planDigest = CampaignPlan.of(settings).computeDigest();
+  }
+
+  /** Returns the directories of the attempts, in the order of their trials. */
+  List<Path> writeNight(Path directory, long seed) throws IOException {
+    CampaignIdentity identity = CampaignIdentity.generate(planDigest, seed);
+    identity.writeTo(Files.createDirectories(directory));
+    CampaignBuilder builder =
+        new CampaignBuilder(identity.campaignId(), Instant.parse(identity.startedAt()));
+    List<CampaignTrial> trials = CampaignPlan.of(settings.withSeed(seed)).trials();
+    trials.forEach(
+        trial ->
+            builder.addTrial(trial.id(), trial.profile(), trial.expectation(), trial.settings()));
+    List<Path> attempts =
+        ParallelAnalysis.mapInputs(
+            trials,
+            trial -> {
+              Path attempt = copyTemplate(directory, trial);
+              TrialResult result = TrialAnalyzer.analyze(attempt.resolve(TrialFiles.RECORDING));
+              DurableFiles.replace(attempt.resolve(TrialFiles.RESULT), result::writeJson);
+              builder.addAttempt(trial.id(), SummaryCache.addResult(directory, attempt, result));
+              return attempt;
+            });
+    CampaignFiles.writeJson(directory, builder.build());
+    return attempts;
+  }
+
+  private Path copyTemplate(Path directory, CampaignTrial trial) throws IOException {
+    String attemptId = AttemptPlans.generateId();
+    Path attempt =
+        directory.resolve("trials").resolve(trial.id() + "-attempt-1-" + attemptId.substring(0, 8));
+    Path recording = attempt.resolve(TrialFiles.RECORDING);
+    FileUtils.copyDirectory(template.resolve(TrialFiles.RECORDING).toFile(), recording.toFile());
+    Files.copy(template.resolve(TrialFiles.METRICS), attempt.resolve(TrialFiles.METRICS));
+    JsonFiles.writeDurably(
+        attempt.resolve("attempt.json"),
+        new AttemptInfo(
+            attemptId, Map.of("trial", trial.id(), "attempt", "1"), trial.settings(), Map.of()));
+
+    Path recordFile = recording.resolve(Manifest.TRIAL);
+    String oldLine = Manifest.formatLine(recordFile);
+    Files.write(
+        recordFile,
+        Json.toBytes(
+            readTemplateRecord()
+                .put("attempt_id", attemptId)
+                .put("build_version", BuildInfo.getVersion())
+                .put("fault", trial.settings().fault().type())
+                .put("seed", trial.settings().seed())
+                .putPOJO("settings", trial.settings())));
+    Files.writeString(
+        recording.resolve(Manifest.FILE_NAME),
+        Manifest.readText(recording).replace(oldLine, Manifest.formatLine(recordFile)));
+    return attempt;
+  }
+
+  private ObjectNode readTemplateRecord() throws IOException {
+    return Json.fromBytes(
+        Files.readAllBytes(template.resolve(TrialFiles.RECORDING).resolve(Manifest.TRIAL)),
+        ObjectNode.class);
+  }
+}
