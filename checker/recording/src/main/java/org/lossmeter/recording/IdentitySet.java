@@ -88,7 +88,7 @@ public final class IdentitySet {
           return null;
         }
         clientId = clientIds.next();
-        ranges = getRanges(clientId).streamRanges().iterator();
+        ranges = getRanges(clientId).iterateRanges();
       }
       RangeSet.Range range = ranges.next();
       return new IdentityRange(clientId, range.first(), range.last());
@@ -143,8 +143,7 @@ public final class IdentitySet {
                   : prefixes.get(index).getRanges(clientId).getMaximum();
       int index = 0;
       long end = findEnd.applyAsLong(index);
-      for (Iterator<RangeSet.Range> iterator = ranges.streamRanges().iterator();
-          iterator.hasNext(); ) {
+      for (Iterator<RangeSet.Range> iterator = ranges.iterateRanges(); iterator.hasNext(); ) {
         RangeSet.Range range = iterator.next();
         for (long first = range.first(); first <= range.last(); first = end + 1) {
           while (end < first) {

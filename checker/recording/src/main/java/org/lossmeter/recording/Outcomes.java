@@ -143,8 +143,7 @@ public final class Outcomes {
     groups.forEach(
         (group, identities) ->
             enqueueNext.accept(
-                group,
-                identities.getRanges(clientId).intersect(selection).streamRanges().iterator()));
+                group, identities.getRanges(clientId).intersect(selection).iterateRanges()));
     return Stream.iterate(
             heads.poll(),
             Objects::nonNull,

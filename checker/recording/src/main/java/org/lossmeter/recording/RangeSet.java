@@ -1,8 +1,13 @@
 package org.lossmeter.recording;
 
+import java.util.Iterator;
+import java.util.NoSuchElementException;
 import java.util.Objects;
+import java.util.Spliterator;
+import java.util.Spliterators;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,16 +100,21 @@ public final class RangeSet {
   }
 
   /** Decodes the ranges lazily, in ascending order. The set must not change meanwhile. */
+  public Iterator<Range> iterateRanges() {
+    return openCursor();
+  }
+
+  /** Streams the ranges of {@link #iterateRanges}. */
   public Stream<Range> streamRanges() {
-    Cursor cursor = openCursor();
-    return Stream.iterate(cursor.pollRange(), Objects::nonNull, previous -> cursor.pollRange());
+    return StreamSupport.stream(
+        Spliterators.spliteratorUnknownSize(iterateRanges(), Spliterator.ORDERED), false);
   }
 
   public RangeSet union(RangeSet other) {
     RangeSet result = new RangeSet();
     Cursor left = openCursor();
     Cursor right = other.openCursor();
-    while (left.hasRange() || right.hasRange()) {
+    while (left.hasNext() || right.hasNext()) {
       Cursor lower = left.first <= right.first ? left : right;
       result.add(lower.first, lower.last);
       lower.advance();
@@ -116,7 +126,7 @@ public final class RangeSet {
     RangeSet result = new RangeSet();
     Cursor left = openCursor();
     Cursor right = other.openCursor();
-    while (left.hasRange() && right.hasRange()) {
+    while (left.hasNext() && right.hasNext()) {
       Cursor earlier = left.last <= right.last ? left : right;
       long first = Math.max(left.first, right.first);
       if (first <= earlier.last) {
@@ -128,20 +138,17 @@ public final class RangeSet {
   }
 
   public RangeSet subtract(RangeSet other) {
-    return isEmpty() ? new RangeSet() : intersect(other.computeComplement());
-  }
-
-  private RangeSet computeComplement() {
     RangeSet result = new RangeSet();
-    long next = 0;
-    for (Cursor cursor = openCursor(); cursor.hasRange(); cursor.advance()) {
-      if (next < cursor.first) {
-        result.add(next, cursor.first - 1);
+    Cursor right = other.openCursor();
+    for (Cursor left = openCursor(); left.hasNext(); left.advance()) {
+      long next = left.first;
+      while (next <= left.last) {
+        right.advanceTo(next);
+        if (next < right.first) {
+          result.add(next, Math.min(left.last, right.first - 1));
+        }
+        next = Math.min(left.last, right.last) + 1;
       }
-      next = cursor.last + 1;
-    }
-    if (next <= MAX_VALUE) {
-      result.add(next, MAX_VALUE);
     }
     return result;
   }
@@ -191,12 +198,13 @@ public final class RangeSet {
   }
 
   /** Holds one range at a time. After the last range, both ends are above {@link #MAX_VALUE}. */
-  private final class Cursor {
+  private final class Cursor implements Iterator<Range> {
     private final GammaList.Reader reader = lengths.openReader();
     private long first;
     private long last = -1;
 
-    boolean hasRange() {
+    @Override
+    public boolean hasNext() {
       return first <= MAX_VALUE;
     }
 
@@ -215,13 +223,20 @@ public final class RangeSet {
 
     /** Moves to the first range that ends at or after {@code value}. */
     void advanceTo(long value) {
+      if (value > encodedLast) {
+        last = Math.max(last, encodedLast);
+      }
       while (last < value) {
         advance();
       }
     }
 
-    @Nullable Range pollRange() {
-      Range range = hasRange() ? new Range(first, last) : null;
+    @Override
+    public Range next() {
+      if (!hasNext()) {
+        throw new NoSuchElementException();
+      }
+      Range range = new Range(first, last);
       advance();
       return range;
     }

@@ -101,8 +101,7 @@ public record RowScan(
       RangeSet ranges = identities.getRanges(clientId);
       output.writeInt(clientId);
       output.writeLong(ranges.getRangeCount());
-      for (Iterator<RangeSet.Range> iterator = ranges.streamRanges().iterator();
-          iterator.hasNext(); ) {
+      for (Iterator<RangeSet.Range> iterator = ranges.iterateRanges(); iterator.hasNext(); ) {
         RangeSet.Range range = iterator.next();
         output.writeLong(range.first());
         output.writeLong(range.last());
