@@ -2,6 +2,7 @@ package org.lossmeter.recording.file;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -83,7 +84,7 @@ public final class PackedTable {
                                       source,
                                       rows.streamRanges().iterator(),
                                       lines)));
-      GZIPOutputStream compressed = new GZIPOutputStream(output, 1 << 16);
+      GZIPOutputStream compressed = new FastGzipStream(output);
       TABLE.encode(Stream.concat(markerLines, readLines), compressed);
       compressed.finish();
     };
@@ -173,5 +174,13 @@ public final class PackedTable {
     return list.isEmpty()
         ? new long[0]
         : Arrays.stream(list.split(" ", -1)).mapToLong(Long::parseLong).toArray();
+  }
+
+  /** On lists of numbers, the default level takes four times as long and saves 5%. */
+  private static final class FastGzipStream extends GZIPOutputStream {
+    FastGzipStream(OutputStream output) throws IOException {
+      super(output, 1 << 16);
+      def.setLevel(4);
+    }
   }
 }
