@@ -51,6 +51,26 @@ final class PackedInts {
     }
   }
 
+  /** Stores {@code count} elements as bytes, 8 at a time, so it may overwrite 7 more. */
+  void unpackBytes(byte[] destination, int count) {
+    if (bitWidth > Byte.SIZE) {
+      throw new MalformedDataException("bytes of " + bitWidth + " bits are out of range");
+    }
+    int width = bitWidth;
+    long quadMask = (1L << (4 * width)) - 1;
+    long pairMask = ((1L << (2 * width)) - 1) * 0x0000_0001_0000_0001L;
+    long singleMask = mask * 0x0001_0001_0001_0001L;
+    long minimums = minimum * 0x0101_0101_0101_0101L;
+    for (int index = 0; index < count; index += Long.BYTES) {
+      long bits = Words.getWord(array, offset + index / Long.BYTES * width);
+      // Each step moves the upper half of every group of elements to a lane of its own.
+      bits = (bits & quadMask) | (((bits >>> (4 * width)) & quadMask) << 32);
+      bits = (bits & pairMask) | (((bits >>> (2 * width)) & pairMask) << 16);
+      bits = (bits & singleMask) | (((bits >>> width) & singleMask) << 8);
+      Words.setWord(destination, index, bits + minimums);
+    }
+  }
+
   /** Stores the running totals of {@code count} elements from index 1 on, and returns the last. */
   long unpackTotals(int[] totals, int count) {
     long total = 0;

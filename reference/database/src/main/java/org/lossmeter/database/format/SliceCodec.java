@@ -129,14 +129,10 @@ public final class SliceCodec {
   }
 
   private ByteReader unpackSuffixes(ByteReader input, int byteCount) {
-    column.readFrom(input, byteCount);
-    int[] elements = column.resize(byteCount);
+    PackedInts packed = new PackedInts(input, byteCount);
     shortSuffixes.clear();
     shortSuffixes.reserveBytes(byteCount);
-    byte[] bytes = shortSuffixes.getArray();
-    for (int index = 0; index < byteCount; index++) {
-      bytes[index] = (byte) elements[index];
-    }
+    packed.unpackBytes(shortSuffixes.getArray(), byteCount);
     return shortSuffixes.asReader();
   }
 

@@ -73,6 +73,19 @@ class SliceCodecTest {
     assertRoundTrip(slices);
   }
 
+  @Property(tries = 500, seed = "1")
+  void shouldDecodeShortStringsOfEveryBitWidth(@ForAll long seed) {
+    Random random = new Random(seed);
+    int alphabetSize = 1 << random.nextInt(9);
+    int minimum = random.nextInt(257 - alphabetSize);
+    ByteSlices slices = new ByteSlices();
+    for (int remaining = random.nextInt(40); remaining > 0; remaining--) {
+      slices.addSlice(new byte[] {(byte) (minimum + random.nextInt(alphabetSize))}, 0, 1);
+    }
+
+    assertRoundTrip(slices);
+  }
+
   @Test
   void shouldStoreHalfAByteForEachDigitOfShortStrings() {
     ByteSlices slices = createKeys(1000);
