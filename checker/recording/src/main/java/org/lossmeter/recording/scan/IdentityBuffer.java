@@ -32,7 +32,7 @@ final class IdentityBuffer {
   private int blockCount;
 
   IdentityBuffer() {
-    resize(1);
+    reset(64);
   }
 
   /**
@@ -49,7 +49,9 @@ final class IdentityBuffer {
       if (isFull()) {
         return false;
       }
-      slot = addBlock(key);
+      keysBySlot[slot] = key;
+      keysByBlock[blockCount] = key;
+      blocksBySlot[slot] = blockCount++;
     }
     int index =
         blocksBySlot[slot] * WORDS_PER_BLOCK
@@ -60,10 +62,10 @@ final class IdentityBuffer {
   }
 
   boolean isFull() {
-    return blockCount == MAX_BLOCK_COUNT;
+    return blockCount == keysByBlock.length;
   }
 
-  /** Passes every member to {@code consumer} and removes it. */
+  /** Passes every member to {@code consumer} and removes it. A full buffer grows. */
   void drainTo(WordConsumer consumer) {
     for (int index = 0; index < blockCount * WORDS_PER_BLOCK; index++) {
       if (words[index] != 0) {
@@ -73,11 +75,9 @@ final class IdentityBuffer {
             (int) (key >> Integer.SIZE),
             blockStart + (long) (index % WORDS_PER_BLOCK) * Long.SIZE,
             words[index]);
-        words[index] = 0;
       }
     }
-    blockCount = 0;
-    Arrays.fill(keysBySlot, NO_KEY);
+    reset(isFull() ? Math.min(2 * blockCount, MAX_BLOCK_COUNT) : keysByBlock.length);
   }
 
   private int findSlot(long key) {
@@ -89,30 +89,15 @@ final class IdentityBuffer {
     return slot;
   }
 
-  /** Returns the slot of the new block. */
-  private int addBlock(long key) {
-    if (blockCount == keysByBlock.length) {
-      resize(2 * blockCount);
+  private void reset(int blockCapacity) {
+    if (blockCapacity > keysByBlock.length) {
+      keysByBlock = new long[blockCapacity];
+      words = new long[blockCapacity * WORDS_PER_BLOCK];
+      keysBySlot = new long[blockCapacity * SLOTS_PER_BLOCK];
+      blocksBySlot = new int[keysBySlot.length];
     }
-    keysByBlock[blockCount] = key;
-    return assignSlot(blockCount++);
-  }
-
-  private int assignSlot(int block) {
-    int slot = findSlot(keysByBlock[block]);
-    keysBySlot[slot] = keysByBlock[block];
-    blocksBySlot[slot] = block;
-    return slot;
-  }
-
-  private void resize(int blockCapacity) {
-    keysByBlock = Arrays.copyOf(keysByBlock, blockCapacity);
-    words = Arrays.copyOf(words, blockCapacity * WORDS_PER_BLOCK);
-    keysBySlot = new long[blockCapacity * SLOTS_PER_BLOCK];
-    blocksBySlot = new int[keysBySlot.length];
     Arrays.fill(keysBySlot, NO_KEY);
-    for (int block = 0; block < blockCount; block++) {
-      assignSlot(block);
-    }
+    Arrays.fill(words, 0);
+    blockCount = 0;
   }
 }
