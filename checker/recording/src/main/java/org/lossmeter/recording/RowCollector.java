@@ -28,7 +28,7 @@ public final class RowCollector {
     this.attemptId = attemptId;
   }
 
-  /** Returns a sink for one thread. Each sink retains at most 1.4 MB. Thread-safe. */
+  /** Returns a sink for one thread. Each sink retains 200 KB to 6 MB. Thread-safe. */
   public synchronized RowSink createSink() {
     Sink sink = new Sink();
     sinks.add(sink);

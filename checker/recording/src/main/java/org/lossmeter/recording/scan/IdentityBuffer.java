@@ -15,7 +15,7 @@ final class IdentityBuffer {
   private static final long SEQUENCE_LIMIT = (long) Integer.MAX_VALUE << BLOCK_SHIFT;
 
   private static final long NO_KEY = -1;
-  private static final int MAX_BLOCK_COUNT = 1 << 13;
+  private static final int MAX_BLOCK_COUNT = 1 << 15;
 
   /** Few keys collide at this density, which keeps the probe loop's branch predictable. */
   private static final int SLOTS_PER_BLOCK = 8;
@@ -65,10 +65,15 @@ final class IdentityBuffer {
     return blockCount == keysByBlock.length;
   }
 
-  /** Passes every member to {@code consumer} and removes it. A full buffer grows. */
+  /**
+   * Passes every member to {@code consumer} and removes it. A buffer that is full of sparse blocks
+   * grows.
+   */
   void drainTo(WordConsumer consumer) {
+    int memberCount = 0;
     for (int index = 0; index < blockCount * WORDS_PER_BLOCK; index++) {
       if (words[index] != 0) {
+        memberCount += Long.bitCount(words[index]);
         long key = keysByBlock[index / WORDS_PER_BLOCK];
         long blockStart = Integer.toUnsignedLong((int) key) << BLOCK_SHIFT;
         consumer.acceptWord(
@@ -77,7 +82,8 @@ final class IdentityBuffer {
             words[index]);
       }
     }
-    reset(isFull() ? Math.min(2 * blockCount, MAX_BLOCK_COUNT) : keysByBlock.length);
+    boolean sparse = memberCount < (blockCount << BLOCK_SHIFT) / 2;
+    reset(isFull() && sparse ? Math.min(2 * blockCount, MAX_BLOCK_COUNT) : keysByBlock.length);
   }
 
   private int findSlot(long key) {
