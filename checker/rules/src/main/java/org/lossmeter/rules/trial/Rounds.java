@@ -58,6 +58,7 @@ public final class Rounds {
   private final List<IdentitySet> roundEnds = new ArrayList<>();
   private final Map<String, Baseline> baselineByRead = new HashMap<>();
   private final Map<String, List<IdentitySet>> acksByNode = new HashMap<>();
+  private final Map<String, List<AckRun>> ackRunsByNode = new HashMap<>();
 
   public Rounds(Recording recording) {
     this.recording = recording;
@@ -103,6 +104,10 @@ public final class Rounds {
   IdentitySet getAcks(int number, String node) {
     IdentitySet acks = recording.outcomes().getAcks(node);
     return acksByNode.computeIfAbsent(node, absent -> splitBySendingRound(acks)).get(number - 1);
+  }
+
+  List<AckRun> listAckRuns(String node) {
+    return ackRunsByNode.computeIfAbsent(node, absent -> AckRun.listRuns(recording.events(), node));
   }
 
   LongStream countByRound(IdentitySet writes) {

@@ -97,7 +97,7 @@ record TenureAcks(RoundRules round, RoleHistory history) {
    * Returns whether a worker had acks from a process of {@code node} that no poll saw as primary.
    */
   boolean hasUnobservedAckRun(String node, long fromMillis, long untilMillis) {
-    return AckRun.listRuns(round.rounds().recording.events(), node).stream()
+    return round.rounds().listAckRuns(node).stream()
         .filter(run -> run.startMillis() > fromMillis && run.startMillis() <= untilMillis)
         .filter(run -> mayFollowRestart(node, run) || history.wasSilent(node, run.startMillis()))
         .anyMatch(run -> !history.hasSeenPrimaryProcess(node, run.startMillis(), run.endMillis()));
