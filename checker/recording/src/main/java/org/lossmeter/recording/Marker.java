@@ -1,5 +1,7 @@
 package org.lossmeter.recording;
 
+import org.lossmeter.common.fact.ReferenceStep;
+
 /**
  * Brackets a fault step in one client's sequence numbers.
  *
@@ -10,7 +12,7 @@ package org.lossmeter.recording;
  */
 public record Marker(int clientId, String step, long before, long after) {
   /** The step whose {@code before} marker is offset 0 of a loss window. */
-  public static final String REFERENCE_STEP = "fault";
+  public static final String REFERENCE_STEP = ReferenceStep.NAME;
 
   /** Marks the start of the interval before a fault in which the load must be acknowledged. */
   public static final String WINDOW_STEP = "lossmeter:window";

@@ -7,7 +7,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.lossmeter.recording.Marker;
+import org.lossmeter.common.fact.ReferenceStep;
 import org.lossmeter.recording.observation.ActionProperties;
 
 /** When the rounds of a trial are due, as offsets from the start of its load. */
@@ -101,7 +101,7 @@ public record RoundSchedule(TrialSettings settings) {
   /** Clients keep sending to a primary that is paused or cut off, but not to one that has died. */
   private Duration estimateDisconnectedTime(List<FaultStep> steps) {
     List<FaultStep> remainder =
-        steps.stream().dropWhile(step -> !step.name().equals(Marker.REFERENCE_STEP)).toList();
+        steps.stream().dropWhile(step -> !step.name().equals(ReferenceStep.NAME)).toList();
     return remainder.isEmpty() || !remainder.get(0).hasImpact(ActionProperties.Impact.EXIT)
         ? Duration.ZERO
         : Collections.max(

@@ -12,7 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.FieldSource;
 import org.lossmeter.common.Json;
-import org.lossmeter.recording.Marker;
+import org.lossmeter.common.fact.ReferenceStep;
 import org.lossmeter.settings.action.LinkActions;
 
 class FaultStepsTest {
@@ -159,7 +159,7 @@ class FaultStepsTest {
 
   private static FaultStep findReferenceStep(TrialSettings settings) {
     return settings.fault().steps().stream()
-        .filter(step -> step.name().equals(Marker.REFERENCE_STEP))
+        .filter(step -> step.name().equals(ReferenceStep.NAME))
         .findFirst()
         .orElseThrow();
   }

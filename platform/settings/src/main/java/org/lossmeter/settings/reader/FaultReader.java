@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
 import org.lossmeter.common.Durations;
 import org.lossmeter.common.Json;
 import org.lossmeter.common.UsageException;
-import org.lossmeter.recording.Marker;
+import org.lossmeter.common.fact.ReferenceStep;
 import org.lossmeter.settings.DatabaseSettings;
 import org.lossmeter.settings.Direction;
 import org.lossmeter.settings.FailoverSettings;
@@ -216,7 +216,7 @@ public final class FaultReader {
                 new HarnessFault(
                     fields
                         .findValue("at")
-                        .filter(offset -> !offset.isWord(Marker.REFERENCE_STEP))
+                        .filter(offset -> !offset.isWord(ReferenceStep.NAME))
                         .map(this::readOffset)
                         .orElse(null),
                     reader.readHarnessSteps(fields.requireValue("steps", value))));

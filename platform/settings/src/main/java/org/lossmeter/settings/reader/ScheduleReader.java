@@ -12,7 +12,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.lossmeter.common.Durations;
 import org.lossmeter.common.Json;
-import org.lossmeter.recording.Marker;
+import org.lossmeter.common.fact.ReferenceStep;
 import org.lossmeter.settings.FaultSchedule;
 import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.TargetBinding;
@@ -58,7 +58,7 @@ final class ScheduleReader {
     StepNames names = new StepNames(new HashSet<>(), new HashSet<>());
     ArrayNode entries =
         readEntries(list, names, list.asList(MAX_LIST_SIZE, Function.identity()).size() == 1);
-    if (!entries.isEmpty() && !names.certain().contains(Marker.REFERENCE_STEP)) {
+    if (!entries.isEmpty() && !names.certain().contains(ReferenceStep.NAME)) {
       throw list.createError(
           "needs one step with \"name: fault\" in every round, which loss windows are measured from");
     }
@@ -89,8 +89,7 @@ final class ScheduleReader {
         entries.addObject().set(FaultSchedule.CHOICE_FIELD, readVariants(variants, names));
       } else {
         entries.add(
-            readStep(
-                entry, single ? Marker.REFERENCE_STEP : formatDefaultName(steps.size()), names));
+            readStep(entry, single ? ReferenceStep.NAME : formatDefaultName(steps.size()), names));
       }
     }
     return entries;
