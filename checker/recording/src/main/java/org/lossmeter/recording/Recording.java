@@ -1,5 +1,6 @@
 package org.lossmeter.recording;
 
+import io.soabase.recordbuilder.core.RecordBuilder;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -18,6 +19,7 @@ import org.lossmeter.common.Event;
  * @param balances the accounts of the transfer workload in the final read
  * @param planted the writes that a calibration trial's nodes dropped on purpose
  */
+@RecordBuilder
 public record Recording(
     TrialRecord trial,
     List<Event> events,
@@ -27,7 +29,8 @@ public record Recording(
     RowScan log,
     Map<String, ReadRows> reads,
     List<AccountBalance> balances,
-    IdentitySet planted) {
+    IdentitySet planted)
+    implements RecordingBuilder.With {
   public Recording {
     reads = Collections.unmodifiableMap(new TreeMap<>(reads));
     events = List.copyOf(events);
@@ -61,18 +64,6 @@ public record Recording(
 
   public IdentitySet unionRows(Function<ReadRows, IdentitySet> selector) {
     return IdentitySet.unionAll(listRows().stream().map(selector).toList());
-  }
-
-  public Recording withReads(Map<String, ReadRows> newReads) {
-    return new Recording(trial, events, outcomes, markers, state, log, newReads, balances, planted);
-  }
-
-  public Recording withBalances(List<AccountBalance> newBalances) {
-    return new Recording(trial, events, outcomes, markers, state, log, reads, newBalances, planted);
-  }
-
-  public Recording withPlanted(IdentitySet newPlanted) {
-    return new Recording(trial, events, outcomes, markers, state, log, reads, balances, newPlanted);
   }
 
   /**
