@@ -2,6 +2,8 @@ package org.lossmeter.rules.trial;
 
 import java.util.Objects;
 import java.util.Optional;
+import org.lossmeter.recording.Invalidity;
+import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.observation.Format2Facts;
@@ -25,6 +27,14 @@ public record EarlyEndRules(
             ? Optional.ofNullable(observed.earlyEnd()).flatMap(Format2Facts::findRoundsFailure)
             : Optional.ofNullable(observed.roundsFailure());
     return failure.map(found -> new EarlyEndRules(observed, HarnessFailureRules.of(trial), found));
+  }
+
+  /** {@code scanStarted} is whether any attempt of the read got the workers' checkpoints. */
+  public static RoundsFailure.Kind classifyRead(Invalidity readFailure, boolean scanStarted) {
+    if (readFailure.reason() != Reason.FINAL_READ_FAILED) {
+      return RoundsFailure.Kind.NO_SINGLE_PRIMARY;
+    }
+    return scanStarted ? RoundsFailure.Kind.READ : RoundsFailure.Kind.CHECKPOINT;
   }
 
   /** Returns what the failure adds to the findings of the last round. */

@@ -17,12 +17,11 @@ import org.lossmeter.controller.port.ReadRequest;
 import org.lossmeter.controller.port.RecordingPort;
 import org.lossmeter.controller.port.StoredRows;
 import org.lossmeter.load.Checkpoint;
-import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.Marker;
-import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.observation.ReadObservation;
 import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.recording.observation.RoundsFailure;
+import org.lossmeter.rules.trial.EarlyEndRules;
 import org.lossmeter.rules.trial.VerifiedRows;
 
 /**
@@ -108,7 +107,10 @@ final class RoundReader {
             result -> {
               if (result.failure() != null) {
                 return CompletableFuture.failedFuture(
-                    createReadFailure(result.failure(), startedScanCount > earlierScanCount));
+                    new ReadFailedException(
+                        EarlyEndRules.classifyRead(
+                            result.failure(), startedScanCount > earlierScanCount),
+                        result.failure().detail()));
               }
               Scan scan = Objects.requireNonNull(result.value());
               previousCursor = cursor;
@@ -127,14 +129,6 @@ final class RoundReader {
     return Failures.unwrapFailure(failure) instanceof ReadFailedException read
         ? read.kind
         : RoundsFailure.Kind.READ;
-  }
-
-  private static IOException createReadFailure(Invalidity failure, boolean scanStarted) {
-    if (failure.reason() != Reason.FINAL_READ_FAILED) {
-      return new ReadFailedException(RoundsFailure.Kind.NO_SINGLE_PRIMARY, failure.detail());
-    }
-    return new ReadFailedException(
-        scanStarted ? RoundsFailure.Kind.READ : RoundsFailure.Kind.CHECKPOINT, failure.detail());
   }
 
   /** Makes later reads start where the read of {@code report} ended. */
