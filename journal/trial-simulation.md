@@ -56,7 +56,7 @@ fail, no campaign, and only a database with a linear log. `RuleMutationTest` now
   gives another trial. A ledger machine's failure therefore draws no number, and a refused call takes as long as an answered one. Such runs must
   have equal verdicts in every scenario. A silent machine does shift the timing, so there only safe presets are compared.
 - **The true loss** first counted every primary that acknowledged a write. That charged a deposed node that restarted beside its successor
-  with that successor's acks. It now counts only if no primary of a later term was writable when it started.
+  with that successor's acks, and such nodes were exempted. That was a wrong guess; see the review below.
 
 | Defect | Effect | Seed |
 |---|---|---|
@@ -74,3 +74,30 @@ A successor that served clients may also be elected again after the load has sto
 
 The controller's scripted tests moved here and share the kernel and the ledger. Their cluster, worker and agent stay scripted: the tests
 need exact times, and states that the production nodes never reach.
+
+## Review of the relaxed checks
+
+A second engineer compared each relaxation with the design, and diagnosed the failures of the first 100,000 seeds.
+
+| Relaxation | Decision |
+|---|---|
+| A primary that restarts beside its successor is no new primary | Withdrawn. Seed 4,716, one of the first 10,000, then found a defect |
+| A machine failure during the first step counts as its start | Narrowed to pauses; every other failure is recorded |
+| Rows that vanish without a failover may be lost | Narrowed to rows that were absent from a node when it was read |
+| Bounds need not be exact for a replaced primary | Narrowed: the round must name `unread_primary` |
+| Nor for rows that are only in the log | Kept: the design requires those bounds |
+| A failure after the final read may affect the last round | Kept: it can only take a clean round away |
+| A re-elected successor needs acks in one term | Kept: the design asks for acks of the node |
+| A disturbed round ends on its latest primary | Kept: a frozen deposed node is no new primary. Seed 60,708 extended it to the state saved at a second failure |
+| A silent ledger machine is compared only under safe presets | Kept: other verdicts depend on timing |
+
+| Defect | Effect | Seeds |
+|---|---|---|
+| After a gap, a stale primary that replied first looked like the only one, and was read | Its successor's writes were lost | 50,205, 56,685, 60,691, 88,111 |
+| The clock started well after the workers, and a short first window omitted their outage | `zero_loss` with 58% of the load | 68,983, 69,373 |
+| A primary restarted 9 ms after its successor's promotion, and was seen first | At most 108 for 139 | 4,716 |
+| A refusing agent ended the attempt before an earlier, silent one counted as lost | A round was charged to the database | 91,118 |
+| A `wipe` whose controller died before sending it explained a crash's damage | The round left the sample | 86,482 |
+
+Seeds 40,116 and 99,074 changed the truth. The successor died, and its predecessor served as the only primary without the
+successor's acks. No query returned them, so they are lost, but the truth knew only promotions.

@@ -5,6 +5,7 @@ import org.lossmeter.common.Numbers;
 import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.recording.observation.RoundObservation;
+import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.result.ReasonDetail;
 import org.lossmeter.result.Reasons;
 
@@ -45,6 +46,14 @@ public final class RestoreRules {
             step ->
                 step.action().equals("wipe")
                     && !step.wasSkipped()
-                    && step.targets().contains(node));
+                    && step.targets().contains(node)
+                    && hasAffected(step, node));
+  }
+
+  /** A confirmed step has no effects if its agent did not reply when they were collected. */
+  private static boolean hasAffected(StepObservation step, String node) {
+    return step.effects().isEmpty()
+        ? step.status() == StepObservation.Status.APPLIED
+        : step.countEffects(node) > 0;
   }
 }
