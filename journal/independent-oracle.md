@@ -66,3 +66,23 @@ the last one for the rest. At a load average of 220, with a pause of twice the d
 first dumps ended before lossmeter's read did, and a primary that lasted 1.9 s was missed, which showed as 197
 misclassified writes. Without that pause in a primary's first 2 s, and at a load average of 20 to 40, 132 of 132
 did. The two changes were not measured apart.
+
+## Every primary, and machines that fail
+
+The oracle accepted any loss on an unread primary if the result had the reason `unread_primary`, so it passed an exact count
+that was half of the truth. It now takes each primary's loss from its own dumps and requires it to lie within the bounds of
+its round, trial and campaign. The upper bound must still be exact unless that reason is given.
+
+Two scenarios had silently stopped testing their subject. The clean rerun cut the clients off before its kill, which is now
+`under_load`, and its outside kill followed a fixed sleep. It now waits for the step, and requires the rerun to be clean.
+
+Seeded suites found no wrong answer. Reading the rules for a missing observation, and then building that case, found eight:
+
+| Input | Wrong answer |
+|---|---|
+| A restart that the role polls miss; a restart beside the successor; a failback to a silent primary; two tenures in one silence | An exact count that was too low |
+| Changed bytes in older rows; a harness fault that delays the clients | `zero_loss` |
+| Three nights with one seed | Yes, at most 63%, for a fault that loses writes in 75% of its draws |
+| A missed failover, then a lost ledger majority | A rerun replaced the attempt |
+
+The suite `operator` generates the first family. It found nothing in the 42 trials that followed those fixes.
