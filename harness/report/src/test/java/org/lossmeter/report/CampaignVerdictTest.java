@@ -114,6 +114,16 @@ class CampaignVerdictTest {
                 "Profile safe: no conclusive attempt for 1 of 2 planned trials."));
   }
 
+  @ParameterizedTest
+  @CsvSource({"ANOMALY", "FINAL_READ_FAILED"})
+  void findingNamesTheAnomalyOrTheError(SyntheticAttempt kind) throws IOException {
+    CampaignResult result = campaign.addAttempts(kind, CLEAN).build();
+    String expected = result.trials().get(0).attempts().get(0).reasonDetails().get(0);
+
+    assertThat(expected).isNotBlank();
+    assertThat(result.findings().toString()).contains("does not cancel: " + expected);
+  }
+
   @Test
   void reportsNoEvidenceInsteadOfZero() throws IOException {
     CampaignRow row =
