@@ -11,6 +11,12 @@
   <artifactId>lossmeter-simulation</artifactId>
   <description>Seeded simulations of the ledger, the built-in database, trials and campaigns. Tests only.</description>
 
+  <properties>
+    <tests.concurrent>true</tests.concurrent>
+    <!-- Also limits the threads that run seeds, which leaves cores to the adapters' tests. -->
+    <tests.perCore>0.5</tests.perCore>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.lossmeter</groupId>
