@@ -48,7 +48,7 @@ final class RoleCommands {
       return JitMode.QUICK;
     }
     boolean handlesEachWrite = role == Role.WORKER || role == Role.DATABASE;
-    if ((handlesEachWrite || role == Role.LEDGER) && duration.compareTo(MIN_EAGER_DURATION) >= 0) {
+    if (handlesEachWrite && duration.compareTo(MIN_EAGER_DURATION) >= 0) {
       return JitMode.EAGER;
     }
     boolean heavyLoad =
