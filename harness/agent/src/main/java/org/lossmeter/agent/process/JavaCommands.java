@@ -27,6 +27,9 @@ public final class JavaCommands {
           // A process that wakes up after milliseconds has lost its TLB entries.
           "-XX:+UseTransparentHugePages",
           "-XX:CICompilerCount=2",
+          // The C library keeps what the compilers have freed. Java 17.0.8 lacks this option.
+          "-XX:+IgnoreUnrecognizedVMOptions",
+          "-XX:TrimNativeHeapInterval=10000",
           "-XX:ReservedCodeCacheSize=48m",
           "-XX:+ExitOnOutOfMemoryError",
           // The perf data file is memory mapped, so a busy disk would block safepoints.
