@@ -3,6 +3,7 @@ package org.lossmeter.load.worker;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -40,7 +41,7 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
   private final int incarnation;
   private final String streamName;
   private final TimeoutClock timeoutClock;
-  private final long batchIntervalMicros;
+  private final BatchSchedule batches;
   private final LedgerStream ledger;
   private final ClientJournal journal;
   private final OutcomeRecorder recorder;
@@ -51,7 +52,6 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
   private WorkerStatus.State state = WorkerStatus.State.CONNECTING;
   private long loadStartMicros;
   private long elapsedMicros;
-  private long nextBatchMicros;
   private long lastMaintenanceMicros = -MAINTENANCE_INTERVAL_MICROS;
   private boolean released;
   private @Nullable IllegalStateException sendFailure;
@@ -75,13 +75,12 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
     this.incarnation = configuration.incarnation();
     this.streamName = StreamNames.formatWorkerStream(configuration);
     this.timeoutClock = new TimeoutClock(TimeUnit.MICROSECONDS.convert(load.timeout()));
-    this.batchIntervalMicros =
-        TimeUnit.MICROSECONDS.convert(plan.settings().ledger().batchInterval());
+    Duration batchInterval = plan.settings().ledger().batchInterval();
+    this.batches = new BatchSchedule(batchInterval, writeClient.getGroupCommitInterval());
     this.clockNanos = clockNanos;
     // Workers on one machine then end their batches together, and share the ledger's fsyncs.
     long nowNanos = clockNanos.getAsLong();
-    this.originNanos =
-        nowNanos - Math.floorMod(nowNanos, TimeUnit.MICROSECONDS.toNanos(batchIntervalMicros));
+    this.originNanos = nowNanos - Math.floorMod(nowNanos, batchInterval.toNanos());
     this.ledger = ledgerFactory.apply(this);
     int[] clientIds = assignment.computeClientIds(incarnation);
     this.clientCount = clientIds.length;
@@ -265,8 +264,7 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
       acks.stopIdleRuns(nowMicros);
       lastMaintenanceMicros = nowMicros;
     }
-    if (nowMicros >= nextBatchMicros) {
-      nextBatchMicros = (nowMicros / batchIntervalMicros + 1) * batchIntervalMicros;
+    if (batches.handleTick(nowMicros, recorder.getResolvedCount())) {
       journal.flushEntries();
       advanceState();
     }
