@@ -40,6 +40,7 @@ public final class LedgerServer implements AutoCloseable {
   private final ExecutorService reader = createDiskExecutor("ledger-reader");
   private final StorageFile file;
   private final LedgerNode node;
+  private final FlushScheduler flushes;
 
   /** Scans the node's file in {@code storage}, and returns once the node listens. */
   public LedgerServer(ProcessContext context, Storage storage) throws IOException {
@@ -59,6 +60,12 @@ public final class LedgerServer implements AutoCloseable {
             file,
             new LogExecutors(this::executeOnLoop, writer, reader),
             network);
+    flushes =
+        new FlushScheduler(
+            loop,
+            plan.settings().load().workers(),
+            plan.settings().ledger().batchInterval(),
+            this::flushNode);
     Handshake handshake = Handshake.of(plan);
     Listeners.bind(
         group,
@@ -99,7 +106,7 @@ public final class LedgerServer implements AutoCloseable {
       loop.execute(
           () -> {
             FailFast.runTask(task);
-            flushNode();
+            flushes.runFlush();
           });
     } catch (RejectedExecutionException e) {
       if (!loop.isShuttingDown()) {
@@ -123,13 +130,13 @@ public final class LedgerServer implements AutoCloseable {
 
     @Override
     void handleMessage(Message message) {
+      flushes.recordRequest(message);
       node.handleRequest(this, message, System.nanoTime());
     }
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-      // Tasks run after all ready connections were read, so their entries share one fsync.
-      loop.execute(LedgerServer.this::flushNode);
+      flushes.scheduleFlush();
     }
   }
 }
