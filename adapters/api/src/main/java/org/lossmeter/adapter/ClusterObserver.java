@@ -1,7 +1,10 @@
 package org.lossmeter.adapter;
 
+import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.lossmeter.process.BlockingTasks;
 import org.lossmeter.recording.observation.ServerObservation;
 
 /**
@@ -36,6 +39,14 @@ public interface ClusterObserver extends AutoCloseable {
   }
 
   NodeStatus getStatus(String node) throws IOException;
+
+  /**
+   * Starts {@link #getStatus} without blocking. Nodes are polled all the time, so an adapter with
+   * non-blocking connections saves CPU by running them on {@code loop}, the caller's thread.
+   */
+  default CompletableFuture<NodeStatus> requestStatus(String node, EventLoop loop) {
+    return BlockingTasks.callAsync(() -> getStatus(node));
+  }
 
   /**
    * Ends the node's load connections and waits until it has applied its own log. It writes nothing,

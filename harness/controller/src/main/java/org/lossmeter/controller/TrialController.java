@@ -123,7 +123,7 @@ public final class TrialController {
         .superviseTask(
             context
                 .timers()
-                .repeatUntil(
+                .pollUntil(
                     PROGRESS_INTERVAL,
                     () -> {
                       context.progress().publishProgress();

@@ -22,6 +22,9 @@ public final class Timers {
   private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(25);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
+  /** Conditions are checked shortly after the polls whose replies they depend on. */
+  private static final long CONDITION_OFFSET_NANOS = 5_000_000;
+
   /** A retry is delayed by this fraction of the time that the earlier attempts took. */
   private static final int BACKOFF_DIVISOR = 20;
 
@@ -73,14 +76,15 @@ public final class Timers {
           }
         });
     if (!result.isDone()) {
-      awaitDelay(timeout)
-          .thenRun(
-              () -> {
-                if (!result.isDone()) {
-                  result.completeExceptionally(
-                      new TimeoutException("no reply within " + Durations.format(timeout)));
-                }
-              });
+      scheduler.scheduleTimeout(
+          timeout.isNegative() ? Duration.ZERO : timeout,
+          () -> {
+            if (!cancelled && !result.isDone()) {
+              result.completeExceptionally(
+                  new TimeoutException("no reply within " + Durations.format(timeout)));
+            }
+          },
+          result);
     }
     return result;
   }
@@ -124,9 +128,30 @@ public final class Timers {
     return result;
   }
 
+  /**
+   * Like {@link #repeatUntil}, but each repetition starts at the next multiple of {@code interval}
+   * on the clock, so that concurrent polls share their wake-ups.
+   */
+  public CompletableFuture<Void> pollUntil(
+      Duration interval, Supplier<CompletableFuture<Boolean>> iteration) {
+    return pollUntil(interval, 0, iteration);
+  }
+
+  private CompletableFuture<Void> pollUntil(
+      Duration interval, long offsetNanos, Supplier<CompletableFuture<Boolean>> iteration) {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    runIteration(
+        () -> interval.minusNanos(Math.floorMod(getNanos() - offsetNanos, interval.toNanos())),
+        iteration,
+        result);
+    return result;
+  }
+
   public CompletableFuture<Void> waitUntil(BooleanSupplier condition) {
-    return repeatUntil(
-        POLL_INTERVAL, () -> CompletableFuture.completedFuture(condition.getAsBoolean()));
+    return pollUntil(
+        POLL_INTERVAL,
+        CONDITION_OFFSET_NANOS,
+        () -> CompletableFuture.completedFuture(condition.getAsBoolean()));
   }
 
   /**

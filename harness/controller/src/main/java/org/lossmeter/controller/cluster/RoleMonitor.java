@@ -192,7 +192,7 @@ public final class RoleMonitor {
 
   private void repeatTask(Supplier<CompletableFuture<?>> task) {
     timers.superviseTask(
-        timers.repeatUntil(
+        timers.pollUntil(
             POLL_INTERVAL,
             () ->
                 running

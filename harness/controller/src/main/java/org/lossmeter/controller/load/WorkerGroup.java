@@ -130,7 +130,7 @@ public final class WorkerGroup {
               clock.startAt(elapsedMillis);
               Duration pollInterval = Duration.ofMillis(Math.max(250, 2L * workers.size()));
               timers.superviseTask(
-                  timers.repeatUntil(
+                  timers.pollUntil(
                       pollInterval, () -> observeLoad().thenApply(unused -> !running)));
             });
   }

@@ -1,21 +1,25 @@
 package org.lossmeter.controller.shell;
 
-import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.channel.EventLoop;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.lossmeter.controller.port.Scheduler;
+import org.lossmeter.network.EventLoops;
 
 /** The one thread on which the controller's state machine runs. */
 public final class ControllerThread implements Scheduler, Executor {
-  private final ScheduledExecutorService executor =
-      Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("controller", true));
+  private final EventLoop loop = EventLoops.createGroup(1, "controller").next();
+
+  /** Frequent requests with small replies run on this thread, which saves two wake-ups each. */
+  EventLoop getLoop() {
+    return loop;
+  }
 
   @Override
   public long getNanos() {
@@ -24,12 +28,18 @@ public final class ControllerThread implements Scheduler, Executor {
 
   @Override
   public void scheduleTask(Duration delay, Runnable task) {
-    executor.schedule(task, delay.toNanos(), TimeUnit.NANOSECONDS);
+    loop.schedule(task, delay.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  @Override
+  public void scheduleTimeout(Duration timeout, Runnable task, CompletableFuture<?> result) {
+    Future<?> timer = loop.schedule(task, timeout.toNanos(), TimeUnit.NANOSECONDS);
+    result.whenComplete((value, failure) -> timer.cancel(false));
   }
 
   @Override
   public void execute(Runnable task) {
-    executor.execute(task);
+    loop.execute(task);
   }
 
   /**

@@ -66,16 +66,15 @@ public final class ProcessPorts {
                 observer,
                 manager,
                 new ServerInspection(
-                    plan,
-                    agents,
-                    adapterContext.localConfiguration().resolveSql(plan.settings())))),
+                    plan, agents, adapterContext.localConfiguration().resolveSql(plan.settings())),
+                thread.getLoop())),
         agent ->
             thread.confineReplies(
                 AgentPort.class, new RemoteAgent(agents.apply(agent).getApi(), plan.attemptId())),
         worker ->
             thread.confineReplies(
                 WorkerApi.class,
-                RpcClient.create(WorkerApi.class, dialer, worker, group).getProxy()),
+                RpcClient.create(WorkerApi.class, dialer, worker, thread.getLoop()).getProxy()),
         thread.confineReplies(
             RecordingPort.class,
             new StoredRecording(

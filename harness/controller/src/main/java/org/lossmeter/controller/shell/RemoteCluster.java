@@ -1,5 +1,6 @@
 package org.lossmeter.controller.shell;
 
+import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.lossmeter.adapter.ClusterObserver;
@@ -14,8 +15,14 @@ final class RemoteCluster implements ClusterPort {
   private final ClusterObserver observer;
   private final ManagerClient manager;
   private final ServerInspection inspection;
+  private final EventLoop loop;
 
-  RemoteCluster(ClusterObserver observer, ManagerClient manager, ServerInspection inspection) {
+  RemoteCluster(
+      ClusterObserver observer,
+      ManagerClient manager,
+      ServerInspection inspection,
+      EventLoop loop) {
+    this.loop = loop;
     this.inspection = inspection;
     this.observer = observer;
     this.manager = manager;
@@ -46,7 +53,7 @@ final class RemoteCluster implements ClusterPort {
 
   @Override
   public CompletableFuture<NodeStatus> getStatus(String node) {
-    return BlockingTasks.callAsync(() -> observer.getStatus(node));
+    return observer.requestStatus(node, loop);
   }
 
   @Override
