@@ -1,5 +1,6 @@
 package org.lossmeter.failover;
 
+import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -10,7 +11,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +19,8 @@ import org.lossmeter.adapter.ManagerApi;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.common.EventKinds;
+import org.lossmeter.common.Failures;
+import org.lossmeter.network.EventLoops;
 import org.lossmeter.process.EventLog;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessPlan;
@@ -28,7 +30,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs a {@link FailoverStateMachine} against a real cluster. The state machine is confined to one
- * executor, and each blocking {@link ClusterAdmin} call has its own thread, so a node that hangs
+ * event loop, and each blocking {@link ClusterAdmin} call has its own thread, so a node that hangs
  * delays no other node. Thread-safe.
  */
 public final class FailoverManager implements ManagerApi, AutoCloseable {
@@ -40,8 +42,7 @@ public final class FailoverManager implements ManagerApi, AutoCloseable {
   private final ClusterAdmin admin;
   private final EventLog eventLog;
   private final FailoverStateMachine stateMachine;
-  private final ScheduledExecutorService decisionExecutor =
-      Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("failover", true));
+  private final EventLoop loop = EventLoops.createGroup(1, "failover").next();
   private final ExecutorService commandExecutor;
   private final List<CompletableFuture<Void>> pendingSwitchovers = new ArrayList<>();
   private final Map<NodeCommand, Integer> failureCounts = new ConcurrentHashMap<>();
@@ -58,7 +59,7 @@ public final class FailoverManager implements ManagerApi, AutoCloseable {
         new FailoverStateMachine(
             nodes, plan.settings(), admin.getPositionUnit(), new ClusterOutput());
     ticks =
-        decisionExecutor.scheduleWithFixedDelay(
+        loop.scheduleWithFixedDelay(
             () -> runDecision(() -> stateMachine.handleTick(System.nanoTime())),
             0,
             stateMachine.getTickInterval().toNanos(),
@@ -68,7 +69,7 @@ public final class FailoverManager implements ManagerApi, AutoCloseable {
   /** Completes once a new primary has confirmed its role. */
   @Override
   public CompletableFuture<Void> requestSwitchover() {
-    return CompletableFuture.supplyAsync(this::startSwitchover, decisionExecutor)
+    return CompletableFuture.supplyAsync(this::startSwitchover, loop)
         .thenCompose(Function.identity());
   }
 
@@ -79,15 +80,24 @@ public final class FailoverManager implements ManagerApi, AutoCloseable {
     return promotion;
   }
 
+  private void handleProbeResult(
+      NodeCommand probe, @Nullable NodeStatus status, @Nullable Throwable failure) {
+    if (failure == null) {
+      stateMachine.handleReply(probe, status, System.nanoTime());
+    } else if (Failures.unwrapFailure(failure) instanceof IOException) {
+      stateMachine.handleFailure(probe);
+    } else {
+      throw new IllegalStateException(probe + " failed unexpectedly", failure);
+    }
+  }
+
   private void runCommand(NodeCommand command) {
     try {
       NodeStatus status = callAdmin(command);
       submitDecision(() -> stateMachine.handleReply(command, status, System.nanoTime()));
     } catch (IOException e) {
-      if (!(command instanceof NodeCommand.Probe)) {
-        LOGGER.warn("{} failed: {}", command, e.toString());
-        recordFailure(command, e);
-      }
+      LOGGER.warn("{} failed: {}", command, e.toString());
+      recordFailure(command, e);
       submitDecision(() -> stateMachine.handleFailure(command));
     }
   }
@@ -106,9 +116,6 @@ public final class FailoverManager implements ManagerApi, AutoCloseable {
   }
 
   private @Nullable NodeStatus callAdmin(NodeCommand command) throws IOException {
-    if (command instanceof NodeCommand.Probe) {
-      return admin.getStatus(command.node());
-    }
     LOGGER.info("{}", command);
     if (command instanceof NodeCommand.Fence fence) {
       return admin.fence(fence.node(), fence.term());
@@ -122,15 +129,15 @@ public final class FailoverManager implements ManagerApi, AutoCloseable {
   }
 
   private synchronized void submitDecision(Runnable decision) {
-    if (!decisionExecutor.isShutdown()) {
-      decisionExecutor.execute(() -> runDecision(decision));
+    if (!loop.isShuttingDown()) {
+      loop.execute(() -> runDecision(decision));
     }
   }
 
   /** A scheduled executor would swallow an exception and leave the cluster unmanaged. */
   private synchronized void runDecision(Runnable decision) {
     try {
-      if (!decisionExecutor.isShutdown()) {
+      if (!loop.isShuttingDown()) {
         decision.run();
       }
     } catch (RuntimeException | Error e) {
@@ -143,14 +150,22 @@ public final class FailoverManager implements ManagerApi, AutoCloseable {
   @Override
   public synchronized void close() {
     ticks.cancel(false);
-    decisionExecutor.shutdownNow();
+    EventLoops.shutDownGroup(loop);
     commandExecutor.shutdownNow();
   }
 
   private final class ClusterOutput implements FailoverStateMachine.Output {
     @Override
     public void sendCommand(NodeCommand command) {
-      commandExecutor.execute(() -> runCommand(command));
+      if (command instanceof NodeCommand.Probe) {
+        admin
+            .requestStatus(command.node(), loop)
+            .whenComplete(
+                (status, failure) ->
+                    submitDecision(() -> handleProbeResult(command, status, failure)));
+      } else {
+        commandExecutor.execute(() -> runCommand(command));
+      }
     }
 
     @Override

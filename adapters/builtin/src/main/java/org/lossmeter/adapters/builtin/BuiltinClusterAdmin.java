@@ -1,10 +1,12 @@
 package org.lossmeter.adapters.builtin;
 
+import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.ClusterAdmin;
@@ -80,6 +82,12 @@ final class BuiltinClusterAdmin implements ClusterAdmin {
   @Override
   public NodeStatus getStatus(String node) throws IOException {
     return NodeReports.convertToStatus(requestReport(node, Command.STATUS, List.of()));
+  }
+
+  @Override
+  public CompletableFuture<NodeStatus> requestStatus(String node, EventLoop loop) {
+    return pool.sendCommand(node, List.of(Command.STATUS.name()), statusTimeout, loop)
+        .thenApply(reply -> NodeReports.convertToStatus(Json.fromBytes(reply, NodeReport.class)));
   }
 
   @Override
