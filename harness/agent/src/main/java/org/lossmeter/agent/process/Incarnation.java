@@ -161,7 +161,7 @@ public final class Incarnation {
   void sampleUsage() {
     if (isAlive()) {
       cpuNanos.accumulateAndGet(
-          tree.listHandles().stream()
+          tree.sampleHandles().stream()
               .flatMap(handle -> ProcessStat.readProcess(handle).stream())
               .mapToLong(stat -> stat.cpuNanos() + stat.childCpuNanos())
               .sum(),

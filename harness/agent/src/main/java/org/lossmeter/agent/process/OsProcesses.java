@@ -1,8 +1,6 @@
 package org.lossmeter.agent.process;
 
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -10,9 +8,9 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.lossmeter.common.Durations;
 import org.lossmeter.common.Polling;
 import org.lossmeter.process.Commands;
@@ -84,9 +82,9 @@ public final class OsProcesses {
     Map<Path, String> switchCounts = new HashMap<>();
     for (ProcessHandle handle : handles) {
       for (Path thread : ProcessStat.listThreadDirectories(handle)) {
-        Map<String, String> status = readStatus(thread);
-        if (status.getOrDefault("State:", "").equals("D")) {
-          switchCounts.put(thread, status.getOrDefault("voluntary_ctxt_switches:", ""));
+        String status = readStatus(thread);
+        if (findField(status, "State").orElse("").startsWith("D")) {
+          switchCounts.put(thread, findField(status, "voluntary_ctxt_switches").orElse(""));
         }
       }
     }
@@ -99,8 +97,9 @@ public final class OsProcesses {
 
   /** Returns whether the process has PID 1 in its own PID namespace. */
   static boolean isNamespaceInit(ProcessHandle handle) {
-    return readStatusLines(ProcessStat.getDirectory(handle)).stream()
-        .anyMatch(line -> line.matches("NSpid:.*\\s1"));
+    return findField(readStatus(ProcessStat.getDirectory(handle)), "NSpid")
+        .orElse("")
+        .matches("(.*\\s)?1");
   }
 
   /** Excludes the process's children. Returns 0 for a process that is gone. */
@@ -110,24 +109,24 @@ public final class OsProcesses {
 
   /** Returns 0 for a process that is gone. */
   public static long readPeakResidentBytes(ProcessHandle handle) {
-    return 1024
-        * Long.parseLong(readStatus(ProcessStat.getDirectory(handle)).getOrDefault("VmHWM:", "0"));
+    return findField(readStatus(ProcessStat.getDirectory(handle)), "VmHWM")
+        .map(value -> 1024 * Long.parseLong(value.replace(" kB", "")))
+        .orElse(0L);
   }
 
-  /** Returns the first word of each field of proc_pid_status(5); empty if the task is gone. */
-  private static Map<String, String> readStatus(Path directory) {
-    return readStatusLines(directory).stream()
-        .map(line -> line.split("\\s+", 3))
-        .filter(words -> words.length > 1)
-        .collect(Collectors.toMap(words -> words[0], words -> words[1], (first, last) -> last));
+  /** Returns the text of proc_pid_status(5); empty if the task is gone. */
+  private static String readStatus(Path directory) {
+    return ProcessStat.readFile(directory.resolve("status")).orElse("");
   }
 
-  private static List<String> readStatusLines(Path directory) {
-    try {
-      return Files.readAllLines(directory.resolve("status"), StandardCharsets.ISO_8859_1);
-    } catch (IOException e) {
-      return List.of();
-    }
+  private static Optional<String> findField(String status, String name) {
+    int index = status.indexOf("\n" + name + ":");
+    return index < 0
+        ? Optional.empty()
+        : Optional.of(
+            status
+                .substring(status.indexOf(':', index) + 1, status.indexOf('\n', index + 1))
+                .strip());
   }
 
   /** Java has no API for SIGSTOP and SIGCONT. A process may exit meanwhile, which is no error. */

@@ -16,6 +16,9 @@ import java.util.Optional;
  * @param startTicks the start time since boot, which does not depend on the wall clock
  */
 record ProcessStat(char state, long cpuNanos, long childCpuNanos, long startTicks) {
+  /** False on a kernel without CONFIG_PROC_CHILDREN. */
+  static final boolean HAS_CHILD_LISTS = Files.exists(Path.of("/proc/thread-self/children"));
+
   /** USER_HZ is 100. */
   private static final long NANOS_PER_TICK = 10_000_000;
 
@@ -42,6 +45,17 @@ record ProcessStat(char state, long cpuNanos, long childCpuNanos, long startTick
       return List.of();
     }
     return Arrays.stream(threads).map(File::toPath).toList();
+  }
+
+  /** Requires {@link #HAS_CHILD_LISTS}. The parent is compared because a PID can be reused. */
+  static List<ProcessHandle> listChildren(ProcessHandle parent) {
+    return listThreadDirectories(parent).stream()
+        .flatMap(thread -> readFile(thread.resolve("children")).stream())
+        .flatMap(pids -> Arrays.stream(pids.split(" ", -1)))
+        .filter(pid -> !pid.isBlank())
+        .flatMap(pid -> ProcessHandle.of(Long.parseLong(pid)).stream())
+        .filter(child -> child.parent().equals(Optional.of(parent)))
+        .toList();
   }
 
   static Path getDirectory(ProcessHandle handle) {
@@ -77,9 +91,12 @@ record ProcessStat(char state, long cpuNanos, long childCpuNanos, long startTick
   }
 
   private static Optional<ProcessStat> readDirectory(Path directory) {
+    return readFile(directory.resolve("stat")).map(ProcessStat::parseLine);
+  }
+
+  static Optional<String> readFile(Path file) {
     try {
-      return Optional.of(
-          parseLine(Files.readString(directory.resolve("stat"), StandardCharsets.ISO_8859_1)));
+      return Optional.of(Files.readString(file, StandardCharsets.ISO_8859_1));
     } catch (IOException e) {
       return Optional.empty();
     }

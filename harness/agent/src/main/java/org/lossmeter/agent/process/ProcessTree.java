@@ -74,6 +74,27 @@ final class ProcessTree {
   }
 
   /**
+   * Like {@link #listHandles}, without a scan of all the machine's processes. It may miss a new
+   * member while another one exits, so it suits periodic samples but not signals.
+   */
+  synchronized List<ProcessHandle> sampleHandles() {
+    if (!ProcessStat.HAS_CHILD_LISTS) {
+      return listHandles();
+    }
+    if (hasDescendants) {
+      addDescendants(root.toHandle());
+    }
+    return members.stream().filter(ProcessHandle::isAlive).toList();
+  }
+
+  private void addDescendants(ProcessHandle parent) {
+    for (ProcessHandle child : ProcessStat.listChildren(parent)) {
+      addMember(child);
+      addDescendants(child);
+    }
+  }
+
+  /**
    * Returns the members that get {@code signal}. As in a container, the first process of a PID
    * namespace alone gets SIGTERM, and shuts down the others.
    */

@@ -2,9 +2,11 @@ package org.lossmeter.agent.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.charset.StandardCharsets;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.Chars;
+import org.junit.jupiter.api.Test;
 
 class ProcessStatTest {
   @Property(tries = 100, seed = "1")
@@ -13,5 +15,23 @@ class ProcessStatTest {
 
     assertThat(ProcessStat.parseLine(line))
         .isEqualTo(new ProcessStat('S', 30_000_000, 700_000_000, 555));
+  }
+
+  @Test
+  void listsTheChildrenOfAProcess() throws Exception {
+    Process shell =
+        new ProcessBuilder("sh", "-c", "sleep 60 & sleep 60 & echo started; wait").start();
+    try {
+      assertThat(shell.inputReader(StandardCharsets.UTF_8).readLine()).isEqualTo("started");
+
+      assertThat(ProcessStat.listChildren(ProcessHandle.current())).contains(shell.toHandle());
+      assertThat(ProcessStat.listChildren(shell.toHandle()))
+          .hasSize(2)
+          .containsExactlyInAnyOrderElementsOf(shell.children().toList());
+    } finally {
+      shell.children().forEach(ProcessHandle::destroyForcibly);
+      shell.waitFor();
+    }
+    assertThat(ProcessStat.listChildren(shell.toHandle())).isEmpty();
   }
 }
