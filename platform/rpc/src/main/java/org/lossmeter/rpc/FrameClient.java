@@ -1,8 +1,8 @@
 package org.lossmeter.rpc;
 
 import io.netty.channel.ChannelPipeline;
-import io.netty.handler.codec.LengthFieldPrepender;
 import org.lossmeter.rpc.frame.ClientFrameDecoder;
+import org.lossmeter.rpc.frame.FrameEncoder;
 import org.lossmeter.rpc.frame.HandshakeSender;
 
 /** The dialing side of a framed connection. */
@@ -17,8 +17,6 @@ public final class FrameClient {
    */
   public static void configure(ChannelPipeline pipeline, Handshake handshake, int maxFrameBytes) {
     pipeline.addLast(
-        new LengthFieldPrepender(Integer.BYTES),
-        new HandshakeSender(handshake),
-        new ClientFrameDecoder(maxFrameBytes));
+        new FrameEncoder(), new HandshakeSender(handshake), new ClientFrameDecoder(maxFrameBytes));
   }
 }

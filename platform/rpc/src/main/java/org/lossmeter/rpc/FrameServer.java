@@ -1,7 +1,7 @@
 package org.lossmeter.rpc;
 
 import io.netty.channel.ChannelPipeline;
-import io.netty.handler.codec.LengthFieldPrepender;
+import org.lossmeter.rpc.frame.FrameEncoder;
 import org.lossmeter.rpc.frame.ServerFrameDecoder;
 
 /** The accepting side of a framed connection. */
@@ -14,7 +14,6 @@ public final class FrameServer {
    * refused or missing handshake, or a frame above {@code maxFrameBytes}, closes the connection.
    */
   public static void configure(ChannelPipeline pipeline, Handshake handshake, int maxFrameBytes) {
-    pipeline.addLast(
-        new LengthFieldPrepender(Integer.BYTES), new ServerFrameDecoder(handshake, maxFrameBytes));
+    pipeline.addLast(new FrameEncoder(), new ServerFrameDecoder(handshake, maxFrameBytes));
   }
 }

@@ -1,7 +1,6 @@
 package org.lossmeter.ledger.network;
 
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -34,7 +33,7 @@ import org.lossmeter.storage.StorageFile;
 public final class LedgerServer implements AutoCloseable {
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 10;
 
-  private final EventLoopGroup group = EventLoops.createGroup(1, "ledger");
+  private final EventLoopGroup group = EventLoops.createPacedGroup("ledger", () -> false);
   private final EventLoop loop = group.next();
   private final ExecutorService writer = createDiskExecutor("ledger-writer");
   private final ExecutorService reader = createDiskExecutor("ledger-reader");
@@ -135,7 +134,7 @@ public final class LedgerServer implements AutoCloseable {
     }
 
     @Override
-    public void channelReadComplete(ChannelHandlerContext context) {
+    protected void handleReadEnd() {
       flushes.scheduleFlush();
     }
   }

@@ -1,16 +1,13 @@
 package org.lossmeter.ledger.network;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
-import io.netty.handler.flush.FlushConsolidationHandler;
 import org.lossmeter.ledger.protocol.Connection;
 import org.lossmeter.ledger.protocol.Message;
 import org.lossmeter.ledger.protocol.MessageCodec;
+import org.lossmeter.rpc.FrameHandler;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,23 +15,16 @@ import org.slf4j.LoggerFactory;
  * Carries messages over one framed connection. A malformed frame closes the connection. Messages
  * are dropped while 4 MiB wait to be sent, so a slow receiver costs bounded memory.
  */
-abstract class MessageChannel extends SimpleChannelInboundHandler<ByteBuf> implements Connection {
+abstract class MessageChannel extends FrameHandler implements Connection {
   private static final Logger LOGGER = LoggerFactory.getLogger(MessageChannel.class);
   private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(2 << 20, 4 << 20);
-
-  private static final int MAX_MESSAGES_PER_FLUSH = 256;
 
   private final Channel channel;
 
   MessageChannel(Channel channel) {
+    super(channel);
     this.channel = channel;
     channel.config().setWriteBufferWaterMark(WATER_MARK);
-    // Messages of one event loop iteration share a system call.
-    channel
-        .pipeline()
-        .addFirst(
-            new FlushConsolidationHandler(
-                MAX_MESSAGES_PER_FLUSH, /* consolidateWhenNoReadInProgress= */ true));
   }
 
   abstract void handleMessage(Message message);
@@ -45,22 +35,19 @@ abstract class MessageChannel extends SimpleChannelInboundHandler<ByteBuf> imple
   }
 
   static ByteBuf encodeFrame(Message message) {
-    ByteBuf frame = ByteBufAllocator.DEFAULT.ioBuffer(MessageCodec.estimateSize(message));
+    ByteBuf frame = allocateFrame(MessageCodec.estimateSize(message));
     MessageCodec.encode(message, frame);
     return frame;
   }
 
-  /** Takes the ownership of {@code frame}. */
   final void sendFrame(ByteBuf frame) {
     if (channel.isActive() && channel.isWritable()) {
-      channel.writeAndFlush(frame).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
-    } else {
-      frame.release();
+      writeFrame(frame);
     }
   }
 
   @Override
-  protected final void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+  protected final void handleFrame(ByteBuf frame) {
     Message message = MessageCodec.decode(frame);
     FailFast.runTask(() -> handleMessage(message));
   }

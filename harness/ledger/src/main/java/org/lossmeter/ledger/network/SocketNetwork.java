@@ -68,9 +68,8 @@ public final class SocketNetwork implements Network {
   public void broadcast(Message message) {
     ByteBuf frame = MessageChannel.encodeFrame(message);
     for (Link link : links.values()) {
-      link.sendFrame(frame.retainedDuplicate());
+      link.sendFrame(frame);
     }
-    frame.release();
   }
 
   /** Closes the connections. The participant gets no further call. */
@@ -132,8 +131,6 @@ public final class SocketNetwork implements Network {
     void sendFrame(ByteBuf frame) {
       if (connection != null && connectResult != null && connectResult.isSuccess()) {
         connection.sendFrame(frame);
-      } else {
-        frame.release();
       }
     }
 

@@ -7,6 +7,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.io.IOException;
 import java.util.List;
+import org.lossmeter.network.channel.DirectSocket;
 import org.lossmeter.rpc.HandshakeException;
 
 /**
@@ -14,7 +15,7 @@ import org.lossmeter.rpc.HandshakeException;
  * the handshake and has a small size limit, so an unauthenticated peer cannot occupy memory.
  * Nothing is decoded after a protocol violation.
  */
-abstract class FrameDecoder extends ByteToMessageDecoder {
+abstract class FrameDecoder extends ByteToMessageDecoder implements DirectSocket.Bypassable {
   private static final int MAX_HANDSHAKE_BYTES = 1024;
 
   private final int maxFrameBytes;
@@ -31,6 +32,11 @@ abstract class FrameDecoder extends ByteToMessageDecoder {
 
   /** Reports why the connection is about to be closed. */
   abstract void reportFailure(ChannelHandlerContext context, IOException cause);
+
+  @Override
+  public final boolean isTransparent() {
+    return handshakeReceived && !failed && actualReadableBytes() == 0;
+  }
 
   @Override
   protected final void decode(ChannelHandlerContext context, ByteBuf input, List<Object> frames) {
