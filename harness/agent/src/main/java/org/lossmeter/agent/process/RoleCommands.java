@@ -23,7 +23,7 @@ final class RoleCommands {
   private static final long HEAP_BYTES_PER_CLIENT = 16 << 10;
 
   /** A stalled connection buffers up to its high-water mark in each direction. */
-  private static final long DIRECT_BYTES_PER_CONNECTION = 128 << 10;
+  private static final long BUFFER_BYTES_PER_CONNECTION = 128 << 10;
 
   /** Below both limits the optimizing compiler uses more CPU than its code saves. */
   private static final long MAX_UNOPTIMIZED_WRITES = 2_000_000;
@@ -69,11 +69,12 @@ final class RoleCommands {
   static JavaMain createWorker(LoadSettings load) {
     long clientCount = load.clients() / load.workers() + 1L;
     long connectionCount = clientCount / load.clientsPerConnection() + 1;
-    long payloadBytes = load.computeMaxPayloadBytes();
+    long bufferBytes =
+        connectionCount * (BUFFER_BYTES_PER_CONNECTION + load.computeMaxPayloadBytes());
     return new JavaMain(
         WorkerMain.class.getName(),
-        computeWorkerLimitMiB(clientCount * HEAP_BYTES_PER_CLIENT),
-        computeWorkerLimitMiB(connectionCount * (DIRECT_BYTES_PER_CONNECTION + payloadBytes)));
+        computeWorkerLimitMiB(clientCount * HEAP_BYTES_PER_CLIENT + bufferBytes),
+        computeWorkerLimitMiB(bufferBytes));
   }
 
   private static int computeWorkerLimitMiB(long additionalBytes) {
