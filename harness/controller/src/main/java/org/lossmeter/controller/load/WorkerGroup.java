@@ -151,27 +151,6 @@ public final class WorkerGroup {
     }
   }
 
-  /**
-   * Multiplies the rate by {@code factor} for {@code duration}. Then returns a lower bound of the
-   * additional writes that the workers offered.
-   */
-  public CompletableFuture<Long> runBurst(int factor, Duration duration) {
-    CompletableFuture<LoadObservation> start = observeLoad();
-    long startMillis = clock.getMillis();
-    RateSchedule steady = new RateSchedule(schedule.changes(), null);
-    setSchedule(schedule.withBurst(load, startMillis, startMillis + duration.toMillis(), factor));
-    return timers
-        .awaitDelay(duration)
-        .thenCompose(unused -> observeLoad())
-        .thenCombine(
-            start,
-            (after, before) ->
-                after.countOffered()
-                    - before.countOffered()
-                    - (countSlots(steady, clock.getMillis())
-                        - countSlots(steady, before.millis())));
-  }
-
   /** Completes when any client next receives an ack from {@code node}. */
   public CompletableFuture<Void> awaitAck(String node) {
     CompletableFuture<Void> firstAck = new CompletableFuture<>();
