@@ -8,7 +8,6 @@ import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollChannelOption;
 import java.net.ConnectException;
-import java.time.Instant;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Future;
@@ -33,7 +32,6 @@ import org.lossmeter.settings.Role;
  */
 public final class SocketNetwork implements Network {
   private static final int RETRANSMISSION_TIMEOUT_MILLIS = 3_000;
-  private static final long NANOS_PER_SECOND = 1_000_000_000;
 
   private final AttemptPlan plan;
   private final Dialer dialer;
@@ -92,27 +90,18 @@ public final class SocketNetwork implements Network {
         links.put(node.number() - 1, new Link(node, participant));
       }
     }
-    runTick(participant);
-  }
-
-  private void runTick(Participant participant) {
-    links.values().forEach(Link::ensureConnected);
-    participant.handleTick(System.nanoTime());
-    if (!closed) {
-      long delayNanos = computeTickDelayNanos(participant.getTickIntervalNanos(), Instant.now());
-      ticker =
-          loop.schedule(
-              () -> FailFast.runTask(() -> runTick(participant)), delayNanos, TimeUnit.NANOSECONDS);
-    }
-  }
-
-  /**
-   * All participants tick in phase, so that their heartbeats and answers share wake-ups. Whatever
-   * the wall clock says, the result is 0.5 to 1.5 times {@code intervalNanos}.
-   */
-  static long computeTickDelayNanos(long intervalNanos, Instant now) {
-    long epochNanos = now.getEpochSecond() * NANOS_PER_SECOND + now.getNano();
-    return intervalNanos / 2 + Math.floorMod(-epochNanos - intervalNanos / 2, intervalNanos);
+    Runnable tick =
+        () -> {
+          links.values().forEach(Link::ensureConnected);
+          participant.handleTick(System.nanoTime());
+        };
+    // A fixed rate would deliver all the ticks that a paused process missed at once.
+    ticker =
+        loop.scheduleWithFixedDelay(
+            () -> FailFast.runTask(tick),
+            0,
+            participant.getTickIntervalNanos(),
+            TimeUnit.NANOSECONDS);
   }
 
   /** The connection to one node, replaced at the next tick after it closes. */
