@@ -1,6 +1,6 @@
 package org.lossmeter.settings;
 
-import org.lossmeter.recording.observation.ActionProperties;
+import org.lossmeter.common.fact.ActionProperties;
 
 /** What an external step must be seen to cause. */
 public enum ExpectedEffect implements Labeled {

@@ -1,6 +1,6 @@
 package org.lossmeter.settings;
 
-import org.lossmeter.recording.observation.ActionProperties;
+import org.lossmeter.common.fact.ActionProperties;
 
 /** How link faults act between the processes of the system under test. */
 public enum NetworkMode implements Labeled {

@@ -7,8 +7,8 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.lossmeter.common.fact.ActionProperties;
 import org.lossmeter.common.fact.ReferenceStep;
-import org.lossmeter.recording.observation.ActionProperties;
 
 /** When the rounds of a trial are due, as offsets from the start of its load. */
 public record RoundSchedule(TrialSettings settings) {

@@ -13,7 +13,7 @@ import org.lossmeter.adapters.server.ServerFaults;
 import org.lossmeter.adapters.server.ServerPrograms;
 import org.lossmeter.common.Durations;
 import org.lossmeter.common.UsageException;
-import org.lossmeter.recording.observation.ProcessKind;
+import org.lossmeter.common.fact.ProcessKind;
 import org.lossmeter.settings.FailoverSettings;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.Role;

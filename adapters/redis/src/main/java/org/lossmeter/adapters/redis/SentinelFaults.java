@@ -4,7 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
 import org.lossmeter.common.UsageException;
-import org.lossmeter.recording.observation.ActionProperties;
+import org.lossmeter.common.fact.ActionProperties;
 import org.lossmeter.settings.Action;
 import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.Role;

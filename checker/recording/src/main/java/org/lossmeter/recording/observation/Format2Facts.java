@@ -6,8 +6,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.lossmeter.recording.observation.ActionProperties.Evidence;
-import org.lossmeter.recording.observation.ActionProperties.Impact;
+import org.lossmeter.common.fact.ActionProperties;
+import org.lossmeter.common.fact.ActionProperties.Evidence;
+import org.lossmeter.common.fact.ActionProperties.Impact;
+import org.lossmeter.common.fact.ProcessGraph;
+import org.lossmeter.common.fact.ProcessKind;
 
 /** Migrates format 2, which implies a topology and action properties by a closed set of names. */
 public final class Format2Facts {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.fact.ProcessGraph;
 
 /**
  * What the controller saw during one attempt, without conclusions. Every time is in milliseconds

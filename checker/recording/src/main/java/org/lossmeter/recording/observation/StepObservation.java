@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.fact.ActionProperties;
 
 /**
  * One step of a fault.

@@ -2,9 +2,9 @@ package org.lossmeter.rules.trial;
 
 import java.util.List;
 import java.util.stream.Stream;
-import org.lossmeter.recording.observation.ActionProperties.Impact;
-import org.lossmeter.recording.observation.ProcessGraph;
-import org.lossmeter.recording.observation.ProcessKind;
+import org.lossmeter.common.fact.ActionProperties.Impact;
+import org.lossmeter.common.fact.ProcessGraph;
+import org.lossmeter.common.fact.ProcessKind;
 import org.lossmeter.recording.observation.StepObservation;
 
 /** Decides which steps lie on the paths from the workers to {@code primary}. */

@@ -2,13 +2,13 @@ package org.lossmeter.rules.trial;
 
 import java.util.Objects;
 import java.util.Optional;
+import org.lossmeter.common.fact.ProcessKind;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.observation.Format2Facts;
 import org.lossmeter.recording.observation.Observations;
-import org.lossmeter.recording.observation.ProcessKind;
 import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.recording.observation.RoundsFailure;
 import org.lossmeter.result.ReasonDetail;

@@ -2,8 +2,8 @@ package org.lossmeter.rules.trial;
 
 import java.util.List;
 import java.util.stream.Stream;
-import org.lossmeter.recording.observation.ActionProperties;
-import org.lossmeter.recording.observation.ProcessKind;
+import org.lossmeter.common.fact.ActionProperties;
+import org.lossmeter.common.fact.ProcessKind;
 import org.lossmeter.recording.observation.StepObservation;
 
 /**

@@ -8,10 +8,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.lossmeter.common.fact.ActionProperties;
 import org.lossmeter.recording.IdentityRange;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Marker;
-import org.lossmeter.recording.observation.ActionProperties;
 import org.lossmeter.recording.observation.StepObservation;
 
 /**

@@ -1,10 +1,10 @@
 package org.lossmeter.rules.trial;
 
 import java.util.stream.Stream;
+import org.lossmeter.common.fact.ProcessGraph;
 import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.observation.Format2Facts;
 import org.lossmeter.recording.observation.Observations;
-import org.lossmeter.recording.observation.ProcessGraph;
 import org.lossmeter.recording.observation.StepObservation;
 
 /**

@@ -11,7 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.lossmeter.recording.observation.ActionProperties.Impact;
+import org.lossmeter.common.fact.ActionProperties.Impact;
 import org.lossmeter.recording.observation.StepObservation;
 
 class ClientAccessTest {

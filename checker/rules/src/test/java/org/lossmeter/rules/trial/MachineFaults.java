@@ -4,10 +4,10 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.lossmeter.common.Json;
+import org.lossmeter.common.fact.ProcessGraph;
+import org.lossmeter.common.fact.ProcessKind;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.TrialRecord;
-import org.lossmeter.recording.observation.ProcessGraph;
-import org.lossmeter.recording.observation.ProcessKind;
 import org.lossmeter.recording.observation.UnplannedFault;
 
 /** Adds a topology and failures of machines to recordings. Each process has its own machine. */

@@ -16,13 +16,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.lossmeter.common.fact.ActionProperties;
+import org.lossmeter.common.fact.ActionProperties.Evidence;
+import org.lossmeter.common.fact.ActionProperties.Impact;
+import org.lossmeter.common.fact.ProcessGraph;
 import org.lossmeter.recording.StepEvidence;
-import org.lossmeter.recording.observation.ActionProperties;
-import org.lossmeter.recording.observation.ActionProperties.Evidence;
-import org.lossmeter.recording.observation.ActionProperties.Impact;
 import org.lossmeter.recording.observation.Format2Facts;
 import org.lossmeter.recording.observation.NodeRole;
-import org.lossmeter.recording.observation.ProcessGraph;
 import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.recording.observation.StepObservation;
 

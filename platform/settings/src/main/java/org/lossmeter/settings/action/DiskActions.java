@@ -4,9 +4,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.lossmeter.recording.observation.ActionProperties;
-import org.lossmeter.recording.observation.ActionProperties.Evidence;
-import org.lossmeter.recording.observation.ActionProperties.Impact;
+import org.lossmeter.common.fact.ActionProperties;
+import org.lossmeter.common.fact.ActionProperties.Evidence;
+import org.lossmeter.common.fact.ActionProperties.Impact;
 import org.lossmeter.settings.WipeMode;
 
 /** The actions on the targets' disks. */

@@ -3,7 +3,7 @@ package org.lossmeter.settings.action;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
-import org.lossmeter.recording.observation.ActionProperties;
+import org.lossmeter.common.fact.ActionProperties;
 
 /**
  * What a step does. Each action is a record of its own fields that also owns their validation, its

@@ -2,9 +2,9 @@ package org.lossmeter.settings.action;
 
 import java.io.IOException;
 import java.time.Duration;
-import org.lossmeter.recording.observation.ActionProperties;
-import org.lossmeter.recording.observation.ActionProperties.Evidence;
-import org.lossmeter.recording.observation.ActionProperties.Impact;
+import org.lossmeter.common.fact.ActionProperties;
+import org.lossmeter.common.fact.ActionProperties.Evidence;
+import org.lossmeter.common.fact.ActionProperties.Impact;
 import org.lossmeter.settings.Direction;
 
 /** The actions on the links between a step's targets and its peers. */

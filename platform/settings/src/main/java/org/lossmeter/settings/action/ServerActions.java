@@ -3,9 +3,9 @@ package org.lossmeter.settings.action;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.lossmeter.recording.observation.ActionProperties;
-import org.lossmeter.recording.observation.ActionProperties.Evidence;
-import org.lossmeter.recording.observation.ActionProperties.Impact;
+import org.lossmeter.common.fact.ActionProperties;
+import org.lossmeter.common.fact.ActionProperties.Evidence;
+import org.lossmeter.common.fact.ActionProperties.Impact;
 import org.lossmeter.settings.Role;
 
 /** The actions that send a command to running database servers. */

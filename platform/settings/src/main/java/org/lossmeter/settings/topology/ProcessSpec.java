@@ -1,7 +1,7 @@
 package org.lossmeter.settings.topology;
 
 import java.util.List;
-import org.lossmeter.recording.observation.ProcessKind;
+import org.lossmeter.common.fact.ProcessKind;
 import org.lossmeter.settings.Role;
 
 /**

@@ -10,8 +10,8 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.lossmeter.recording.observation.ProcessGraph;
-import org.lossmeter.recording.observation.ProcessKind;
+import org.lossmeter.common.fact.ProcessGraph;
+import org.lossmeter.common.fact.ProcessKind;
 import org.lossmeter.settings.Role;
 
 /**

@@ -1,4 +1,4 @@
-package org.lossmeter.recording.observation;
+package org.lossmeter.common.fact;
 
 import java.util.Objects;
 import org.lossmeter.common.SnakeCaseLabeled;
