@@ -8,10 +8,12 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.common.Durations;
 import org.lossmeter.common.Failures;
@@ -163,36 +165,41 @@ public final class Timers {
     long startNanos = getNanos();
     CompletableFuture<T> success = new CompletableFuture<>();
     CompletableFuture<Void> loop = new CompletableFuture<>();
+    BiFunction<T, @Nullable Throwable, Boolean> handleAttempt =
+        (value, failure) -> {
+          if (failure == null) {
+            return success.complete(value);
+          }
+          checkRetryable(description, timeout, startNanos, Failures.unwrapFailure(failure));
+          return false;
+        };
     runIteration(
-        () ->
-            Duration.ofNanos(
-                Math.max(MIN_RETRY_DELAY.toNanos(), (getNanos() - startNanos) / BACKOFF_DIVISOR)),
-        () ->
-            attempt
-                .get()
-                .handle(
-                    (value, failure) -> {
-                      if (failure == null) {
-                        return success.complete(value);
-                      }
-                      Throwable cause = Failures.unwrapFailure(failure);
-                      if (cause instanceof PermanentSetupException) {
-                        throw new CompletionException(cause);
-                      }
-                      if (getNanos() - startNanos >= timeout.toNanos()) {
-                        throw new CompletionException(
-                            new TimeoutException(
-                                    description
-                                        + " did not succeed within "
-                                        + Durations.format(timeout)
-                                        + ": "
-                                        + Failures.describeFailure(cause))
-                                .initCause(cause));
-                      }
-                      return false;
-                    }),
-        loop);
+        () -> computeRetryDelay(startNanos), () -> attempt.get().handle(handleAttempt), loop);
     return loop.thenCompose(unused -> success);
+  }
+
+  private Duration computeRetryDelay(long startNanos) {
+    return Duration.ofNanos(
+        Math.max(MIN_RETRY_DELAY.toNanos(), (getNanos() - startNanos) / BACKOFF_DIVISOR));
+  }
+
+  private void checkRetryable(
+      String description, Duration timeout, long startNanos, Throwable cause) {
+    if (cause instanceof PermanentSetupException) {
+      throw new CompletionException(cause);
+    }
+    if (getNanos() - startNanos >= timeout.toNanos()) {
+      String message =
+          "%s did not succeed within %s: %s"
+              .formatted(description, Durations.format(timeout), Failures.describeFailure(cause));
+      throw new CompletionException(new TimeoutException(message).initCause(cause));
+    }
+  }
+
+  /** Runs {@link #repeatUntil} as a {@linkplain #superviseTask supervised task}. */
+  public void repeatInBackground(
+      Duration interval, Supplier<CompletableFuture<Boolean>> iteration) {
+    superviseTask(repeatUntil(interval, iteration));
   }
 
   /** Passes a failure of {@code task}, which nothing else awaits, to the failure handler. */

@@ -228,12 +228,14 @@ public final class WorkerGroup {
                 injection
                     .apply(createObservation(millis, countDueSlots(millis), replies))
                     .thenCompose(
-                        confirmed ->
-                            timers.collectConfirmations(
-                                confirmed ? replies.keySet() : Set.<String>of(),
-                                markerTimeout,
-                                worker -> getWorker(worker).markAfter(step)))
-                    .thenRun(() -> {}));
+                        confirmed -> markAfter(step, confirmed ? replies.keySet() : Set.of())));
+  }
+
+  private CompletableFuture<Void> markAfter(String step, Set<String> workerNames) {
+    return timers
+        .collectConfirmations(
+            workerNames, markerTimeout, worker -> getWorker(worker).markAfter(step))
+        .thenRun(() -> {});
   }
 
   /** Has every worker take the checkpoint {@code name}, and fails unless all of them confirm it. */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.NodeStatus;
@@ -51,21 +52,13 @@ final class ExternalWindow {
   void startSampling() {
     context
         .timers()
-        .superviseTask(
-            context
-                .timers()
-                .repeatUntil(
-                    SAMPLE_INTERVAL,
-                    () ->
-                        context
-                            .workers()
-                            .observeLoad()
-                            .thenCompose(
-                                sample ->
-                                    context
-                                        .monitor()
-                                        .probeReachableNodes()
-                                        .thenApply(unused -> recordSample(sample)))));
+        .repeatInBackground(
+            SAMPLE_INTERVAL,
+            () -> context.workers().observeLoad().thenCompose(this::probeAndRecord));
+  }
+
+  private CompletableFuture<Boolean> probeAndRecord(LoadObservation sample) {
+    return context.monitor().probeReachableNodes().thenApply(unused -> recordSample(sample));
   }
 
   /** Must precede the next injection, whose effect is not that of this step. */
