@@ -15,7 +15,7 @@ import org.lossmeter.settings.LoadSettings;
  * One connection to a primary and the writes in flight on it. Each write gets exactly one outcome:
  * its reply or, only after the close, unanswered. Confined to the worker's event loop.
  */
-final class ClientConnection implements WriteListener, Workload.Sink {
+final class ClientConnection implements WriteListener {
   private static final int CLIENT_INDEX_BITS = 20;
 
   /** Writability reflects only flushed bytes, so a burst of large writes is flushed early. */
@@ -101,8 +101,7 @@ final class ClientConnection implements WriteListener, Workload.Sink {
     return first;
   }
 
-  @Override
-  public void sendWrite(byte[] key, int keyLength, byte[] value, int valueLength) {
+  void sendWrite(byte[] key, int keyLength, byte[] value, int valueLength) {
     if (retries != null) {
       retries.addWrite(
           newestClientIndex,

@@ -31,7 +31,7 @@ final class LoadGenerator {
   private final int[] clientIds;
   private final double workerShare;
   private final DiscreteSampler clientSampler;
-  private final Workload workload;
+  private final ProbeGenerator probeGenerator;
   private final ClientJournal journal;
   private final MarkFile markFile;
   private final ConnectionPool pool;
@@ -56,7 +56,7 @@ final class LoadGenerator {
       ClientAssignment assignment,
       ClientJournal journal,
       ConnectionPool pool,
-      Function<UniformRandomProvider, Workload> workloadFactory)
+      Function<UniformRandomProvider, ProbeGenerator> probeGeneratorFactory)
       throws IOException {
     TrialSettings settings = worker.plan().settings();
     UniformRandomProvider random =
@@ -67,7 +67,7 @@ final class LoadGenerator {
     this.clientIds = assignment.computeClientIds(worker.incarnation());
     this.workerShare = Arrays.stream(assignment.getShares()).sum();
     this.clientSampler = AliasMethodDiscreteSampler.of(random, assignment.getShares());
-    this.workload = workloadFactory.apply(random);
+    this.probeGenerator = probeGeneratorFactory.apply(random);
     this.journal = journal;
     this.markFile = new MarkFile(worker, clientIds);
     this.pool = pool;
@@ -178,7 +178,7 @@ final class LoadGenerator {
     if (connection.addWrite(clientIndex, nowMicros)) {
       unflushed.add(connection);
     }
-    workload.sendOperation(connection, clientIds[clientIndex], sequence);
+    probeGenerator.sendProbe(connection, clientIds[clientIndex], sequence);
     sentCount++;
   }
 

@@ -114,7 +114,7 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
             assignment,
             journal,
             pool,
-            random -> new AppendWorkload(plan.attemptId(), load, random));
+            random -> new ProbeGenerator(plan.attemptId(), load, random));
   }
 
   /** The default is {@code both}, in which a connection that cannot cancel closes. */

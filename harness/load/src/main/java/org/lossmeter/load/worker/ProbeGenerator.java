@@ -11,10 +11,10 @@ import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.PayloadSize;
 
 /**
- * Appends one value per operation to a random key, building both in reused buffers. Payloads are
- * random, so they do not compress.
+ * Builds the probe that each write of every workload carries, for a random key, in reused buffers.
+ * Payloads are random, so they do not compress.
  */
-final class AppendWorkload implements Workload {
+final class ProbeGenerator {
   private static final String KEY_PREFIX = "a:";
 
   private final ProbeCodec codec;
@@ -25,7 +25,7 @@ final class AppendWorkload implements Workload {
   private final byte[] key = (KEY_PREFIX + Integer.MAX_VALUE).getBytes(StandardCharsets.US_ASCII);
   private final byte[] value;
 
-  AppendWorkload(String attemptId, LoadSettings load, UniformRandomProvider random) {
+  ProbeGenerator(String attemptId, LoadSettings load, UniformRandomProvider random) {
     this.codec = new ProbeCodec(attemptId);
     this.random = random;
     keySampler = new ZipfSampler(random, load.keys(), load.keySkew());
@@ -36,8 +36,8 @@ final class AppendWorkload implements Workload {
     value = new byte[ProbeCodec.HEADER_BYTES + Arrays.stream(payloadSizes).max().orElseThrow()];
   }
 
-  @Override
-  public void sendOperation(Sink sink, int clientId, long sequence) {
+  /** Queues the probe with this identity, without a flush. */
+  void sendProbe(ClientConnection connection, int clientId, long sequence) {
     int keyLength = encodeKey(keySampler.sample());
     int payloadSize = payloadSizes[sizeSampler.sample()];
     if (payloadSize > 0) {
@@ -45,7 +45,7 @@ final class AppendWorkload implements Workload {
     }
     int valueLength = ProbeCodec.HEADER_BYTES + payloadSize;
     codec.encodeHeader(clientId, sequence, key, 0, keyLength, value, 0, valueLength);
-    sink.sendWrite(key, keyLength, value, valueLength);
+    connection.sendWrite(key, keyLength, value, valueLength);
   }
 
   /** Writes the digits of {@code keyNumber} after the prefix, and returns the key's length. */
