@@ -153,6 +153,25 @@ class BuiltinProtocolTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"0", "2ms", "200ms"})
+  void shouldKeepServingAWriterThatWasIdleAndAfterAFence(String groupCommitInterval)
+      throws Exception {
+    cluster =
+        new BuiltinCluster(directory, "database.group_commit_interval=" + groupCommitInterval);
+    try (Jedis writer = cluster.connectJedis(NODE_1);
+        Jedis manager = cluster.connectJedis(NODE_1)) {
+      assertThat(writer.rpush("list", "a")).isEqualTo(1);
+      Thread.sleep(100);
+      assertThat(writer.rpush("list", "b")).isEqualTo(2);
+
+      manager.sendCommand(() -> "FENCE".getBytes(UTF_8), "2");
+
+      assertThatThrownBy(() -> writer.rpush("list", "c")).hasMessageStartingWith("READONLY");
+      assertThat(writer.llen("list")).isEqualTo(2);
+    }
+  }
+
   @Test
   void shouldRequireTheToken() throws IOException {
     cluster = new BuiltinCluster(directory);
