@@ -16,7 +16,6 @@
 
   <modules>
     <module>adapters/api</module>
-    <module>adapters/builtin</module>
     <module>adapters/mysql</module>
     <module>adapters/postgresql</module>
     <module>adapters/redis</module>
@@ -41,6 +40,7 @@
     <module>platform/rpc</module>
     <module>platform/settings</module>
     <module>platform/storage</module>
+    <module>reference/adapter</module>
     <module>reference/database</module>
     <module>reference/failover</module>
     <module>oracle</module>
