@@ -14,7 +14,7 @@
   <dependencies>
     <dependency>
       <groupId>org.lossmeter</groupId>
-      <artifactId>lossmeter-recording</artifactId>
+      <artifactId>lossmeter-common</artifactId>
     </dependency>
     <dependency>
       <groupId>org.yaml</groupId>

@@ -14,6 +14,10 @@
   <dependencies>
     <dependency>
       <groupId>org.lossmeter</groupId>
+      <artifactId>lossmeter-recording</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.lossmeter</groupId>
       <artifactId>lossmeter-process</artifactId>
     </dependency>
     <dependency>

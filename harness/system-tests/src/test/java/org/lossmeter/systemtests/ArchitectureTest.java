@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -69,6 +70,23 @@ class ArchitectureTest {
   @Test
   void modulesHaveNoDependencyCycle() {
     slices().matching("org.lossmeter.(*)..").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  @Test
+  void importsBetweenRootDirectoriesGoOneWay() throws IOException {
+    List<String> higherPackages = new ArrayList<>(listPackages("harness"));
+    for (String group : List.of("reference", "adapters", "checker", "platform")) {
+      List<String> packages = listPackages(group);
+      noClasses()
+          .that()
+          .resideInAnyPackage(packages.toArray(String[]::new))
+          .should()
+          .dependOnClassesThat()
+          .resideInAnyPackage(higherPackages.toArray(String[]::new))
+          .as(group + " imports only lower root directories")
+          .check(CLASSES);
+      higherPackages.addAll(packages);
+    }
   }
 
   @Test
@@ -165,21 +183,12 @@ class ArchitectureTest {
   @ParameterizedTest
   @ValueSource(strings = {"checker", "harness", "platform"})
   void onlyAdaptersNameADatabase(String group) throws IOException {
-    try (Stream<Path> paths = Files.list(Path.of("../..", group))) {
-      List<File> sources =
-          paths
-              .map(module -> module.resolve("src/main/java").toFile())
-              .filter(File::isDirectory)
-              .flatMap(directory -> FileUtils.listFiles(directory, null, true).stream())
-              .filter(file -> !file.getName().equals("DemoCommand.java"))
-              .toList();
-      assertThat(sources)
-          .isNotEmpty()
-          .filteredOn(
-              file ->
-                  DATABASE_NAME.matcher(Uncheck.get(() -> Files.readString(file.toPath()))).find())
-          .isEmpty();
-    }
+    assertThat(listSources(group))
+        .filteredOn(file -> !file.getName().equals("DemoCommand.java"))
+        .filteredOn(
+            file ->
+                DATABASE_NAME.matcher(Uncheck.get(() -> Files.readString(file.toPath()))).find())
+        .isEmpty();
   }
 
   @Test
@@ -253,6 +262,26 @@ class ArchitectureTest {
 
   static Stream<String> listCountingPackages() {
     return Stream.of(COUNTING_PACKAGES);
+  }
+
+  private static List<File> listSources(String group) throws IOException {
+    try (Stream<Path> modules = Files.list(Path.of("../..", group))) {
+      List<File> sources =
+          modules
+              .map(module -> module.resolve("src/main/java").toFile())
+              .filter(File::isDirectory)
+              .flatMap(directory -> FileUtils.listFiles(directory, null, true).stream())
+              .toList();
+      assertThat(sources).isNotEmpty();
+      return sources;
+    }
+  }
+
+  private static List<String> listPackages(String group) throws IOException {
+    return listSources(group).stream()
+        .map(file -> file.getParent().replaceFirst(".*/src/main/java/", "").replace('/', '.'))
+        .distinct()
+        .toList();
   }
 
   private static DescribedPredicate<JavaAccess<?>> matchTarget(String... signaturePatterns) {
