@@ -1,6 +1,7 @@
 package org.lossmeter.report;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -50,6 +51,28 @@ public final class SummaryCache {
    * the attempt's recording.
    */
   public static Optional<Entry> findEntry(Path campaignDirectory, Path attemptDirectory) {
+    String directory = AttemptReader.relativizePath(campaignDirectory, attemptDirectory);
+    return readCurrentEntry(attemptDirectory)
+        .filter(entry -> directory.equals(entry.summary().directory()));
+  }
+
+  /**
+   * Parses {@code result.json} if the cache proves that the recording gives it, and otherwise
+   * analyzes the recording.
+   */
+  public static TrialResult loadResult(Path attemptDirectory) throws IOException {
+    Path resultFile = attemptDirectory.resolve(TrialFiles.RESULT);
+    Optional<Entry> entry = readCurrentEntry(attemptDirectory);
+    if (entry.isPresent() && Files.exists(resultFile)) {
+      byte[] content = Files.readAllBytes(resultFile);
+      if (Sha256.computeHex(content).equals(entry.get().resultDigest())) {
+        return Json.fromBytes(content, TrialResult.class);
+      }
+    }
+    return TrialAnalyzer.analyze(attemptDirectory.resolve(TrialFiles.RECORDING));
+  }
+
+  private static Optional<Entry> readCurrentEntry(Path attemptDirectory) {
     try {
       Document document =
           Json.getMapper().readValue(attemptDirectory.resolve(FILE_NAME).toFile(), Document.class);
@@ -59,8 +82,6 @@ public final class SummaryCache {
       Entry entry = document.entry();
       boolean current =
           computeChecksum(entry).equals(document.checksum())
-              && AttemptReader.relativizePath(campaignDirectory, attemptDirectory)
-                  .equals(entry.summary().directory())
               && computeVerifiedDigest(attemptDirectory.resolve(TrialFiles.RECORDING))
                   .equals(entry.summary().recordingDigest());
       return current ? Optional.of(entry) : Optional.empty();

@@ -5,14 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.common.Json;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.Expectation;
+import org.lossmeter.result.TrialResult;
 import org.lossmeter.result.Verdict;
 
 class SummaryCacheTest {
@@ -81,5 +85,24 @@ class SummaryCacheTest {
     Path renamed = Files.move(attemptDirectory, attemptDirectory.resolveSibling("renamed"));
 
     assertThat(SummaryCache.findEntry(campaignDirectory, renamed)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void loadsTheResultOfTheRecordingBeforeAndAfterAnEdit(
+      SyntheticAttempt attempt, @TempDir Path directory) throws IOException {
+    SyntheticCampaign campaign =
+        new SyntheticCampaign(directory, 2)
+            .planTrial("safe", Expectation.ZERO_LOSS)
+            .addAttempts(attempt);
+    Path trialDirectory = campaign.directory.resolve("trials/attempt-1");
+    TrialResult expected = TrialAnalyzer.analyze(trialDirectory.resolve(TrialFiles.RECORDING));
+    SummaryCache.addResult(campaign.directory, trialDirectory, expected);
+
+    assertThat(SummaryCache.loadResult(trialDirectory)).isEqualTo(expected);
+    Files.write(
+        trialDirectory.resolve(TrialFiles.RESULT),
+        Json.toIndentedBytes(expected.withRounds(List.of())));
+    assertThat(SummaryCache.loadResult(trialDirectory)).isEqualTo(expected);
   }
 }

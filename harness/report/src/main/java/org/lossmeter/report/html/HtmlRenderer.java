@@ -16,8 +16,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.lossmeter.report.CampaignReport;
 import org.lossmeter.report.ParallelAnalysis;
-import org.lossmeter.report.TrialAnalyzer;
-import org.lossmeter.report.TrialFiles;
+import org.lossmeter.report.SummaryCache;
 import org.lossmeter.report.view.CampaignView;
 import org.lossmeter.report.view.FaultResult;
 import org.lossmeter.result.TrialResult;
@@ -101,7 +100,7 @@ public final class HtmlRenderer {
             .toAbsolutePath()
             .resolve(bar.entries().get(rank).attempt().directory())
             .normalize();
-    TrialResult result = TrialAnalyzer.analyze(directory.resolve(TrialFiles.RECORDING));
+    TrialResult result = SummaryCache.loadResult(directory);
     return renderTemplate(
         "attempt.jte",
         Map.of(
