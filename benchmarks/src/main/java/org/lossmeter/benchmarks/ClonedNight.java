@@ -1,5 +1,6 @@
 package org.lossmeter.benchmarks;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -7,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.apache.commons.io.FileUtils;
 import org.lossmeter.common.BuildInfo;
 import org.lossmeter.common.DurableFiles;
@@ -30,24 +32,33 @@ import org.lossmeter.settings.CampaignSettings;
 
 /** Writes campaign directories whose attempts are relabeled copies of one real trial. */
 final class ClonedNight {
+  /** The rules compare the recorded observations with these settings. */
+  private static final List<String> COPIED_SETTINGS =
+      List.of(
+          "load.clients",
+          "load.workers",
+          "load.rate",
+          "load.timeout",
+          "fault.count",
+          "failover.detection_timeout",
+          "failover.settle_time");
+
   private final Path template;
   private final CampaignSettings settings;
   private final String planDigest;
 
   /**
-   * Writes {@code campaignFile}: every fault 25 times, with the number of rounds of {@code
+   * Writes {@code campaignFile}: every fault 25 times, with the load and timing of {@code
    * template}.
    */
   ClonedNight(Path template, Path campaignFile) throws IOException {
     this.template = template;
-    Map<String, Object> trial =
-        Map.of(
-            "load.clients",
-            400,
-            "load.rate",
-            2_000,
-            "fault.count",
-            readTemplateRecord().at("/settings/fault/count").asInt(1));
+    JsonNode recorded = readTemplateRecord().required("settings");
+    Map<String, JsonNode> trial =
+        COPIED_SETTINGS.stream()
+            .collect(
+                Collectors.toMap(
+                    key -> key, key -> recorded.requiredAt("/" + key.replace('.', '/'))));
     JsonFiles.writeDurably(campaignFile, Map.of("faults", "all", "repeats", 25, "settings", trial));
     settings = CampaignLoader.load(campaignFile, Runtime.getRuntime().availableProcessors());
     planDigest = CampaignPlan.of(settings).computeDigest();

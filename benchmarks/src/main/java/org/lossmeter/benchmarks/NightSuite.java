@@ -76,6 +76,8 @@ final class NightSuite {
     workspace.awaitOutput("resume", "299 of 300 trials finished, 1 running");
     figures.addValue(
         "resume, until the last trial starts (s)", (System.nanoTime() - startNanos) / 1e9);
+    figures.addValue(
+        "resume, peak memory of the coordinator (MiB)", readPeakMebibytes(coordinator));
     coordinator.destroy();
     coordinator.waitFor();
   }
@@ -83,5 +85,13 @@ final class NightSuite {
   private Process startCommand(String name, List<?> arguments) throws IOException {
     return workspace.startProcess(
         name, Stream.concat(Stream.of(options.launcher), arguments.stream()).toList());
+  }
+
+  private static double readPeakMebibytes(Process process) throws IOException {
+    return Files.readAllLines(Path.of("/proc", Long.toString(process.pid()), "status")).stream()
+            .filter(line -> line.startsWith("VmHWM:"))
+            .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
+            .sum()
+        / 1024.0;
   }
 }
