@@ -16,3 +16,9 @@ or a schema and a code generator, and its connections would have to go through `
 The own RPC stays.
 
 `probes/RpcColdStart.java` was removed; run it from commit 5596a565.
+
+## Record copies
+
+Copy methods listed up to 21 components by position. RecordBuilder now generates them, and adds no jar to the distribution.
+Version 47 dropped the `@Nullable` annotations, so NullAway refused valid calls; version 52 keeps them. `Invalidity` and
+`RoundFindings` keep their own methods, because a public builder would let code outside the checker create a conclusion.
