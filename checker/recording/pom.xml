@@ -16,9 +16,5 @@
       <groupId>org.lossmeter</groupId>
       <artifactId>lossmeter-common</artifactId>
     </dependency>
-    <dependency>
-      <groupId>org.agrona</groupId>
-      <artifactId>agrona</artifactId>
-    </dependency>
   </dependencies>
 </project>
