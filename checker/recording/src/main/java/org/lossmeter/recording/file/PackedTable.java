@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -12,7 +11,9 @@ import java.util.Map;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import java.util.zip.Deflater;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.lossmeter.common.StreamedContent;
@@ -171,16 +172,23 @@ public final class PackedTable {
   }
 
   private static long[] parseNumbers(String list) {
-    return list.isEmpty()
-        ? new long[0]
-        : Arrays.stream(list.split(" ", -1)).mapToLong(Long::parseLong).toArray();
+    LongStream.Builder numbers = LongStream.builder();
+    int start = 0;
+    while (!list.isEmpty() && start <= list.length()) {
+      int separator = list.indexOf(' ', start);
+      int end = separator < 0 ? list.length() : separator;
+      numbers.add(Long.parseLong(list, start, end, 10));
+      start = end + 1;
+    }
+    return numbers.build().toArray();
   }
 
-  /** On lists of numbers, the default level takes four times as long and saves 5%. */
+  /** On lists of numbers, the defaults take three times as long and give 3% more bytes. */
   private static final class FastGzipStream extends GZIPOutputStream {
     FastGzipStream(OutputStream output) throws IOException {
       super(output, 1 << 16);
       def.setLevel(4);
+      def.setStrategy(Deflater.FILTERED);
     }
   }
 }
