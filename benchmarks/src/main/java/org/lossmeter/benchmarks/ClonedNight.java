@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.apache.commons.io.FileUtils;
 import org.lossmeter.common.BuildInfo;
@@ -19,6 +20,7 @@ import org.lossmeter.coordinator.attempt.JsonFiles;
 import org.lossmeter.coordinator.campaign.CampaignIdentity;
 import org.lossmeter.coordinator.campaign.CampaignPlan;
 import org.lossmeter.coordinator.campaign.CampaignTrial;
+import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.file.Manifest;
 import org.lossmeter.report.CampaignBuilder;
 import org.lossmeter.report.CampaignFiles;
@@ -46,13 +48,19 @@ final class ClonedNight {
   private final Path template;
   private final CampaignSettings settings;
   private final String planDigest;
+  private final Map<String, TrialResult> resultsByFault = new ConcurrentHashMap<>();
 
   /**
    * Writes {@code campaignFile}: every fault 25 times, with the load and timing of {@code
    * template}.
    */
   ClonedNight(Path template, Path campaignFile) throws IOException {
-    this.template = template;
+    // The copy is on the file system of the nights, which link to its files.
+    this.template = campaignFile.resolveSibling("template");
+    FileUtils.copyDirectoryToDirectory(
+        template.resolve(TrialFiles.RECORDING).toFile(), this.template.toFile());
+    FileUtils.copyFileToDirectory(
+        template.resolve(TrialFiles.METRICS).toFile(), this.template.toFile());
     JsonNode recorded = readTemplateRecord().required("settings");
     Map<String, JsonNode> trial =
         COPIED_SETTINGS.stream()
@@ -79,7 +87,7 @@ final class ClonedNight {
             trials,
             trial -> {
               Path attempt = copyTemplate(directory, trial);
-              TrialResult result = TrialAnalyzer.analyze(attempt.resolve(TrialFiles.RECORDING));
+              TrialResult result = computeResult(attempt.resolve(TrialFiles.RECORDING));
               DurableFiles.replace(attempt.resolve(TrialFiles.RESULT), result::writeJson);
               builder.addAttempt(trial.id(), SummaryCache.addResult(directory, attempt, result));
               return attempt;
@@ -88,13 +96,32 @@ final class ClonedNight {
     return attempts;
   }
 
+  /**
+   * The results of one fault differ only in their labels, which the timed verification confirms.
+   */
+  private TrialResult computeResult(Path recording) throws IOException {
+    TrialRecord trial =
+        Json.fromBytes(Files.readAllBytes(recording.resolve(Manifest.TRIAL)), TrialRecord.class);
+    TrialResult result = resultsByFault.get(trial.fault());
+    if (result == null) {
+      result = TrialAnalyzer.analyze(recording);
+      resultsByFault.put(trial.fault(), result);
+    }
+    return result.withTrial(trial);
+  }
+
   private Path copyTemplate(Path directory, CampaignTrial trial) throws IOException {
     String attemptId = AttemptPlans.generateId();
     Path attempt =
         directory.resolve("trials").resolve(trial.id() + "-attempt-1-" + attemptId.substring(0, 8));
     Path recording = attempt.resolve(TrialFiles.RECORDING);
-    FileUtils.copyDirectory(template.resolve(TrialFiles.RECORDING).toFile(), recording.toFile());
-    Files.copy(template.resolve(TrialFiles.METRICS), attempt.resolve(TrialFiles.METRICS));
+    Path source = template.resolve(TrialFiles.RECORDING);
+    String checksums = Manifest.readText(source);
+    for (String fileName : Manifest.parse(checksums).listFiles()) {
+      Files.createLink(
+          Files.createDirectories(recording).resolve(fileName), source.resolve(fileName));
+    }
+    Files.createLink(attempt.resolve(TrialFiles.METRICS), template.resolve(TrialFiles.METRICS));
     JsonFiles.writeDurably(
         attempt.resolve("attempt.json"),
         new AttemptInfo(
@@ -102,7 +129,7 @@ final class ClonedNight {
 
     Path recordFile = recording.resolve(Manifest.TRIAL);
     String oldLine = Manifest.formatLine(recordFile);
-    Files.write(
+    DurableFiles.replaceWithoutSync(
         recordFile,
         Json.toBytes(
             readTemplateRecord()
@@ -113,7 +140,7 @@ final class ClonedNight {
                 .putPOJO("settings", trial.settings())));
     Files.writeString(
         recording.resolve(Manifest.FILE_NAME),
-        Manifest.readText(recording).replace(oldLine, Manifest.formatLine(recordFile)));
+        checksums.replace(oldLine, Manifest.formatLine(recordFile)));
     return attempt;
   }
 
