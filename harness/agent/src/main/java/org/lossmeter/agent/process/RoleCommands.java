@@ -34,6 +34,9 @@ final class RoleCommands {
   /** From this length on, optimizing the code that runs once per batch repays its cost. */
   private static final Duration MIN_EAGER_DURATION = Duration.ofMinutes(3);
 
+  /** A ledger node repays it after about 7 minutes; see journal/harness-overhead.md. */
+  private static final Duration MIN_EAGER_LEDGER_DURATION = Duration.ofMinutes(10);
+
   private RoleCommands() {}
 
   static JitMode selectJitMode(Role role, TrialSettings settings) {
@@ -46,6 +49,9 @@ final class RoleCommands {
         && duration.dividedBy(roundCount).compareTo(MIN_EAGER_DURATION) < 0
         && load.getPeakRate() <= MAX_UNOPTIMIZED_ROUND_RATE) {
       return JitMode.QUICK;
+    }
+    if (role == Role.LEDGER && duration.compareTo(MIN_EAGER_LEDGER_DURATION) >= 0) {
+      return JitMode.EAGER;
     }
     boolean handlesEachWrite = role == Role.WORKER || role == Role.DATABASE;
     if (handlesEachWrite && duration.compareTo(MIN_EAGER_DURATION) >= 0) {

@@ -1,0 +1,27 @@
+package org.lossmeter.agent.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.settings.Role;
+import org.lossmeter.settings.SettingsLoader;
+import org.lossmeter.settings.TrialSettings;
+
+class RoleCommandsTest {
+  @ParameterizedTest
+  @CsvSource({
+    "LEDGER, 9m, QUICK",
+    "LEDGER, 10m, EAGER",
+    "WORKER, 3m, EAGER",
+    "CONTROLLER, 56m, QUICK"
+  })
+  void selectsTheJitModeByRoleAndDuration(Role role, String duration, JitMode expected)
+      throws IOException {
+    TrialSettings settings = SettingsLoader.load(null, List.of("load.duration=" + duration), 2);
+
+    assertThat(RoleCommands.selectJitMode(role, settings)).isEqualTo(expected);
+  }
+}
