@@ -85,4 +85,5 @@ Seeded suites found no wrong answer. Reading the rules for a missing observation
 | Three nights with one seed | Yes, at most 63%, for a fault that loses writes in 75% of its draws |
 | A missed failover, then a lost ledger majority | A rerun replaced the attempt |
 
-The suite `operator` generates the first family. It found nothing in the 42 trials that followed those fixes.
+The suite `operator` generates the first family. In the 82 trials that followed those fixes, its one violation was
+the oracle's: it never dumped a first primary that stayed writable and served clients again. It now does.

@@ -35,10 +35,11 @@ public final class ClusterWatcher implements AutoCloseable {
   /** Call it once, after the trial's set-up. */
   public void startWatching(String databaseType) throws IOException {
     for (DatabaseNode node : DatabaseNode.listNodes(files, databaseType)) {
-      NodeWatcher watcher = new NodeWatcher(node);
-      watchers.add(watcher);
+      watchers.add(new NodeWatcher(node));
+    }
+    for (NodeWatcher watcher : watchers) {
       repeatTask(watcher::pollRole);
-      repeatTask(watcher::dumpIfWritable);
+      repeatTask(() -> watcher.dumpIfWritable(listWritablePeriods().size() > 1));
     }
   }
 

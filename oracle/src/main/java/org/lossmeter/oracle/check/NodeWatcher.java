@@ -80,12 +80,14 @@ final class NodeWatcher {
     }
   }
 
-  /** Dumps the node if it has become writable since the trial began, then pauses. */
-  void dumpIfWritable() throws InterruptedException {
+  /**
+   * Dumps the node if it is writable, then pauses. The first primary needs {@code afterFailover}.
+   */
+  void dumpIfWritable(boolean afterFailover) throws InterruptedException {
     WritablePeriod period = findOpenPeriod();
     long startMillis = System.currentTimeMillis();
     long pauseMillis = POLL_INTERVAL_MILLIS;
-    if (period != null && period.startMillis() > 0) {
+    if (period != null && (afterFailover || period.startMillis() > 0)) {
       // The role connection spans the dump, so a restart or demotion discards it.
       try (NodeDump.RoleConnection connection = node.openRoleConnection()) {
         IdentitySet stored = node.readIdentities();
