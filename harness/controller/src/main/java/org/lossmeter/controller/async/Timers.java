@@ -24,9 +24,6 @@ public final class Timers {
   private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(25);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
-  /** Conditions are checked shortly after the polls whose replies they depend on. */
-  private static final long CONDITION_OFFSET_NANOS = 5_000_000;
-
   /** A retry is delayed by this fraction of the time that the earlier attempts took. */
   private static final int BACKOFF_DIVISOR = 20;
 
@@ -136,24 +133,17 @@ public final class Timers {
    */
   public CompletableFuture<Void> pollUntil(
       Duration interval, Supplier<CompletableFuture<Boolean>> iteration) {
-    return pollUntil(interval, 0, iteration);
-  }
-
-  private CompletableFuture<Void> pollUntil(
-      Duration interval, long offsetNanos, Supplier<CompletableFuture<Boolean>> iteration) {
     CompletableFuture<Void> result = new CompletableFuture<>();
     runIteration(
-        () -> interval.minusNanos(Math.floorMod(getNanos() - offsetNanos, interval.toNanos())),
+        () -> interval.minusNanos(Math.floorMod(getNanos(), interval.toNanos())),
         iteration,
         result);
     return result;
   }
 
   public CompletableFuture<Void> waitUntil(BooleanSupplier condition) {
-    return pollUntil(
-        POLL_INTERVAL,
-        CONDITION_OFFSET_NANOS,
-        () -> CompletableFuture.completedFuture(condition.getAsBoolean()));
+    return repeatUntil(
+        POLL_INTERVAL, () -> CompletableFuture.completedFuture(condition.getAsBoolean()));
   }
 
   /**
