@@ -116,6 +116,7 @@ virtual machine:
 python3 benchmarks/round_cost.py ./lossmeter out/round-cost 12 kill-9 power-cut
 ```
 
+`benchmarks/night_load.py`, with and without `--rounds 1`, has since replaced that script.
 The trial with one round spreads its JIT warm-up over only 324 s here. In a full-size trial a round therefore adds up to about
 3 core-seconds more, by estimate, and the right-hand column probably misses the target of 10.
 

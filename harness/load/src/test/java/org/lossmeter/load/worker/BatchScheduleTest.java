@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Random;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
@@ -41,7 +42,7 @@ class BatchScheduleTest {
             .boxed()
             .toList();
 
-    TreeSet<Integer> ends = listBatchEnds(20, 2_100, outcomeMillis::contains);
+    NavigableSet<Integer> ends = listBatchEnds(20, 2_100, outcomeMillis::contains);
 
     assertThat(outcomeMillis)
         .allSatisfy(
@@ -54,12 +55,12 @@ class BatchScheduleTest {
                 assertThat(ends.higher(millis)).isGreaterThan(millis + BATCH_INTERVAL_MILLIS / 2));
   }
 
-  private static TreeSet<Integer> listBatchEnds(
+  private static NavigableSet<Integer> listBatchEnds(
       int groupCommitMillis, int tickCount, IntPredicate hasOutcome) {
     BatchSchedule schedule =
         new BatchSchedule(
             Duration.ofMillis(BATCH_INTERVAL_MILLIS), Duration.ofMillis(groupCommitMillis));
-    TreeSet<Integer> ends = new TreeSet<>();
+    NavigableSet<Integer> ends = new TreeSet<>();
     long outcomeCount = 0;
     for (int millis = 0; millis < tickCount; millis++) {
       outcomeCount += hasOutcome.test(millis) ? 1 : 0;
