@@ -59,3 +59,17 @@ or the oracle would never check the direct path.
 In steady state, the kernel has 72 to 78% of the samples of the workers' event loops, and 70% of the primary's. Nearly all
 of that is `send`, `recv` and the tick's wake-up, which the load's shape fixes. Restarted nodes spend about 0.8 µs per write
 on start-up, compilation and heap growth, and fsyncs 0.4.
+
+## Result
+
+One pair of `benchmarks/night_load.py --seconds 480 --repeats 1 --floor`, at once on a 32-core machine with a load average
+near 100. The second commit also has the ledger's and the controller's changes. The required 0.7 was missed.
+
+| Figure | `df14437` | `2de144bc` | Ratio |
+|---|--:|--:|--:|
+| All processes (µs per write) | 22.5 | 18.2 | 0.81 |
+| Workers | 9.3 | 7.9 | 0.85 |
+| Database nodes | 8.8 | 6.8 | 0.77 |
+| TCP floor | 10.2 | 10.1 | |
+| Write latency, p50 (ms) | 30 | 25 | |
+| Client stall (ms) | 128 | 815 | |
