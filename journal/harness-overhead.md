@@ -45,6 +45,10 @@ gain was not measured again.
 The newer build's varied rounds have longer outages, so it divides by 6% fewer writes. With equal rounds, in the runs of the
 next section, the ratio was 0.77.
 
+The price is the ledger's peak capacity. In two simultaneous runs of `benchmarks/run ledger` on a busy machine, it fell from
+8.3 and 8.9 million acks/s to 5.7 and 6.1, still 95 times a trial's need. The likely cause, not profiled, is that frames no
+longer share a system call.
+
 ## The steady state
 
 Four builds ran at once on a busy machine, once each: 378 s, 30,000 writes/s, `replica-lag`, `fault.varied: false`. Figures are
