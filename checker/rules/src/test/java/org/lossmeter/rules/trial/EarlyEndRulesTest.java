@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.Reason;
+import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.observation.Format2Facts;
 import org.lossmeter.recording.observation.RoundsFailure;
 import org.lossmeter.recording.observation.RoundsFailure.Kind;
@@ -61,6 +63,7 @@ class EarlyEndRulesTest {
   @CsvSource({
     "controller-1, 5000, 8000, CLEAN",
     "controller-1, 5000, 5100, UNRESOLVED",
+    "controller-1, 9000, 9500, CLEAN",
     "controller-1, 9001, 9500, UNRESOLVED",
     "ledger-1, 5000, 8000, UNRESOLVED"
   })
@@ -114,6 +117,34 @@ class EarlyEndRulesTest {
                     InvalidityRules.describeFailedRead("timeout"))
                 .reason())
         .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "FINAL_READ_FAILED, true, READ",
+    "FINAL_READ_FAILED, false, CHECKPOINT",
+    "NO_PRIMARY, false, NO_SINGLE_PRIMARY"
+  })
+  void failedReadIsACheckpointFailureOnlyBeforeItsScan(
+      Reason reason, boolean scanStarted, Kind expected) {
+    assertThat(EarlyEndRules.classifyRead(new Invalidity(reason, ""), scanStarted))
+        .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4000, true", "6000, false"})
+  void machineFailureOfAnEarlierRoundLeavesTheFinding(long millis, boolean expected) {
+    builder.addCleanRounds(1).roundsFailure = new RoundsFailure(Kind.RESTORE, 9_300, 12_000);
+    builder.unplannedFaults.add(
+        new UnplannedFault(
+            UnplannedFault.Kind.AGENT_RESTARTED, "worker-1", "", millis, millis + 1));
+
+    RoundFindings findings =
+        EarlyEndRules.of(builder.build(builder.createRows()).trial()).orElseThrow().assessFailure();
+
+    assertThat(findings.number()).isEqualTo(2);
+    assertThat(findings.finished()).isTrue();
+    assertThat(SampleRules.mayHaveLostWrites(findings)).isEqualTo(expected);
   }
 
   private RoundClass classifyRound(Kind kind) {

@@ -185,8 +185,10 @@ class HarnessFailureRulesTest {
   void namesTheFirstRoundThatWasReadAfterTheFailure() {
     Recording recording = new RoundsBuilder(3, 1).addCleanRounds(3).build(ReadRows.empty());
     long millis = recording.trial().observations().getRound(1).findEndMillis();
+    Recording withLaterFailure =
+        MachineFaults.addFault(recording, Kind.DISK_FULL, "database-2", millis + 5_000);
     TrialRecord trial =
-        MachineFaults.addFault(recording, Kind.DISK_FULL, "database-1", millis).trial();
+        MachineFaults.addFault(withLaterFailure, Kind.DISK_FULL, "database-1", millis).trial();
 
     assertThat(
             HarnessFailureRules.of(trial).findFatalFailure().map(Invalidity::firstDisturbedRound))

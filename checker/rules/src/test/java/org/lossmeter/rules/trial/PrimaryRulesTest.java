@@ -128,6 +128,14 @@ class PrimaryRulesTest {
     assertBounds(2, 22, lost);
   }
 
+  @ParameterizedTest
+  @CsvSource({"3200, 3400,", "3200, 3401, 3401", "3899, 5000, 3900", "3900, 5000,"})
+  void silentNodeServesOnlyDuringItsAckRuns(long fromMillis, long endMillis, Long expectedMillis) {
+    recordAcksOfSilentNode(3_400, 3_900);
+    assertThat(createTenureAcks().findServiceEnd(FIRST, fromMillis, endMillis).orElse(null))
+        .isEqualTo(expectedMillis);
+  }
+
   @Test
   void readVerifiesNoLaterTenureOfItsNode() {
     builder.injectFault();
@@ -512,7 +520,7 @@ class PrimaryRulesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"3500, 11", "3960, 1"})
+  @CsvSource({"3500, 11", "3950, 11", "3960, 1"})
   void primaryThatMayHaveRestartedAfterItsSuccessorsPromotionMayLackItsAcks(
       long replicaMillis, long upper) {
     builder.injectFault();
