@@ -16,6 +16,7 @@ rule that broke.
 | After the rules were rewritten (stopped early) | 1,119 | 41 |
 | With tests of the boundaries between tenures | 1,305 | 9 |
 | After further rules for early ends and ack runs | 1,389 | 17 |
+| With their tests (`3ed7804d`) | 1,389 | 3 |
 
 ## Remaining mutants
 
