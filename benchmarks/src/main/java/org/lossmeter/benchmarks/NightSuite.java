@@ -39,7 +39,7 @@ final class NightSuite {
     List<Path> attempts = clones.writeNight(night, 1);
     Path last = attempts.get(attempts.size() - 1);
     timeCommand("analyze, one trial", List.of("analyze", last));
-    timeCommand("writes, one trial", List.of("writes", last, "--class", "indeterminate"));
+    timeCommand("writes, one round", List.of("writes", last, "--class=indeterminate", "--round=1"));
     timeCommand("verify, one trial", List.of("verify", last));
     timeCommand("status, one night", List.of("status", night));
     timeCommand("verify, one night", List.of("verify", night));
