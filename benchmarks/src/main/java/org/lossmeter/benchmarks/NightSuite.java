@@ -57,7 +57,12 @@ final class NightSuite {
     }
     FileUtils.deleteDirectory(last.toFile());
     Files.delete(night.resolve(CampaignFiles.CAMPAIGN_JSON));
-    timeResume(campaignFile, night);
+    timeResume("resume", campaignFile, night);
+    // One coordinator then analyzes every recording, as it does during a night.
+    for (Path attempt : attempts) {
+      Files.deleteIfExists(attempt.resolve("summary.json"));
+    }
+    timeResume("resume without summaries", campaignFile, night);
   }
 
   private void timeCommand(String name, List<?> arguments)
@@ -69,15 +74,16 @@ final class NightSuite {
     figures.addValue(name + " (s)", (System.nanoTime() - startNanos) / 1e9);
   }
 
-  private void timeResume(Path campaignFile, Path night) throws IOException, InterruptedException {
+  private void timeResume(String name, Path campaignFile, Path night)
+      throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     Process coordinator =
-        startCommand("resume", List.of("campaign", campaignFile, "--output", night, "--resume"));
-    workspace.awaitOutput("resume", "299 of 300 trials finished, 1 running");
+        startCommand(name, List.of("campaign", campaignFile, "--output", night, "--resume"));
+    workspace.awaitOutput(name, "299 of 300 trials finished, 1 running");
     figures.addValue(
-        "resume, until the last trial starts (s)", (System.nanoTime() - startNanos) / 1e9);
+        name + ", until the last trial starts (s)", (System.nanoTime() - startNanos) / 1e9);
     figures.addValue(
-        "resume, peak memory of the coordinator (MiB)", readPeakMebibytes(coordinator));
+        name + ", peak memory of the coordinator (MiB)", readPeakMebibytes(coordinator));
     coordinator.destroy();
     coordinator.waitFor();
   }

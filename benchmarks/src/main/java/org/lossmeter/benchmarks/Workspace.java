@@ -19,7 +19,7 @@ import org.lossmeter.agent.process.JitMode;
 final class Workspace implements AutoCloseable {
   static final String HOST = "127.0.0.1";
   private static final int MEMORY_MIB = 512;
-  private static final Duration OUTPUT_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration OUTPUT_TIMEOUT = Duration.ofMinutes(10);
 
   private final Path directory;
   private final Map<String, Process> processes = new ConcurrentHashMap<>();
