@@ -58,3 +58,17 @@ first and needs no more. A `snapshot` step doubles the estimate. Truncated tails
 We had guessed one detection timeout for every fault, but clients keep sending to a silent primary. The estimate is now
 zero unless the fault ends a process, and then the detection timeout or the waits that follow, whichever is longer.
 It is too high for `crash-restart`.
+
+## Truncated tails
+
+Each restore adds a CSV file with the rows that the old primary alone had. They reached 1.6 GB in one trial. Compression would
+still grow with the rounds, and would block the node's thread, so a node now keeps 64 MiB of them, which the model includes.
+The recording lists every lost write anyway.
+
+Three full trials without that limit used 17.2, 17.9 and 18.6 GB for 165, 164 and 181 million stored rows. At 31.6 bytes per row
+and node, the limit gives 16.1, 16.0 and 17.7 GB by arithmetic. A trial with the limit used 20.6 GB for 214 million rows, so one
+that stores all of 200 million needs about 19.4 GB, and misses the target of 17.
+
+The model now counts the distinct keys of a segment and the distinct clients of a batch under their skew. A full trial reserves
+21.1 GB: 9% above that worst case, but up to 32% above a fault whose outages discard a fifth of the writes. We did not discount
+those writes, because a failover that is faster than planned would then fill the disk.

@@ -137,3 +137,36 @@ On 2 cores, with the database's files evicted from the page cache, that verdict 
 cores when the load ended). The hypervisor may have cached the virtual disk, so expect at least the node's size divided by your disk's read rate.
 
 `ReconciliationBenchmark` was removed; run it from commit 5596a565. Its nearest successor is `benchmarks/run verdict`.
+
+## Buffered identities and chunked checksums
+
+With 120 rounds on 4 cores, the verdict took 37 s at `df14437`, and the target is 13 s. A sampling profile of a read of 50
+million rows put 31% of the reader's time in the bitset, 31% in decoding and 24% in row checksums. The sockets took 8%, which
+is the floor for a read through them. The machine was busy, so the shares below are relative to the former total, from
+profiles taken a minute apart. Only the totals were measured side by side.
+
+| Change | Effect |
+|---|---|
+| Each thread sets bits in a private table of 512-bit blocks, and merges whole words | bitset: 31% to about 18% |
+| One CRC32C call for 256 concatenated rows, in one pass | checksums: 24% to about 12% |
+| No branch on a group's first element | 12% to about 9% |
+| Key bytes are unpacked eight at a time | 43 and 46 ns per log row to 39 and 42 |
+| **All four** | 67 to 68 ns of CPU per row, to 43 to 45 |
+
+The first buffer (`ee015c25`) locked a stripe for each word. A throwaway loop over 10,000 interleaved clients then took 173
+instead of 31 ns per row. Batches and a table that grows (`dc2277ce`) made that 25. The price remains for rows without any
+locality: 134 instead of 74 ns in random order, and 97 instead of 45 with 100,000 clients. That buffer also first filled after
+the JIT's warm-up, and a cold read of the state took 76 to 119 ns per row. Draining it from the start gave 67 to 76.
+
+Reading only the log's last round would halve the read. It was not built: a write that is only in the log's older part would
+count as lost, and damage there would go unnoticed.
+
+| End of load to verdict | `df14437` | Now |
+|---|---|---|
+| `benchmarks/run verdict`, 8 idle cores each, at the same time (s) | 7.4 | 5.0, 5.5 |
+| Its ratio to DuckDB's anti-join | 1.26 | 0.91, 1.07 |
+| 120 rounds on 4 cores (s) | 37 (22 to 50), on other machines | 12.5, one run |
+
+The last run had 120 rounds of `kill-9` and 214 million stored rows, written at 240,000 per second on a busy machine, and was
+pinned to 4 cores in its last round. The read took 6.8 s and the recording 2.4 s. A trial at the night's rate has a longer
+ledger to replay.
