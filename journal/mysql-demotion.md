@@ -31,3 +31,10 @@ A stall is `STOP REPLICA SQL_THREAD`, sent by the controller. The manager is ano
 started the applier again. The stall is now also a flag in the node's control table. A role change reads the flag before and after
 starting the applier, which needs no lock that a partitioned manager could hold. A table lock would have needed no flag, but it
 ends with its session, and so with a controller restart.
+
+## The order of the kills
+
+"No client sees a success" was wrong under MariaDB's `AFTER_SYNC`. A safe file lost 10 writes in three split-brains, twice with the
+same seed, and the acks arrived during the old primary's demotion. One session waits for its whole commit group, so killing it
+acknowledges the members whose sockets are still open. The waiting sessions are now killed last. In `MysqlFenceTest`, 9 of 16
+unreplicated commits were acknowledged before and none after. The same seed then lost nothing in two runs.

@@ -85,10 +85,16 @@ final class LoadSessions {
         .isEmpty();
   }
 
+  /**
+   * Lists the sessions that wait for a replica last. Under AFTER_SYNC, one session waits for its
+   * whole commit group, and killing it acknowledges the commits of those that are still connected.
+   */
   private static List<SqlRow> querySessions(SqlSession session, String condition, String parameter)
       throws SQLException {
     return session.queryRows(
-        "SELECT id AS session_id FROM information_schema.processlist WHERE " + condition,
+        "SELECT id AS session_id FROM information_schema.processlist WHERE "
+            + condition
+            + " ORDER BY state LIKE '%semi-sync ACK%'",
         parameter);
   }
 

@@ -6,7 +6,12 @@ import static org.lossmeter.adapters.testkit.ServerCluster.NODE_2;
 import static org.lossmeter.adapters.testkit.ServerCluster.TIMEOUT;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -14,6 +19,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.lossmeter.adapter.ClusterAdmin;
 import org.lossmeter.adapter.NodeStatus;
+import org.lossmeter.adapters.testkit.RecordingListener;
 import org.lossmeter.adapters.testkit.ServerCluster;
 
 @Tag("extended")
@@ -43,5 +49,43 @@ class MysqlFenceTest {
 
     assertThat(duringFence.term()).isEqualTo(2);
     assertThat(fence).succeedsWithin(TIMEOUT);
+  }
+
+  @Test
+  void fenceAcknowledgesNoCommitOfAGroupThatWaitsForAReplica(@TempDir Path directory)
+      throws Exception {
+    cluster.startCluster(
+        directory, "mariadb", "database.settings.rpl_semi_sync_master_wait_point=AFTER_SYNC");
+    ClusterAdmin admin = cluster.getAdmin();
+    admin.fence(NODE_2, 2);
+    admin.fence(ServerCluster.NODE_3, 2);
+    List<RecordingListener> replies = new ArrayList<>();
+    Deque<Runnable> senders = new ArrayDeque<>();
+    for (int index = 0; index < 16; index++) {
+      byte[] value = ("unreplicated-" + index).getBytes(StandardCharsets.UTF_8);
+      replies.add(new RecordingListener());
+      senders.push(cluster.prepareWrite(ServerCluster.NODE_1, value, value, replies.get(index)));
+    }
+    // The server lists the newest connection first, so that one must lead the group.
+    for (int count = 1; !senders.isEmpty(); count++) {
+      senders.pop().run();
+      await()
+          .atMost(TIMEOUT)
+          .until(
+              () ->
+                  MysqlStatements.runQuery(
+                      cluster,
+                      ServerCluster.NODE_1,
+                      session ->
+                          session
+                              .queryRows(
+                                  "SELECT id FROM information_schema.processlist WHERE info LIKE 'INSERT%'")
+                              .size()),
+              Integer.valueOf(count)::equals);
+    }
+
+    admin.fence(ServerCluster.NODE_1, 2);
+
+    assertThat(replies).map(ServerCluster::awaitReply).doesNotContain("ACKNOWLEDGED");
   }
 }

@@ -42,6 +42,7 @@ import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapter.RestoreRequest;
 import org.lossmeter.adapter.RowReader;
 import org.lossmeter.adapter.WriteClient;
+import org.lossmeter.adapter.WriteConnection;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.network.Dialer;
 import org.lossmeter.network.EventLoops;
@@ -347,17 +348,25 @@ public final class ServerCluster implements AfterEachCallback {
 
   RecordingListener sendWrite(String node, byte[] key, byte[] value) {
     RecordingListener listener = new RecordingListener();
-    EventLoop loop = eventLoops.next();
-    CompletableFuture.supplyAsync(() -> writeClient.connect(node, loop, listener), loop)
-        .thenCompose(Function.identity())
-        .thenAcceptAsync(
-            connection -> {
-              connection.send(key, key.length, value, value.length);
-              connection.flush();
-            },
-            loop)
-        .join();
+    prepareWrite(node, key, value, listener).run();
     return listener;
+  }
+
+  /** Opens a connection, and returns the task that sends one write on it. */
+  public Runnable prepareWrite(String node, byte[] key, byte[] value, RecordingListener listener) {
+    EventLoop loop = eventLoops.next();
+    WriteConnection connection =
+        CompletableFuture.supplyAsync(() -> writeClient.connect(node, loop, listener), loop)
+            .thenCompose(Function.identity())
+            .join();
+    return () ->
+        CompletableFuture.runAsync(
+                () -> {
+                  connection.send(key, key.length, value, value.length);
+                  connection.flush();
+                },
+                loop)
+            .join();
   }
 
   /** Waits for the first call of {@code listener} and returns it. */
