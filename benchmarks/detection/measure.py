@@ -53,7 +53,7 @@ class Trial(NamedTuple):
     seed: int
 
     def format_name(self):
-        return f"{self.bug}.{self.schedule}.{self.batch}.{self.fault}"
+        return f"{self.bug}.{self.schedule}.{self.batch}.{self.index}.{self.fault}"
 
 
 def read_records(directory):
@@ -156,6 +156,7 @@ def parse_arguments():
     parser.add_argument("--rounds-cap", type=int, default=36_000, help="failovers per bug in trials with rounds")
     parser.add_argument("--single-cap", type=int, default=3_600, help="failovers per bug in single-fault trials")
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--fault", choices=PRESETS, help="replaces the preset of every trial")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="overrides a trial setting")
     parser.add_argument("--cores", type=float, default=os.cpu_count())
     parser.add_argument("--shard", type=int, nargs=2, default=[0, 1], metavar=("INDEX", "COUNT"))
@@ -167,6 +168,7 @@ def main(arguments):
     bugs = arguments.bugs or sorted(build.name for build in arguments.builds_directory.iterdir())
     records = read_records(arguments.output_directory)
     planned = list(plan_trials(bugs, {"rounds": arguments.rounds_cap, "single": arguments.single_cap}, arguments.seed))
+    planned = [trial._replace(fault=arguments.fault or trial.fault) for trial in planned]
     shard_index, shard_count = arguments.shard
     # The sum spreads each bug's batch, and each preset, evenly over the shards.
     trials = [
