@@ -67,6 +67,7 @@ read's cut and then won the next election. Those acks now raise the upper bound 
 | A failback to a primary that acknowledged writes while it answered no poll | 1,654 to 1,654; its successor lacked about 1,250 more | The workers' ack runs show the overlap, as the polls do. |
 | A silent replica that is promoted, demoted and promoted again | 1,010 to 1,010; it lacked about 1,000 more | A later poll explains none of its finished runs. |
 | Safe Redis and MariaDB with 5% ordinary timeouts | `unread_primary` in 4 of 8 rounds | Every reconnect in the 1.5 s before a kill had looked like a restart. It now does only after a restart or an external step. |
+| MySQL acknowledges waiting commits 9 s into its shutdown | `unread_primary`, 0 to 5,241 | Acks on a connection that had acks before are the same process's. |
 
 A client that reconnects between an external step's start and its effect still leaves the round unverified. Only a process
 identity on each connection would tell that from a restart.

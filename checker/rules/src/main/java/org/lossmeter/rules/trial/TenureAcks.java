@@ -97,7 +97,11 @@ record TenureAcks(RoundRules round, RoleHistory history) {
    * Returns whether a worker had acks from a process of {@code node} that no poll saw as primary.
    */
   boolean hasUnobservedAckRun(String node, long fromMillis, long untilMillis) {
-    return round.rounds().listAckRuns(node).stream()
+    List<AckRun> runs = round.rounds().listAckRuns(node);
+    // Late acks on an old connection are the old process's. Older recordings mark no connection.
+    boolean marksConnections = runs.stream().anyMatch(AckRun::newConnection);
+    return runs.stream()
+        .filter(run -> run.newConnection() || !marksConnections)
         .filter(run -> run.startMillis() > fromMillis && run.startMillis() <= untilMillis)
         .filter(run -> mayFollowRestart(node, run) || history.wasSilent(node, run.startMillis()))
         .anyMatch(run -> !history.hasSeenPrimaryProcess(node, run.startMillis(), run.endMillis()));

@@ -97,6 +97,22 @@ class PrimaryRulesTest {
   }
 
   @Test
+  void lateAcksOnAnOldConnectionRevealNoTenure() {
+    builder.events.add(
+        new Event(
+                "worker-1",
+                EventKinds.ACKS_STARTED,
+                FIRST,
+                Map.of(EventKinds.NEW_CONNECTION, "true"))
+            .withMillis(100));
+    builder.events.add(
+        new Event("worker-1", EventKinds.ACKS_STOPPED, FIRST, Map.of()).withMillis(3_000));
+    recordAcksOfSilentNode(3_400, 3_900);
+
+    assertBounds(0, 0);
+  }
+
+  @Test
   void overlapStartsAtTheLastReadOfTheSuccessor() {
     builder.injectFault();
     builder.roles.removeIf(role -> role.node().equals(FIRST) && role.millis() == 4_000);
