@@ -63,8 +63,8 @@ final class RoundScenario {
             "replication.mode", scenario.drawElement(List.of("async", "semi-sync")),
             "fault.type",
                 scenario.drawElement(List.of("power-cut", "full-partition", "replica-lag"))));
-    MachineFault fault =
-        MachineFault.values()[Math.floorMod(seed - 1, MachineFault.values().length)];
+    List<MachineFault> faults = List.of(MachineFault.values());
+    MachineFault fault = faults.get(Math.floorMod(seed - 1, faults.size()));
     scenario.settings.put("fault.varied", false);
     scenario.machineFault = fault;
     scenario.outsideFaults.add(
