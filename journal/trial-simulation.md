@@ -98,6 +98,9 @@ A second engineer compared each relaxation with the design, and diagnosed the fa
 | A primary restarted 9 ms after its successor's promotion, and was seen first | At most 108 for 139 | 4,716 |
 | A refusing agent ended the attempt before an earlier, silent one counted as lost | A round was charged to the database | 91,118 |
 | A `wipe` whose controller died before sending it explained a crash's damage | The round left the sample | 86,482 |
+| A primary served beside its successor, and then outlasted it in a tenure without acks | At most 691 for 897 | 91,533 |
+| A former primary was read while its successor was only stopped | 5 writes of the new primary were lost | 96,465 |
+| A node without power still looked writable when its successor died | "286 to 294" for 286 | 13,636 |
 
 Seeds 40,116 and 99,074 changed the truth. The successor died, and its predecessor served as the only primary without the
 successor's acks. No query returned them, so they are lost, but the truth knew only promotions.

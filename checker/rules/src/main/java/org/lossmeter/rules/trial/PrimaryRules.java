@@ -9,6 +9,7 @@ import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.observation.LinearLog;
 import org.lossmeter.recording.observation.ReadObservation;
 import org.lossmeter.recording.observation.RoleObservation;
+import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.result.ReasonDetail;
 
 /**
@@ -81,7 +82,7 @@ final class PrimaryRules {
       findUnorderedOverlap(tenures.get(index), tenures.get(index + 1)).ifPresent(unverified::add);
     }
     history.listPromotions(fromMillis, untilMillis).stream()
-        .filter(promotion -> tenures.stream().map(Tenure::promotion).noneMatch(promotion::equals))
+        .filter(promotion -> !isJudgedAsTenure(promotion))
         .filter(this::hasServedBesideSuccessor)
         .map(promotion -> Unverified.ofUnobserved(ReasonDetail.UNREAD_SUCCESSOR, promotion.node()))
         .forEach(unverified::add);
@@ -171,8 +172,35 @@ final class PrimaryRules {
     return groups;
   }
 
+  /** A resumed tenure that does not count may still have served before it became the latest. */
+  private boolean isJudgedAsTenure(RoleObservation promotion) {
+    return tenures.stream()
+        .filter(tenure -> tenure.promotion().equals(promotion))
+        .anyMatch(tenure -> !tenure.isResumed() || isCounted(tenure));
+  }
+
   private boolean isCounted(Tenure tenure) {
-    return tenure.equals(tenures.get(0)) || isLast(tenure) || !findPossibleAcks(tenure).isEmpty();
+    return tenure.equals(tenures.get(0))
+        || isLast(tenure)
+        || (!findPossibleAcks(tenure).isEmpty() && !hadLostPower(tenure));
+  }
+
+  /**
+   * A node without power looks writable until its poll times out, and so can seem to return. Its
+   * later acks are those of its restart, if that is the next tenure.
+   */
+  private boolean hadLostPower(Tenure tenure) {
+    return tenures.get(tenures.indexOf(tenure) + 1).getNode().equals(tenure.getNode())
+        && round.observed().steps().stream()
+            .filter(
+                step ->
+                    step.action().equals("power-cut")
+                        && step.status() == StepObservation.Status.APPLIED)
+            .filter(step -> step.countEffects(tenure.getNode()) > 0)
+            .anyMatch(
+                step ->
+                    step.startMillis() > tenure.promotion().millis()
+                        && !step.lastsBeyond(tenure.startMillis()));
   }
 
   /** Returns every write that {@code tenure} may have acknowledged. */

@@ -182,6 +182,19 @@ public final class RoleHistory {
     return listTenures(fromMillis, untilMillis).stream().reduce((first, second) -> second);
   }
 
+  /**
+   * Returns whether the tenure at {@code millis} only fills a silence of its successor, which kept
+   * its role.
+   */
+  boolean isSuccessorOnlySilent(long fromMillis, long millis, long untilMillis) {
+    List<Tenure> tenures = listTenures(fromMillis, untilMillis);
+    int index = listTenures(fromMillis, millis).size() - 1;
+    return index > 0
+        && index + 1 < tenures.size()
+        && tenures.get(index).promotion().millis() < tenures.get(index - 1).promotion().millis()
+        && tenures.get(index - 1).promotion().equals(tenures.get(index + 1).promotion());
+  }
+
   /** Returns the nodes of {@link #listTenures}, without consecutive repetitions. */
   public List<String> listSuccession(long fromMillis, long untilMillis) {
     List<String> nodes =

@@ -161,7 +161,11 @@ public final class Rounds {
     long faultMillis =
         round.findFirstInjection().map(StepObservation::startMillis).orElse(read.startMillis());
     int index = history.listSuccession(faultMillis, read.startMillis()).lastIndexOf(read.node());
-    if (baseline != null && rows != null && isLatestPrimary(read, faultMillis, index)) {
+    boolean stale =
+        !settled
+            && history.isSuccessorOnlySilent(
+                faultMillis, read.startMillis(), round.findEndMillis());
+    if (baseline != null && rows != null && !stale && isLatestPrimary(read, faultMillis, index)) {
       IdentitySet covered = cut.subtract(baseline.cut()).union(rows.missing());
       boolean verified =
           baseline.rowCount().isPresent()

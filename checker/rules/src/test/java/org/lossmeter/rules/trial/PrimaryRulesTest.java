@@ -550,4 +550,52 @@ class PrimaryRulesTest {
     builder.outcomes.add(1, 21, 21, ACKNOWLEDGED, FIRST);
     assertBounds(1, upper, lost);
   }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "2, 10"})
+  void readOfAFormerPrimaryShowsLossOnlyIfItsSuccessorHadEnded(String laterProcess, long lower) {
+    builder.injectFault();
+    builder.roles.removeIf(role -> role.node().equals(FIRST) && role.millis() == 4_000);
+    observeRole(4_500, SECOND, NodeRole.UNREACHABLE);
+    List<RoleObservation> roles = List.copyOf(builder.roles);
+    promoteAndServe(-1);
+    builder.readIntermediatePrimary(builder.createRows(builder.outcomes.getAcks(SECOND)), true);
+    builder.promoteNode(1);
+    builder.roles.retainAll(roles);
+    builder.roles.add(
+        new RoleObservation(6_200, SECOND, NodeRole.PRIMARY, 2, laterProcess, null, false));
+    observeRole(6_300, FIRST, NodeRole.REPLICA);
+
+    LossBounds bounds = builder.reconcile().lossBounds();
+
+    assertThat(bounds.lower()).isEqualTo(lower);
+    assertThat(bounds.upper()).isGreaterThanOrEqualTo(10);
+  }
+
+  @Test
+  void primaryThatServedBesideItsSuccessorStaysUnverifiedIfItOutlastsIt() {
+    builder.injectFault();
+    builder.roles.removeIf(role -> role.node().equals(FIRST) && role.millis() == 4_000);
+    builder.roles.add(new RoleObservation(4_200, FIRST, NodeRole.PRIMARY, 1, "2", null, false));
+    builder.outcomes.add(1, 21, 21, ACKNOWLEDGED, FIRST);
+    builder.readIntermediatePrimary(builder.createRows(), true);
+    builder.addStep("switchover", SECOND, 5_200);
+    observeRole(5_300, SECOND, NodeRole.REPLICA);
+    promoteAndServe(1);
+    assertBounds(0, 22);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3900, 1", "4600, 21"})
+  void nodeThatHadLostPowerDoesNotReturnBeforeItsRestart(long powerCutMillis, long upper) {
+    builder.injectFault();
+    builder.roles.removeIf(role -> role.node().equals(FIRST) && role.millis() == 4_000);
+    builder.addStep("power-cut", FIRST, powerCutMillis);
+    observeRole(4_500, SECOND, NodeRole.UNREACHABLE);
+    builder.processIdentity = "2";
+    builder.promoteNode(-1);
+    IdentitySet lost = builder.sendWrites(1, ACKNOWLEDGED);
+    declareLinearLog();
+    assertBounds(1, upper, lost);
+  }
 }
