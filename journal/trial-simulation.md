@@ -101,6 +101,7 @@ A second engineer compared each relaxation with the design, and diagnosed the fa
 | A primary served beside its successor, and then outlasted it in a tenure without acks | At most 691 for 897 | 91,533 |
 | A former primary was read while its successor was only stopped | 5 writes of the new primary were lost | 96,465 |
 | A node without power still looked writable when its successor died | "286 to 294" for 286 | 13,636 |
+| A ledger stall at the end of a restore lay outside a short load window | `zero_loss` with 80% of the load | 11,498 |
 
 Seeds 40,116 and 99,074 changed the truth. The successor died, and its predecessor served as the only primary without the
 successor's acks. No query returned them, so they are lost, but the truth knew only promotions.

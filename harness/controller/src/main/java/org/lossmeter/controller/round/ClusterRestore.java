@@ -28,6 +28,8 @@ final class ClusterRestore {
   /** A rebuild copies all data, so the timeout grows by this fraction of the load so far. */
   private static final int LOAD_TIME_DIVISOR = 5;
 
+  private static final long MAX_SAVE_MILLIS = 250;
+
   private final TrialContext context;
   private final RestoreLog restoreLog;
   private final int roundNumber;
@@ -39,8 +41,8 @@ final class ClusterRestore {
   private final Duration timeout;
 
   /**
-   * {@code observationCount} role observations were saved by {@code millis}, when the restore
-   * ended.
+   * {@code observationCount} role observations were saved after the restore, which ended at {@code
+   * millis}.
    */
   record Result(String primary, long millis, int observationCount) {}
 
@@ -70,10 +72,24 @@ final class ClusterRestore {
         .exceptionallyCompose(this::saveAndFail)
         .thenCompose(unused -> context.monitor().probeAllNodes())
         .thenCompose(unused -> checkPrimary())
-        .thenCompose(unused -> context.monitor().saveObservations())
+        .thenCompose(unused -> saveResult());
+  }
+
+  /**
+   * A slow ledger also stalls the clients, so that time belongs to the next round's load window.
+   */
+  private CompletableFuture<Result> saveResult() {
+    long restoredMillis = context.clock().getMillis();
+    return context
+        .monitor()
+        .saveObservations()
         .thenApply(
-            observationCount ->
-                new Result(read.node(), context.clock().getMillis(), observationCount));
+            observationCount -> {
+              long savedMillis = context.clock().getMillis();
+              boolean stalled = savedMillis - restoredMillis > MAX_SAVE_MILLIS;
+              return new Result(
+                  read.node(), stalled ? restoredMillis : savedMillis, observationCount);
+            });
   }
 
   private CompletableFuture<Void> attemptRestore() {
