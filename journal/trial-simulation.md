@@ -99,7 +99,7 @@ A second engineer compared each relaxation with the design, and diagnosed the fa
 | A refusing agent ended the attempt before an earlier, silent one counted as lost | A round was charged to the database | 91,118 |
 | A `wipe` whose controller died before sending it explained a crash's damage | The round left the sample | 86,482 |
 | A primary served beside its successor, and then outlasted it in a tenure without acks | At most 691 for 897 | 91,533 |
-| A former primary was read while its successor was only stopped | 5 writes of the new primary were lost | 96,465 |
+| A former primary was read while its successor was only stopped, or cut off from the controller | Writes of the new primary were lost | 4,711, 96,465 |
 | A node without power still looked writable when its successor died | "286 to 294" for 286 | 13,636 |
 | A ledger stall at the end of a restore lay outside a short load window | `zero_loss` with 80% of the load | 11,498 |
 

@@ -183,16 +183,32 @@ public final class RoleHistory {
   }
 
   /**
-   * Returns whether the tenure at {@code millis} only fills a silence of its successor, which kept
-   * its role.
+   * Returns whether a former primary at {@code millis} may have had a writable, but silent,
+   * successor.
    */
   boolean isSuccessorOnlySilent(long fromMillis, long millis, long untilMillis) {
     List<Tenure> tenures = listTenures(fromMillis, untilMillis);
     int index = listTenures(fromMillis, millis).size() - 1;
-    return index > 0
-        && index + 1 < tenures.size()
-        && tenures.get(index).promotion().millis() < tenures.get(index - 1).promotion().millis()
-        && tenures.get(index - 1).promotion().equals(tenures.get(index + 1).promotion());
+    if (index <= 0 || index + 1 >= tenures.size()) {
+      return false;
+    }
+    RoleObservation previous = tenures.get(index - 1).promotion();
+    RoleObservation next = tenures.get(index + 1).promotion();
+    return tenures.get(index).promotion().millis() < previous.millis()
+        && (next.equals(previous) || mayHaveBeenHidden(next, millis));
+  }
+
+  /**
+   * Returns whether the process of {@code promotion} ran, but answered no poll, from {@code millis}
+   * on.
+   */
+  private boolean mayHaveBeenHidden(RoleObservation promotion, long millis) {
+    return findObservation(promotion.node(), promotion.millis() - 1, role -> true)
+            .filter(role -> !hasReplied(role) && role.millis() - MAX_POLL_DELAY_MILLIS <= millis)
+            .isPresent()
+        && findObservation(promotion.node(), promotion.millis() - 1, RoleHistory::hasReplied)
+            .filter(role -> isSameProcess(role, promotion))
+            .isPresent();
   }
 
   /** Returns the nodes of {@link #listTenures}, without consecutive repetitions. */

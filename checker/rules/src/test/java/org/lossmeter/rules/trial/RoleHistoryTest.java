@@ -183,6 +183,17 @@ class RoleHistoryTest {
     assertThat(String.join("", parseHistory(roles).listSuccession(0, 9_000))).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "cR1 aP1 bP2 bR3 cX cP3, true",
+    "cR1 aP1 bP2 bR3 cX cP3r, false",
+    "cR1 aP1 bP2 bR3 cP3, false",
+    "cR1 aP1 bP2 bR3 cR3 cX cP3, false"
+  })
+  void silentNodeMayBeTheSuccessorOfAFormerPrimary(String roles, boolean expected) {
+    assertThat(parseHistory(roles).isSuccessorOnlySilent(1_000, 3_400, 9_000)).isEqualTo(expected);
+  }
+
   private static RoleHistory parseHistory(String text) {
     List<RoleObservation> roles = new ArrayList<>();
     for (String word : text.split(" ", -1)) {

@@ -27,7 +27,7 @@ class ShortSimulationTest {
 
   /** Each of these seeds once found a wrong answer. */
   @ParameterizedTest
-  @ValueSource(longs = {4_716, 56_685, 68_983, 69_373, 86_482, 91_118})
+  @ValueSource(longs = {4_711, 4_716, 56_685, 68_983, 69_373, 86_482, 91_118})
   void formerCounterexampleSatisfiesEveryInvariant(long seed) {
     assertThatNoException().isThrownBy(() -> TrialSimulation.runSeed(seed));
   }
