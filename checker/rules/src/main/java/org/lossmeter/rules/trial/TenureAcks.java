@@ -98,10 +98,13 @@ record TenureAcks(RoundRules round, RoleHistory history) {
    */
   boolean hasUnobservedAckRun(String node, long fromMillis, long untilMillis) {
     List<AckRun> runs = round.rounds().listAckRuns(node);
-    // Late acks on an old connection are the old process's. Older recordings mark no connection.
-    boolean marksConnections = runs.stream().anyMatch(AckRun::newConnection);
+    // Late acks on an old connection are the old process's, unless a proxy kept it open over a
+    // restart. Older recordings mark no connection.
+    boolean connectionIdentifiesProcess =
+        !round.rounds().recording.trial().settings().at("/database/endpoint").isTextual()
+            && runs.stream().anyMatch(AckRun::newConnection);
     return runs.stream()
-        .filter(run -> run.newConnection() || !marksConnections)
+        .filter(run -> run.newConnection() || !connectionIdentifiesProcess)
         .filter(run -> run.startMillis() > fromMillis && run.startMillis() <= untilMillis)
         .filter(run -> mayFollowRestart(node, run) || history.wasSilent(node, run.startMillis()))
         .anyMatch(run -> !history.hasSeenPrimaryProcess(node, run.startMillis(), run.endMillis()));

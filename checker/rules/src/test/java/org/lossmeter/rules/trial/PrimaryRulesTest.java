@@ -96,8 +96,10 @@ class PrimaryRulesTest {
         .isEqualTo(expected);
   }
 
-  @Test
-  void lateAcksOnAnOldConnectionRevealNoTenure() {
+  @ParameterizedTest
+  @CsvSource({", 0", "proxy, 20"})
+  void lateAcksOnAnOldConnectionRevealATenureOnlyBehindAnEndpoint(String endpoint, long upper) {
+    builder.endpoint = endpoint;
     builder.events.add(
         new Event(
                 "worker-1",
@@ -109,7 +111,7 @@ class PrimaryRulesTest {
         new Event("worker-1", EventKinds.ACKS_STOPPED, FIRST, Map.of()).withMillis(3_000));
     recordAcksOfSilentNode(3_400, 3_900);
 
-    assertBounds(0, 0);
+    assertBounds(0, upper);
   }
 
   @Test

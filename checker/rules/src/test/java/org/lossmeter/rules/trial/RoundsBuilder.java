@@ -53,6 +53,7 @@ public final class RoundsBuilder {
   int retryCount;
   int formatVersion = TrialRecord.FORMAT_VERSION;
   String databaseType = "example";
+  String endpoint;
   public long effectCount = 1;
   public String earlyEnd;
   RoundsFailure roundsFailure;
@@ -188,7 +189,9 @@ public final class RoundsBuilder {
                     "load",
                     Map.of("clients", clientIds.length, "retries", retryCount),
                     "database",
-                    Map.of("type", databaseType)));
+                    endpoint == null
+                        ? Map.of("type", databaseType)
+                        : Map.of("type", databaseType, "endpoint", endpoint)));
     List<ServerObservation> servers =
         NODES.stream().map(node -> new ServerObservation(node, "1.0", new TreeMap<>())).toList();
     Observations observed =
