@@ -179,3 +179,20 @@ and 5 in 18 of `cluster-power-cut` the second. Neither has run at full rate.
 
 The simulated figures include commit 660fc24, after which a slow disk delays each fsync of a checkpoint. Before it, 340
 simulated rounds of `cluster-power-cut` missed the second bug.
+
+## Catches by the campaign's answer, before and after the speed work
+
+A catch is now any finding that rules out "yes", so each trial runs as a campaign. On `f3ad4ec4` that exposed a wrong answer: under
+`checkpoint-records-log-end`, a round whose read failed counted as clean once the final read succeeded. 5 of its 12 trials ruled out
+"yes" then, and 11 after the fix.
+
+| Rounds with loss | `f3ad4ec4` | `3900d9f6`, with the speed work |
+|---|---|---|
+| Thirteen bugs, first batch, seed 1 | 125 of 1,462 | 125 of 1,475 |
+| `promotion-before-fence-reply`, seed 2 | 1 of 280 | 1 of 140 |
+| `ack-before-fsync-at-checkpoint`, seed 2 | 2 of 120 | 1 of 460 |
+| The same with `--fault cluster-power-cut`, seed 3 | 7 of 120 | 8 of 120 |
+| No bug | 0 of 360 | not run |
+
+With seed 1, the two rare bugs had lost nothing in 280 rounds each when that run was stopped. The third row suggested that the
+streamed flush had narrowed that bug's window; the fourth was run to check, and shows no difference.
