@@ -36,6 +36,10 @@ commit: the last poll, the seal, the staging and the commit each wait 2 s for a 
 2,000 writes/s and 800 simulated ones had no miss. At 60,000 writes/s, 3 of 60 rounds had one, all among the 9 draws of
 `first-ack-of-term`. An async primary acknowledges before its replica has connected, so the variant has no slow link under async.
 
+Under semi-sync, 1 of 1,920 simulated rounds had a new primary's slow link that held nothing. The step followed the promotion, so a
+write could pass before it and then trigger the fault with its ack. The links between the replicas are now delayed before the switchover:
+1,920 of 1,920 rounds on the same seeds, and 12 of 12 real ones. A wait before the fault was rejected, because it would skip the first ack.
+
 ## Two nodes
 
 In the simulation, with semi-sync and four rounds of each preset:

@@ -107,10 +107,11 @@
       steps:
         - {action: link-stall, target: primary, peers: replicas}
         - {action: wait, duration: "${past_commit}..1200ms"}
+        # The delay precedes the promotion, so that the first acknowledged write cannot pass before it.
+        # If acks await no replica, the first one precedes its connection, and a slow link would hold nothing.
+        - {<<: *slow-link, target: "${each_replica}"} # if ${acks_await_replica}
         - {action: switchover}
-        - {<<: *slow-link, target: current-primary, trigger: promotion} # if ${acks_await_replica}
-        # Otherwise the first ack precedes the replica's connection, so a slow link would hold nothing.
-        - {action: wait, duration: 1ms, trigger: promotion} # if ${acks_await_no_replica}
+        - {action: wait, duration: 1ms, trigger: promotion}
     - name: former-primary-rejoining
       steps:
         - {action: link-stall, target: primary, peers: replicas, duration: 1200ms}

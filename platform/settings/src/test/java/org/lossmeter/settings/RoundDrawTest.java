@@ -81,7 +81,8 @@ class RoundDrawTest {
         .extracting(
             draw ->
                 draw.steps().stream()
-                    .anyMatch(step -> step.name().startsWith("link-delay-current-primary")))
+                    .takeWhile(step -> !step.name().startsWith("switchover"))
+                    .anyMatch(step -> step.name().startsWith("link-delay-replica")))
         .containsOnly(expected);
   }
 

@@ -59,11 +59,9 @@ final class PresetVariables {
     addFallbackValues(replication.fallbackTimeout());
     addLoadValues(database, load);
     addReturnValues(database, replication);
-    values.put(
-        replication.mode() == ReplicationMode.ASYNC
-            ? "acks_await_no_replica"
-            : "acks_await_replica",
-        "");
+    if (replication.mode() != ReplicationMode.ASYNC) {
+      values.put("acks_await_replica", "");
+    }
     timeouts.put("shortest_timeout", ObjectUtils.min(failover.detectionTimeout(), load.timeout()));
   }
 
