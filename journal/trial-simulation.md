@@ -105,3 +105,9 @@ A second engineer compared each relaxation with the design, and diagnosed the fa
 
 Seeds 40,116 and 99,074 changed the truth. The successor died, and its predecessor served as the only primary without the
 successor's acks. No query returned them, so they are lost, but the truth knew only promotions.
+
+Seed 113,474 changed it too: a first step that was never sent stayed pending, so a pause in the next round counted as that round's fault.
+
+Seed 124,540 still fails `UNDISTURBED_COUNT_IS_EXACT`, with bounds of 4 to 568. The old primary acknowledged writes while its polls
+timed out, and next replied as a replica, so no observation shows that those acks belong to its first tenure. The bounds are too wide,
+which can only withhold a "yes". Narrowing them needs a proof that the node was not promoted again in between.

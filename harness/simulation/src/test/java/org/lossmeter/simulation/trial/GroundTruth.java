@@ -109,6 +109,7 @@ final class GroundTruth {
   /** Must run before each part of a restore changes a node. */
   void recordRestore(List<? extends SimulatedServer> primaries) {
     restoreNanos.add(simulator.getNowNanos());
+    firstStepPending = false;
     if (roundOpen) {
       roundOpen = false;
       roundEnds.add(endBeforeFailure == null ? observeEnd(primaries) : endBeforeFailure);
