@@ -39,6 +39,8 @@ commit: the last poll, the seal, the staging and the commit each wait 2 s for a 
 Under semi-sync, 1 of 1,920 simulated rounds had a new primary's slow link that held nothing. The step followed the promotion, so a
 write could pass before it and then trigger the fault with its ack. The links between the replicas are now delayed before the switchover:
 1,920 of 1,920 rounds on the same seeds, and 12 of 12 real ones. A wait before the fault was rejected, because it would skip the first ack.
+Simulated failovers until the first catch, before and after: `commit-before-first-replica` 2 and 2, `election-ignores-term` 14 and 14,
+`ack-from-earlier-term` 473 and 534 (one run each).
 
 ## Two nodes
 

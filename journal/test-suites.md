@@ -13,7 +13,8 @@ get, so the trials of `system-tests` start after them. On idle machines `mvn ver
 8 min 6 s on 2 (`51387a6`, one run each).
 
 CI runs the extended suite beside a second build of a copy, which has the linters and the tests on PostgreSQL 15.
-Error Prone is thus not on the longest path.
+Error Prone is thus not on the longest path. The whole script took 9 min 58 s on 32 cores with other load
+(`63913757`, one run, packages already installed).
 
 ## Options
 
