@@ -44,6 +44,9 @@ public final class EventKinds {
   /** A detail of {@link #ACKS_STARTED}: the first ack came on a connection that had none before. */
   public static final String NEW_CONNECTION = "new_connection";
 
+  /** The agent of a worker did not return its events. */
+  public static final String EVENTS_MISSING = "events_missing";
+
   /** The last ack before a gap. Details: after_cancel, the acks that followed a cancel request. */
   public static final String ACKS_STOPPED = "acks_stopped";
 

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.lossmeter.common.EventKinds;
 import org.lossmeter.common.fact.ActionProperties;
 import org.lossmeter.recording.IdentityRange;
 import org.lossmeter.recording.IdentitySet;
@@ -97,6 +98,10 @@ record TenureAcks(RoundRules round, RoleHistory history) {
    * Returns whether a worker had acks from a process of {@code node} that no poll saw as primary.
    */
   boolean hasUnobservedAckRun(String node, long fromMillis, long untilMillis) {
+    // Without a worker's events, any restart may have served it unseen.
+    if (mayFollowRestart(node, new AckRun(untilMillis, untilMillis, true)) && lacksWorkerEvents()) {
+      return true;
+    }
     List<AckRun> runs = round.rounds().listAckRuns(node);
     // Late acks on an old connection are the old process's, unless a proxy kept it open over a
     // restart. Older recordings mark no connection.
@@ -155,5 +160,10 @@ record TenureAcks(RoundRules round, RoleHistory history) {
       }
     }
     return millis;
+  }
+
+  private boolean lacksWorkerEvents() {
+    return round.rounds().recording.events().stream()
+        .anyMatch(event -> event.kind().equals(EventKinds.EVENTS_MISSING));
   }
 }

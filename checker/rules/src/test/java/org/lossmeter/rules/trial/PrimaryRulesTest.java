@@ -600,4 +600,17 @@ class PrimaryRulesTest {
     declareLinearLog();
     assertBounds(1, upper, lost);
   }
+
+  @ParameterizedTest
+  @CsvSource({
+    "restart, events_missing, 20",
+    "restart, steady_latency, 0",
+    "power-cut, events_missing, 0"
+  })
+  void restartIsUnverifiedWithoutAWorkersEvents(String action, String eventKind, long upper) {
+    builder.injectFault();
+    builder.addStep(action, FIRST, 3_500);
+    builder.events.add(new Event("controller", eventKind, "worker-1", Map.of()));
+    assertBounds(0, upper);
+  }
 }

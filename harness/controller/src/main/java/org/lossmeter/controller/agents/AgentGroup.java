@@ -11,8 +11,10 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Event;
+import org.lossmeter.common.EventKinds;
 import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.async.Timers;
@@ -133,9 +135,26 @@ public final class AgentGroup {
     return callAll(AgentPort::readEvents)
         .thenApply(
             replies ->
-                Futures.streamSuccessful(replies.values())
-                    .flatMap(List::stream)
-                    .map(event -> event.shiftMillis(nowMillis))
+                Stream.concat(
+                        Futures.streamSuccessful(replies.values())
+                            .flatMap(List::stream)
+                            .map(event -> event.shiftMillis(nowMillis)),
+                        plan.getProcesses(Role.WORKER).stream()
+                            .filter(
+                                worker ->
+                                    Futures.streamSuccessful(
+                                            getHosts(List.of(worker.name())).stream()
+                                                .map(replies::get)
+                                                .toList())
+                                        .findAny()
+                                        .isEmpty())
+                            .map(
+                                worker ->
+                                    new Event(
+                                        Role.CONTROLLER.formatName(1),
+                                        EventKinds.EVENTS_MISSING,
+                                        worker.name(),
+                                        Map.of())))
                     .toList());
   }
 
