@@ -111,3 +111,18 @@ Seed 113,474 changed it too: a first step that was never sent stayed pending, so
 Seed 124,540 still fails `UNDISTURBED_COUNT_IS_EXACT`, with bounds of 4 to 568. The old primary acknowledged writes while its polls
 timed out, and next replied as a replica, so no observation shows that those acks belong to its first tenure. The bounds are too wide,
 which can only withhold a "yes". Narrowing them needs a proof that the node was not promoted again in between.
+
+## Seeds that guided no fix
+
+Seeds 1 to 100,000 pass, but their failures had guided the fixes. Six of the next 100,000 failed on `330a84d5`.
+
+| Seeds | Invariant | State |
+|---|---|---|
+| 113474 | `ZERO_LOSS_NEEDS_LOAD` | The simulation's truth was wrong, and is corrected |
+| 124540, 132805, 153341 | `UNDISTURBED_COUNT_IS_EXACT` | Open. The verdict is `loss`, with bounds that are wider than needed |
+| 128490 | `EFFECT_LASTS_UNTIL_REACTION` | Open. The round is `fault_missed`, without loss |
+| 135663 | `TRUE_LOSS_STAYS_IN_SAMPLE` | Open, see below |
+
+In 135663 the manager's machine is lost in round 2, so the old primary is never demoted, and that node is read. The round is
+published as `not_settled` with bounds of 0 to 0, although the successor lacked 1,028 acks. The attempt is invalid and the machine's
+loss excuses that round. Round 1's loss still makes the answer "no". Whether the failure "prevented the read" here is undecided.
