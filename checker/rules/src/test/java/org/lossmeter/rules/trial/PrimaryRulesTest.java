@@ -588,11 +588,17 @@ class PrimaryRulesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"3900, 1", "4600, 21"})
-  void nodeThatHadLostPowerDoesNotReturnBeforeItsRestart(long powerCutMillis, long upper) {
+  @CsvSource({
+    "database-1, 3900, 1",
+    "database-1, 4600, 21",
+    "database-1, 1000, 21",
+    "database-3, 3900, 21"
+  })
+  void nodeThatHadLostPowerDoesNotReturnBeforeItsRestart(
+      String target, long powerCutMillis, long upper) {
     builder.injectFault();
     builder.roles.removeIf(role -> role.node().equals(FIRST) && role.millis() == 4_000);
-    builder.addStep("power-cut", FIRST, powerCutMillis);
+    builder.addStep("power-cut", target, powerCutMillis);
     observeRole(4_500, SECOND, NodeRole.UNREACHABLE);
     builder.processIdentity = "2";
     builder.promoteNode(-1);

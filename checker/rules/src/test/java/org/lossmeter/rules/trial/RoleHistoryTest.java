@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.recording.observation.NodeRole;
@@ -192,6 +193,24 @@ class RoleHistoryTest {
   })
   void silentNodeMayBeTheSuccessorOfAFormerPrimary(String roles, boolean expected) {
     assertThat(parseHistory(roles).isSuccessorOnlySilent(1_000, 3_400, 9_000)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1500, false", "3499, false", "3500, true"})
+  void silenceMayBeginOnePollDelayBeforeItsObservation(long millis, boolean expected) {
+    RoleHistory history = parseHistory("cR1 aP1 bP2 bR3 bR4 cX cP3");
+    assertThat(history.isSuccessorOnlySilent(1_000, millis, 9_000)).isEqualTo(expected);
+  }
+
+  @Test
+  void primaryPromotedAtTheSameTimeIsNoFormerPrimary() {
+    RoleHistory history =
+        new RoleHistory(
+            List.of(
+                new RoleObservation(1_000, "a", NodeRole.PRIMARY, 1, "1", null, false),
+                new RoleObservation(1_000, "b", NodeRole.PRIMARY, 2, "1", null, false),
+                RoleObservation.ofRole(2_000, "b", NodeRole.UNREACHABLE)));
+    assertThat(history.isSuccessorOnlySilent(0, 1_500, 9_000)).isFalse();
   }
 
   private static RoleHistory parseHistory(String text) {
