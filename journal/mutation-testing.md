@@ -27,3 +27,6 @@ rule that broke.
 | `PrimaryRules.findOverlapAfterRead` | Drops the filter by round | The tenure is neither the first nor the last of its round, so no other round has a read of it. The filter only saves time |
 
 One mutant of the loop condition in `Cuts.findCut` times out, which PIT counts as detected.
+
+Later rules on silent successors and power cuts left six more survivors on `77f93baf`. Their boundaries now have tests, and a rerun
+of `RoleHistory` and `PrimaryRules` leaves only the mutant listed above.
