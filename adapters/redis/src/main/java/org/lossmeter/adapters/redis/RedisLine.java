@@ -1,6 +1,7 @@
 package org.lossmeter.adapters.redis;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -86,6 +87,14 @@ record RedisLine(String text, String location) {
       if (line.getName().equals("include")) {
         if (depth == MAX_INCLUDE_DEPTH) {
           throw line.createError("includes are nested more than " + MAX_INCLUDE_DEPTH + " deep");
+        }
+        // The server skips such a pattern, but here it means that the user's files are incomplete.
+        Path parent = directory.resolve(line.getValue().replaceFirst("[^/]*([*?\\[].*)?$", ""));
+        if (!Files.isDirectory(parent)) {
+          throw line.createError(
+              "the included directory "
+                  + parent
+                  + " does not exist; copy it here, or create it if it is empty");
         }
         directory =
             appendFiles(expandPattern(directory, line.getValue()), directory, depth + 1, lines);

@@ -50,6 +50,7 @@ class RedisFilesTest {
     writeFile("conf.d/site/20-later.conf", "HZ '25'\nsave 70 6");
     writeFile("conf.d/site/nested.conf.unused", "hz 1");
     writeFile("nested.conf", "slave-priority 7");
+    Files.createDirectory(directory.resolve("empty"));
     LocalConfiguration machine =
         writeConfiguration(
             """
@@ -62,7 +63,7 @@ class RedisFilesTest {
         client-output-buffer-limit pubsub 2mb 1mb 20
         notify-keyspace-events ""
         include conf.d/*/[0-9]?-*.conf
-        include absent/*.conf
+        include empty/*.conf
         min-slaves-max-lag 4
         """);
     Map<String, String> expected = queryDirectServer(type, machine);
@@ -117,6 +118,7 @@ class RedisFilesTest {
         "redis | \uFEFFhz 5 | seed=1 | redis.conf, line 2: expected a name",
         "redis | '#\rappendfsync always' | replication.ack_point=fsync | by default: appendfsync is everysec",
         "redis | include redis.conf | seed=1 | nested more than 10 deep",
+        "redis | include absent/*/*.conf | seed=1 | line 2: the included directory",
         "redis | cluster-enabled yes | seed=1 | redis.conf, line 2: cluster-enabled",
         "redis | hz 5 | database.settings.hz=many | database.settings.hz is refused by the server",
         "redis | appendfsync no | load.wait_for_fsync=true | line 2: appendfsync is no, so load.wait_for_fsync",
