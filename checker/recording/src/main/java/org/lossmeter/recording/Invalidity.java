@@ -18,6 +18,7 @@ import org.lossmeter.common.SnakeCaseLabeled;
  * @param roundLoss in format 2, the loss that the controller had published for finished rounds
  * @param roundFindings what the controller had published, if it committed no recording
  * @param firstDisturbedRound the first round that was read after a machine failed, if known
+ * @param disturbedRounds the rounds that were read although a machine had failed in them
  */
 public record Invalidity(
     Reason reason,
@@ -27,7 +28,9 @@ public record Invalidity(
     @Nullable LossBounds roundLoss,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<RoundFindings> roundFindings,
-    @Nullable Integer firstDisturbedRound) {
+    @Nullable Integer firstDisturbedRound,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Integer> disturbedRounds) {
   /** An observed event in the harness that ended an attempt, whatever the database did. */
   public enum Cause implements SnakeCaseLabeled {
     /** The coordinator was cancelled or exited. */
@@ -46,7 +49,7 @@ public record Invalidity(
   }
 
   public Invalidity(Reason reason, String detail) {
-    this(reason, detail, null, false, null, List.of(), null);
+    this(reason, detail, null, false, null, List.of(), null, List.of());
   }
 
   /** Describes a seal that is missing, or whose quorum gap is too long. */
@@ -64,25 +67,65 @@ public record Invalidity(
 
   public Invalidity withCause(Cause newCause) {
     return new Invalidity(
-        reason, detail, newCause, beforeFault, roundLoss, roundFindings, firstDisturbedRound);
+        reason,
+        detail,
+        newCause,
+        beforeFault,
+        roundLoss,
+        roundFindings,
+        firstDisturbedRound,
+        disturbedRounds);
   }
 
   public Invalidity withFirstDisturbedRound(int number) {
-    return new Invalidity(reason, detail, cause, beforeFault, roundLoss, roundFindings, number);
+    return new Invalidity(
+        reason, detail, cause, beforeFault, roundLoss, roundFindings, number, disturbedRounds);
+  }
+
+  public Invalidity withDisturbedRounds(List<Integer> numbers) {
+    return new Invalidity(
+        reason, detail, cause, beforeFault, roundLoss, roundFindings, firstDisturbedRound, numbers);
+  }
+
+  /** Returns whether a machine that round {@code number} needed is known to have failed. */
+  public boolean hasDisturbedRound(int number) {
+    return disturbedRounds.contains(number)
+        || (firstDisturbedRound != null && number >= firstDisturbedRound);
   }
 
   public Invalidity markBeforeFault() {
     return new Invalidity(
-        reason, detail, cause, true, roundLoss, roundFindings, firstDisturbedRound);
+        reason,
+        detail,
+        cause,
+        true,
+        roundLoss,
+        roundFindings,
+        firstDisturbedRound,
+        disturbedRounds);
   }
 
   public Invalidity withRoundLoss(LossBounds newRoundLoss) {
     return new Invalidity(
-        reason, detail, cause, beforeFault, newRoundLoss, roundFindings, firstDisturbedRound);
+        reason,
+        detail,
+        cause,
+        beforeFault,
+        newRoundLoss,
+        roundFindings,
+        firstDisturbedRound,
+        disturbedRounds);
   }
 
   public Invalidity withRoundFindings(List<RoundFindings> newFindings) {
     return new Invalidity(
-        reason, detail, cause, beforeFault, roundLoss, newFindings, firstDisturbedRound);
+        reason,
+        detail,
+        cause,
+        beforeFault,
+        roundLoss,
+        newFindings,
+        firstDisturbedRound,
+        disturbedRounds);
   }
 }

@@ -40,6 +40,9 @@ public enum ReasonDetail {
   IDLE_BEFORE_EXTERNAL_STEP(
       Reason.INSUFFICIENT_ACKS,
       "%s was not seen to acknowledge the load until the external step took effect"),
+  UNMARKED_CLIENTS(
+      Reason.INSUFFICIENT_ACKS,
+      "the acks before the fault cannot be counted for %,d of %,d clients, which recorded no marker of it"),
   FEW_ACKS(
       Reason.INSUFFICIENT_ACKS,
       "%s acknowledged %,d of the %,d writes scheduled in the %,d ms before the fault; %d%% are required"),
@@ -50,9 +53,14 @@ public enum ReasonDetail {
   UNREAD_SUCCESSOR(
       Reason.UNREAD_PRIMARY,
       "%s served clients as a new primary, and was replaced before it was read"),
+  SILENT_SUCCESSOR(
+      Reason.UNREAD_PRIMARY, "%s was promoted, stopped replying, and may still be the primary"),
   ACKS_AFTER_READ(
       Reason.UNREAD_PRIMARY,
       "a former primary may have acknowledged writes after the last read of its successor %s"),
+  UNDECIDED_RESTART(
+      Reason.UNREAD_PRIMARY,
+      "%s restarted as a primary without some acks, and may have served clients"),
   CONCURRENT_PRIMARY(
       Reason.UNREAD_PRIMARY,
       "%s restarted as a primary while its successor was promoted, and may have lacked its acks"),

@@ -32,7 +32,8 @@ import org.lossmeter.recording.observation.RoleObservation;
  * @param reasons why the trial is invalid or cannot support zero loss; a loss may also have reasons
  * @param fault null only if the recording is damaged
  * @param counts null if and only if the verdict is invalid; likewise {@code lossBounds}
- * @param roundLoss what the finished rounds of an invalid trial had found; null if nothing
+ * @param roundLoss what the reads of an invalid trial had found, or null; its unread writes have no
+ *     upper bound
  * @param roundFindings the parts of {@code roundLoss} and the other findings, by round
  * @param reasonDetails one description for each element of {@code reasons}
  * @param causes what the settings and events say about the cause of a loss
@@ -111,11 +112,11 @@ public record TrialResult(
           Map.of());
     }
 
-    public RoundFindings toFindings(List<IdentityRange> lostWrites) {
+    public RoundFindings toFindings(boolean finished, List<IdentityRange> lostWrites) {
       Counts cells = Objects.requireNonNull(counts);
       return new RoundFindings(
           number,
-          newPrimary != null,
+          finished,
           cells.issued(),
           cells.countAcknowledged(),
           cells.acknowledgedLogOnly(),

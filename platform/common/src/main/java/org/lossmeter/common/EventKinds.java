@@ -44,7 +44,10 @@ public final class EventKinds {
   /** A detail of {@link #ACKS_STARTED}: the first ack came on a connection that had none before. */
   public static final String NEW_CONNECTION = "new_connection";
 
-  /** The agent of a worker did not return its events. */
+  /**
+   * The agent of a worker or the built-in manager did not return its events after this time, or any
+   * if there is no time.
+   */
   public static final String EVENTS_MISSING = "events_missing";
 
   /** The last ack before a gap. Details: after_cancel, the acks that followed a cancel request. */

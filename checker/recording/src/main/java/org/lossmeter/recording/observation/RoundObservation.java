@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.soabase.recordbuilder.core.RecordBuilder;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,8 @@ import org.lossmeter.recording.Marker;
  * @param draw the variants, steps and targets that the round drew from the seed; no rule reads it
  * @param externalWindow if the first step is external, the load just before it took effect
  * @param restore what the restore after the round found and repaired
+ * @param stepWindows if any step is external, the load just before each later injection took
+ *     effect, by the step's name
  */
 @RecordBuilder
 public record RoundObservation(
@@ -44,16 +47,18 @@ public record RoundObservation(
     @Nullable JsonNode draw,
     @Nullable LoadInterval externalWindow,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<RestoreObservation> restore)
+        List<RestoreObservation> restore,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        Map<String, LoadInterval> stepWindows)
     implements RoundObservationBuilder.With {
   /** The round of an attempt that ended before its fault was due. */
   public static final RoundObservation NONE =
-      new RoundObservation(
-          List.of(), true, null, null, null, null, null, null, List.of(), null, null, List.of());
+      new RoundObservation(List.of(), true, null, null, null, null, null, null);
 
   public RoundObservation {
     steps = List.copyOf(steps);
     restore = List.copyOf(restore);
+    stepWindows = Map.copyOf(stepWindows);
     intermediateReads = List.copyOf(intermediateReads);
   }
 
@@ -79,7 +84,8 @@ public record RoundObservation(
         List.of(),
         null,
         null,
-        List.of());
+        List.of(),
+        Map.of());
   }
 
   /** Appends {@code furtherSteps}, whose effects ended at {@code endMillis}. */

@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -122,17 +121,17 @@ public final class SampleRules {
 
   /** Counts the rounds that an invalid attempt leaves in the sample. */
   static RoundTally tallyFindings(int plannedCount, TrialResult result, boolean harnessFailed) {
-    int firstDisturbedRound =
-        Optional.ofNullable(result.trial())
-            .map(TrialRecord::invalidity)
-            .map(Invalidity::firstDisturbedRound)
-            .orElse(Integer.MAX_VALUE);
+    Invalidity invalidity = result.trial() == null ? null : result.trial().invalidity();
     List<RoundClass> classes =
         result.roundFindings().stream()
             // Unless the harness failed, the attempt itself counts for its unfinished round.
             .filter(round -> harnessFailed || round.finished() || round.issued() > 0)
             .map(
-                round -> classifyRound(round, harnessFailed, round.number() >= firstDisturbedRound))
+                round ->
+                    classifyRound(
+                        round,
+                        harnessFailed,
+                        invalidity != null && invalidity.hasDisturbedRound(round.number())))
             .toList();
     if (classes.isEmpty() && result.roundLoss() != null) {
       // Format 2 published only the sum of the rounds' bounds.

@@ -12,22 +12,31 @@ import org.lossmeter.common.EventKinds;
  * the acks of one process.
  *
  * @param newConnection whether its process may differ from that of the previous run
+ * @param resumeMillis the start of the next run if that has no new connection, or else {@code
+ *     endMillis}
  */
-record AckRun(long startMillis, long endMillis, boolean newConnection) {
+record AckRun(long startMillis, long endMillis, boolean newConnection, long resumeMillis) {
   /** A run whose end was not recorded lasts for ever. */
   static List<AckRun> listRuns(List<Event> events, String node) {
     List<AckRun> runs = new ArrayList<>();
     Map<String, Long> endMillisBySource = new HashMap<>();
+    Map<String, Long> resumeMillisBySource = new HashMap<>();
     for (int index = events.size() - 1; index >= 0; index--) {
       Event event = events.get(index);
       if (event.kind().equals(EventKinds.ACKS_STOPPED) && event.node().equals(node)) {
         endMillisBySource.put(event.source(), event.readNumber(Event.MILLIS, 0));
       } else if (event.kind().equals(EventKinds.ACKS_STARTED) && event.node().equals(node)) {
+        long startMillis = event.readNumber(Event.MILLIS, 0);
+        long endMillis = endMillisBySource.getOrDefault(event.source(), Long.MAX_VALUE);
+        boolean newConnection = event.details().containsKey(EventKinds.NEW_CONNECTION);
         runs.add(
             new AckRun(
-                event.readNumber(Event.MILLIS, 0),
-                endMillisBySource.getOrDefault(event.source(), Long.MAX_VALUE),
-                event.details().containsKey(EventKinds.NEW_CONNECTION)));
+                startMillis,
+                endMillis,
+                newConnection,
+                resumeMillisBySource.getOrDefault(event.source(), endMillis)));
+        resumeMillisBySource.compute(
+            event.source(), (source, later) -> newConnection ? null : startMillis);
       }
     }
     return runs;

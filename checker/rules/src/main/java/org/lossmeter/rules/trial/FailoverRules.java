@@ -64,12 +64,13 @@ record FailoverRules(RoundRules round, RoleHistory history, Reasons reasons) {
    * The workers' counters give the time of the acks, and the ledger must confirm that any exist.
    */
   private boolean hasAckAfterPromotion(String node) {
-    return round.observed().countAcksAfterPromotion(node) > 0 && !round.getAcks(node).isEmpty();
+    return round.observed().countAcksAfterPromotion(node) > 0
+        && !round.getAcksUntilRead(node).isEmpty();
   }
 
   /** Returns whether {@code node} acknowledged a write that was sent after all of {@code steps}. */
   private boolean hasAck(String node, List<StepObservation> steps) {
-    IdentitySet acks = round.getAcks(node);
+    IdentitySet acks = round.getAcksUntilRead(node);
     Map<Integer, Long> lastMarkers =
         steps.stream()
             .flatMap(step -> round.getMarkers(step.name()).values().stream())

@@ -1,6 +1,7 @@
 package org.lossmeter.rules.trial;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -101,7 +102,9 @@ public record HarnessFailureRules(
       return failure;
     }
     return attributeTo(
-        hasFailedLedgerMajority() ? streamFailures() : streamFailures(ProcessKind.LEDGER), failure);
+        (hasFailedLedgerMajority() ? streamFailures() : streamFailures(ProcessKind.LEDGER))
+            .filter(this::reachesLastRound),
+        failure);
   }
 
   /**
@@ -123,6 +126,7 @@ public record HarnessFailureRules(
     return rules.attributeTo(
         rules
             .streamFailures(ProcessKind.LEDGER)
+            .filter(rules::reachesLastRound)
             .filter(
                 fault ->
                     !hadMissedFailover(
@@ -149,6 +153,23 @@ public record HarnessFailureRules(
     long endMillis =
         number >= rounds.size() ? Long.MAX_VALUE : rounds.get(number - 1).findEndMillis();
     return hasFailedBetween(startMillis, endMillis);
+  }
+
+  /**
+   * Adds the rounds with a read that a failed machine disturbed. A controller's machine can fail
+   * many rounds before whatever ended the attempt as {@code failure}.
+   */
+  public Invalidity addDisturbedRounds(Invalidity failure) {
+    List<Integer> numbers = new ArrayList<>();
+    long startMillis = Long.MIN_VALUE;
+    for (int number = 1; number <= rounds.size(); number++) {
+      RoundObservation round = rounds.get(number - 1);
+      if (round.read() != null && hasFailedBetween(startMillis, round.findEndMillis())) {
+        numbers.add(number);
+      }
+      startMillis = round.findEndMillis();
+    }
+    return failure.withDisturbedRounds(numbers);
   }
 
   boolean hasFailedBetween(long startMillis, long endMillis) {
@@ -181,10 +202,21 @@ public record HarnessFailureRules(
             .anyMatch(target -> Objects.equals(trial.placement().get(target), machine));
   }
 
+  /** A failure that the attempt outlasted by a round's read explains nothing that followed. */
+  private boolean reachesLastRound(UnplannedFault fault) {
+    return rounds.size() < 2
+        || fault.overlaps(rounds.get(rounds.size() - 2).findEndMillis(), Long.MAX_VALUE);
+  }
+
   private boolean hasFailedLedgerMajority() {
     List<String> nodes = topology.listProcesses(ProcessKind.LEDGER);
     long failedCount =
-        streamFailures().map(UnplannedFault::process).distinct().filter(nodes::contains).count();
+        streamFailures()
+            .filter(this::reachesLastRound)
+            .map(UnplannedFault::process)
+            .distinct()
+            .filter(nodes::contains)
+            .count();
     return 2 * failedCount > nodes.size();
   }
 

@@ -22,6 +22,9 @@ public record LoadRules(RoundRules round, TrialFacts facts, Reasons reasons) {
   /** The load that a primary may leave unacknowledged before an external step takes effect. */
   public static final long MAX_IDLE_MILLIS = 500;
 
+  /** The least length of an element of {@code stepWindows} that can show an idle primary. */
+  public static final long STEP_WINDOW_MILLIS = MAX_IDLE_MILLIS + 1;
+
   private static final int MIN_ACK_PERCENT = 90;
   private static final int MIN_OFFERED_PERCENT = 97;
 
@@ -63,10 +66,16 @@ public record LoadRules(RoundRules round, TrialFacts facts, Reasons reasons) {
     if (window.end().countAcknowledgedBy(primary) <= 0) {
       reasons.add(ReasonDetail.NO_EARLIER_ACK);
     }
-    checkAckShare(
-        primary, countAcks(primary, Marker.WINDOW_STEP, Marker::before, firstStep), window);
+    checkMarkedAcks(primary, firstStep, window);
     if (firstStep.resolveProperties().external() && !hasAcksUntilExternalEffect(primary)) {
       reasons.add(ReasonDetail.IDLE_BEFORE_EXTERNAL_STEP, primary);
+    }
+    List<StepObservation> injections =
+        round.observed().steps().stream().filter(StepObservation::injectsFault).toList();
+    for (int index = 1; index < injections.size(); index++) {
+      new LaterStepLoad(this, injections.subList(0, index), injections.get(index))
+          .findIdlePrimary()
+          .ifPresent(node -> reasons.add(ReasonDetail.IDLE_BEFORE_EXTERNAL_STEP, node));
     }
   }
 
@@ -131,6 +140,21 @@ public record LoadRules(RoundRules round, TrialFacts facts, Reasons reasons) {
     }
   }
 
+  /** A worker that dies at the fault loses its markers, which is no shortfall of the primary. */
+  private void checkMarkedAcks(String primary, StepObservation firstStep, LoadInterval window) {
+    long ackCount = countAcks(primary, Marker.WINDOW_STEP, Marker::before, firstStep);
+    int clientCount = round.getMarkers(Marker.WINDOW_STEP).size();
+    int unmarkedCount = clientCount - round.getMarkers(firstStep.name()).size();
+    long reportedAckCount = window.countIncrease(load -> load.countAcknowledgedBy(primary));
+    if (unmarkedCount > 0
+        && hasAckShortfall(ackCount, window)
+        && !hasAckShortfall(reportedAckCount, window)) {
+      reasons.add(ReasonDetail.UNMARKED_CLIENTS, unmarkedCount, clientCount);
+    } else {
+      checkAckShare(primary, ackCount, window);
+    }
+  }
+
   private void checkAckShare(String node, long ackCount, LoadInterval window) {
     if (ackCount <= 0 || hasAckShortfall(ackCount, window)) {
       long millis = window.countIncrease(LoadObservation::millis);
@@ -163,7 +187,7 @@ public record LoadRules(RoundRules round, TrialFacts facts, Reasons reasons) {
   }
 
   /** Counts the acks of the writes from the marker {@code startName} to that of {@code endStep}. */
-  private long countAcks(
+  long countAcks(
       String node,
       String startName,
       ToLongFunction<Marker> startSequence,

@@ -4,14 +4,29 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.EventKinds;
+import org.lossmeter.common.fact.ProcessKind;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.Reason;
+import org.lossmeter.recording.Recording;
+import org.lossmeter.recording.observation.Observations;
+import org.lossmeter.recording.observation.RoleObservation;
+import org.lossmeter.result.ReasonDetail;
+import org.lossmeter.result.Reasons;
 
-/** Keeps a failure of the built-in manager's own commands from being charged to the database. */
+/**
+ * Keeps a failure of the built-in manager's own commands from being charged or credited to the
+ * database.
+ */
 public final class ManagerFailureRule {
+  private static final Set<String> KINDS =
+      Set.of(EventKinds.PROMOTION, EventKinds.PROCESS_EXIT, EventKinds.COMMAND_FAILED);
+
   private ManagerFailureRule() {}
 
   /**
@@ -23,11 +38,72 @@ public final class ManagerFailureRule {
     if (failure.reason() != Reason.NO_PRIMARY) {
       return failure;
     }
+    return describeFailedCommands(events.stream())
+        .map(InvalidityRules::describeHarnessError)
+        .orElse(failure);
+  }
+
+  /**
+   * Failed commands can keep a replica from its promotion until an effect ends or a dead node
+   * returns. The round then says nothing about the planned fault.
+   */
+  static void checkRound(RoundRules round, long faultMillis, Reasons reasons) {
+    Recording recording = round.rounds().recording;
+    long endMillis = round.observed().findEndMillis();
+    long deadlineMillis =
+        faultMillis + recording.trial().findMillis("/failover/deadline").orElse(0L);
+    List<Event> events =
+        recording.events().stream()
+            .filter(event -> KINDS.contains(event.kind()) && getMillis(event) >= faultMillis)
+            .toList();
+    Stream.of(Math.min(deadlineMillis, endMillis), endMillis)
+        .flatMap(
+            millis ->
+                describeFailedCommands(events.stream().filter(event -> getMillis(event) <= millis))
+                    .stream())
+        .findFirst()
+        .ifPresent(text -> reasons.add(ReasonDetail.UNPLANNED_FAULT, text));
+    if (recording.events().stream()
+            .anyMatch(
+                event ->
+                    isManagerGap(round.rounds().observations, event)
+                        && getMillis(event) < endMillis)
+        && !hasFailedOver(round, faultMillis, deadlineMillis)) {
+      reasons.add(
+          ReasonDetail.UNPLANNED_FAULT,
+          "the built-in failover manager's events are missing, so its commands may have failed");
+    }
+  }
+
+  /** Returns whether {@code event} says that the manager's later events could not be fetched. */
+  static boolean isManagerGap(Observations observed, Event event) {
+    return event.kind().equals(EventKinds.EVENTS_MISSING)
+        && observed.topology() != null
+        && observed.topology().hasKind(event.node(), ProcessKind.MONITOR);
+  }
+
+  /** Returns whether the round's last promotion was of another node, and within the deadline. */
+  private static boolean hasFailedOver(RoundRules round, long faultMillis, long deadlineMillis) {
+    Optional<String> oldPrimary = round.findOldPrimary().map(RoleObservation::node);
+    return round
+        .rounds()
+        .history
+        .listPromotions(faultMillis, round.observed().findEndMillis())
+        .stream()
+        .max(Comparator.comparingLong(RoleObservation::millis))
+        .filter(
+            last -> last.millis() <= deadlineMillis && !oldPrimary.equals(Optional.of(last.node())))
+        .isPresent();
+  }
+
+  private static long getMillis(Event event) {
+    return event.readNumber(Event.MILLIS, 0);
+  }
+
+  private static Optional<String> describeFailedCommands(Stream<Event> events) {
     Map<String, List<Event>> failuresByNode = new TreeMap<>();
     for (Event event :
-        events.stream()
-            .sorted(Comparator.comparingLong(event -> event.readNumber(Event.MILLIS, 0)))
-            .toList()) {
+        events.sorted(Comparator.comparingLong(ManagerFailureRule::getMillis)).toList()) {
       switch (event.kind()) {
         case EventKinds.PROMOTION -> failuresByNode.clear();
         case EventKinds.PROCESS_EXIT -> failuresByNode.remove(event.node());
@@ -42,9 +118,7 @@ public final class ManagerFailureRule {
         .map(failures -> failures.get(failures.size() - 1))
         .map(
             last ->
-                InvalidityRules.describeHarnessError(
-                    "the built-in failover manager's commands failed on %s: %s"
-                        .formatted(last.node(), last.details().get("error"))))
-        .orElse(failure);
+                "the built-in failover manager's commands failed on %s: %s"
+                    .formatted(last.node(), last.details().get("error")));
   }
 }

@@ -42,6 +42,7 @@ final class PrimaryRules {
   private final long fromMillis;
   private final long untilMillis;
   private final List<Tenure> tenures;
+  private final SuccessorRules successors;
 
   /** {@code uncovered} and {@code absent} are the writes of the round {@code number}. */
   PrimaryRules(Rounds rounds, int number, IdentitySet uncovered, IdentitySet absent) {
@@ -51,9 +52,10 @@ final class PrimaryRules {
     round = new RoundRules(rounds, number, rounds.observations.getRound(number));
     history = rounds.history;
     acks = new TenureAcks(round, history);
-    fromMillis = number == 1 ? 0 : rounds.observations.getRound(number - 1).findEndMillis();
+    fromMillis = round.findStartMillis();
     untilMillis = isLastRound() ? Long.MAX_VALUE : round.observed().findEndMillis();
     tenures = history.listTenures(fromMillis, untilMillis);
+    successors = new SuccessorRules(history, tenures, round.observed().steps());
   }
 
   List<Unverified> listUnverified() {
@@ -81,6 +83,9 @@ final class PrimaryRules {
       findOverlapAfterRead(tenures.get(index), tenures.get(index + 1)).ifPresent(unverified::add);
       findUnorderedOverlap(tenures.get(index), tenures.get(index + 1)).ifPresent(unverified::add);
     }
+    successors.listSilentSuccessors(untilMillis).stream()
+        .map(node -> Unverified.ofUnobserved(ReasonDetail.SILENT_SUCCESSOR, node))
+        .forEach(unverified::add);
     history.listPromotions(fromMillis, untilMillis).stream()
         .filter(promotion -> !isJudgedAsTenure(promotion))
         .filter(this::hasServedBesideSuccessor)
@@ -115,10 +120,11 @@ final class PrimaryRules {
     if (read == null || isProvenByOwnWrites(tenure)) {
       return Optional.empty();
     }
+    long endMillis = successors.findRoleEnd(tenure, next, untilMillis);
     IdentitySet overlapping = new IdentitySet();
     for (String node : history.listNodes()) {
       if (!node.equals(tenure.getNode())) {
-        acks.findServiceEnd(node, read.observation().startMillis(), next.startMillis())
+        acks.findServiceEnd(node, read.observation().startMillis(), endMillis)
             .map(millis -> acks.excludeLaterWrites(round.getAcks(node).union(uncovered), millis))
             .ifPresent(overlapping::addRanges);
       }
@@ -182,7 +188,9 @@ final class PrimaryRules {
   private boolean isCounted(Tenure tenure) {
     return tenure.equals(tenures.get(0))
         || isLast(tenure)
-        || (!findPossibleAcks(tenure).isEmpty() && !hadLostPower(tenure));
+        || (!successors.hasUninterruptedSuccessor(tenure)
+            && !findPossibleAcks(tenure).isEmpty()
+            && !hadLostPower(tenure));
   }
 
   /**

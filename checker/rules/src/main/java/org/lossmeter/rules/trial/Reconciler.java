@@ -69,6 +69,7 @@ public final class Reconciler {
         .map(
             round ->
                 round.toFindings(
+                    rounds.isFinished(round.number()),
                     lost.get(round.number() - 1).streamRanges().limit(maxRangeCount).toList()))
         .toList();
   }
@@ -87,7 +88,7 @@ public final class Reconciler {
         reasons.add(ReasonDetail.UNCOVERED_WRITES, writes);
       }
       finder.checkRound(number, reasons);
-      unverified.checkRound(number, reasons);
+      unverified.checkRound(number, observed.read() != null || rounds.hasFinalRead(), reasons);
       rounds.checkOlderRows(number, reasons);
       if (number == rounds.observations.rounds().size()) {
         EarlyEndRules.of(rounds.recording.trial()).ifPresent(end -> end.checkFailure(reasons));

@@ -269,6 +269,21 @@ public final class RoleHistory {
         .isPresent();
   }
 
+  /** A silence hides no tenure of a primary whose process also sent the next reply. */
+  boolean maySilenceHideTenure(String node, long ackMillis) {
+    return wasSilent(node, ackMillis)
+        && !isSurvivingPrimary(node, ackMillis - MAX_ACK_DELAY_MILLIS);
+  }
+
+  /** Returns whether {@code node} last replied as a primary whose process replied again later. */
+  boolean isSurvivingPrimary(String node, long millis) {
+    return findObservation(node, millis, RoleHistory::hasReplied)
+        .filter(before -> before.role() == NodeRole.PRIMARY)
+        .flatMap(
+            before -> findNextReply(node, millis).filter(after -> isSameProcess(before, after)))
+        .isPresent();
+  }
+
   /**
    * Returns whether a poll saw as primary the process of {@code node} that acknowledged writes
    * between the two times: either then, or because one process replied before and after the start.
@@ -279,16 +294,16 @@ public final class RoleHistory {
     Optional<RoleObservation> after =
         findObservation(node, certainMillis, role -> true)
             .filter(RoleHistory::hasReplied)
-            .or(
-                () ->
-                    streamObservations(node, startMillis, Long.MAX_VALUE)
-                        .filter(RoleHistory::hasReplied)
-                        .findFirst());
+            .or(() -> findNextReply(node, startMillis));
     boolean survived =
         before.isPresent() && after.isPresent() && isSameProcess(before.get(), after.get());
-    // A silent replica may be promoted, demoted and promoted again before its next reply.
+    // A silent replica may be promoted, demoted and promoted again before its next reply, unless
+    // that reply shows only one election.
     boolean silentReplica =
-        wasSilent(node, startMillis) && before.filter(RoleHistory::mayReplicate).isPresent();
+        wasSilent(node, startMillis)
+            && !hasEndedSilenceWithoutTenure(node, startMillis)
+            && before.filter(RoleHistory::mayReplicate).isPresent()
+            && after.filter(role -> isNextTerm(before.get(), role)).isEmpty();
     Stream<RoleObservation> candidates =
         (survived && !silentReplica)
             ? Stream.concat(
@@ -296,6 +311,24 @@ public final class RoleHistory {
                 streamObservations(node, startMillis, Math.max(endMillis, after.get().millis())))
             : streamObservations(node, startMillis, endMillis);
     return candidates.anyMatch(role -> role.role() == NodeRole.PRIMARY);
+  }
+
+  /**
+   * An ack at {@code millis} may precede the reply that ended the silence. That reply rules out a
+   * tenure only if it shows fewer elections than a promotion and a demotion take.
+   */
+  private boolean hasEndedSilenceWithoutTenure(String node, long millis) {
+    long earlierTerm =
+        findObservation(node, millis - MAX_ACK_DELAY_MILLIS, RoleHistory::hasReplied)
+            .map(RoleObservation::term)
+            .orElse(0L);
+    return findObservation(node, millis, role -> true)
+        .filter(role -> hasReplied(role) && earlierTerm > 0 && role.term() - earlierTerm < 2)
+        .isPresent();
+  }
+
+  private static boolean isNextTerm(RoleObservation earlier, RoleObservation later) {
+    return earlier.term() > 0 && later.term() == earlier.term() + 1;
   }
 
   private Optional<RoleObservation> findObservation(
@@ -349,11 +382,58 @@ public final class RoleHistory {
         .reduce(Math::max);
   }
 
-  /** Returns the first time of the interval at which {@code node} was seen to be writable. */
+  /**
+   * Returns the first time of the interval at which the polls allow {@code node} to be writable.
+   */
   Optional<Long> findWritableMillis(String node, long fromMillis, long untilMillis) {
     return states.listInForce(fromMillis, untilMillis).stream()
         .filter(state -> state.isWritable(node))
         .findFirst()
-        .map(state -> Math.max(fromMillis, state.millis()));
+        .map(state -> Math.max(fromMillis, state.millis()))
+        .or(() -> Optional.of(fromMillis).filter(millis -> isSilentInLastTenure(node, millis)));
+  }
+
+  /**
+   * Returns whether {@code node} was a silent primary at {@code millis} that began no other tenure
+   * before its next reply: its process survived, and each term in between elected another node.
+   */
+  private boolean isSilentInLastTenure(String node, long millis) {
+    if (!isSurvivingPrimary(node, millis)) {
+      return false;
+    }
+    RoleObservation before = findObservation(node, millis, RoleHistory::hasReplied).orElseThrow();
+    RoleObservation after = findNextReply(node, millis).orElseThrow();
+    long electionCount =
+        listPromotions(before.millis(), Long.MAX_VALUE).stream()
+            .filter(promotion -> !promotion.node().equals(node))
+            .mapToLong(RoleObservation::term)
+            .filter(term -> term > before.term() && term <= after.term())
+            .distinct()
+            .count();
+    return before.term() > 0 && electionCount == after.term() - before.term();
+  }
+
+  private Optional<RoleObservation> findNextReply(String node, long afterMillis) {
+    return streamObservations(node, afterMillis, Long.MAX_VALUE)
+        .filter(RoleHistory::hasReplied)
+        .findFirst();
+  }
+
+  /**
+   * Returns whether the node of {@code promotion} is silent at {@code millis}, and last replied
+   * with it.
+   */
+  boolean isLastReply(RoleObservation promotion, long millis) {
+    return !listPrimaries(millis).contains(promotion)
+        && findObservation(promotion.node(), millis, RoleHistory::hasReplied)
+            .filter(role -> role.role() == NodeRole.PRIMARY && isSameProcess(role, promotion))
+            .isPresent();
+  }
+
+  /** Returns when the node of {@code promotion} got its role, which a restart may have kept. */
+  long findElectionMillis(RoleObservation promotion) {
+    return findObservation(promotion.node(), promotion.millis(), replicaPromotions::contains)
+        .orElse(promotion)
+        .millis();
   }
 }

@@ -34,6 +34,7 @@ public record RoundRules(Rounds rounds, int number, RoundObservation observed) {
       reasons.add(ReasonDetail.NO_PROMOTION);
       load.checkAcksWithoutFault();
     } else {
+      ManagerFailureRule.checkRound(this, first.startMillis(), reasons);
       load.checkAcks(first);
       load.checkClientAccess(observed.findReferenceStep().orElseThrow());
       new FailoverRules(this, rounds.history, reasons).checkFailover();
@@ -81,7 +82,7 @@ public record RoundRules(Rounds rounds, int number, RoundObservation observed) {
         rounds
             .history
             .findOldPrimary(observed)
-            .filter(primary -> getAcks(primary.node()).isEmpty())
+            .filter(primary -> getAcksUntilRead(primary.node()).isEmpty())
             .isPresent();
     return idlePrimary ? observed.findFirstInjection() : observed.findReferenceStep();
   }
@@ -90,8 +91,17 @@ public record RoundRules(Rounds rounds, int number, RoundObservation observed) {
     return findFailoverStep().flatMap(step -> rounds.history.findLastPrimary(step.startMillis()));
   }
 
+  /** Returns the end of the previous round, or 0. */
+  long findStartMillis() {
+    return number == 1 ? 0 : rounds.observations.getRound(number - 1).findEndMillis();
+  }
+
   IdentitySet getAcks(String node) {
     return rounds.getAcks(number, node);
+  }
+
+  IdentitySet getAcksUntilRead(String node) {
+    return rounds.getAcksUntilRead(number, node);
   }
 
   Map<Integer, Marker> getMarkers(String step) {

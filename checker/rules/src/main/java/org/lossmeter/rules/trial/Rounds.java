@@ -5,13 +5,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.lossmeter.common.Event;
+import org.lossmeter.common.EventKinds;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Marker;
+import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.ReadRows;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.observation.Observations;
@@ -33,6 +37,7 @@ public final class Rounds {
    *
    * @param settled false for the read of an intermediate primary
    * @param olderRowsVerified whether it accounts for each row that the previous round verified
+   * @param undecided the acks that a primary lacked which may have served no client; not covered
    */
   record Read(
       int round,
@@ -40,6 +45,7 @@ public final class Rounds {
       boolean settled,
       boolean olderRowsVerified,
       IdentitySet covered,
+      IdentitySet undecided,
       ReadRows rows) {
     IdentitySet findAbsent() {
       return covered.subtract(rows.state().valid());
@@ -55,6 +61,10 @@ public final class Rounds {
   final Function<String, Map<Integer, Marker>> markers;
   final List<Read> reads = new ArrayList<>();
   final Disappearances disappearances;
+
+  /** The time until which the recording has every worker's events. */
+  final long eventsEndMillis;
+
   private final List<IdentitySet> roundEnds = new ArrayList<>();
   private final Map<String, Baseline> baselineByRead = new HashMap<>();
   private final Map<String, List<IdentitySet>> acksByNode = new HashMap<>();
@@ -65,12 +75,18 @@ public final class Rounds {
     observations = Objects.requireNonNullElse(recording.trial().observations(), Observations.NONE);
     history = new RoleHistory(observations.roles());
     markers = recording.indexMarkers();
+    eventsEndMillis =
+        recording.events().stream()
+            .filter(event -> event.kind().equals(EventKinds.EVENTS_MISSING))
+            .filter(event -> !ManagerFailureRule.isManagerGap(observations, event))
+            .mapToLong(event -> event.readNumber(Event.MILLIS, 0))
+            .reduce(Long.MAX_VALUE, Math::min);
     for (RoundObservation round : observations.rounds()) {
       round.intermediateReads().forEach(read -> addRead(round, read, false));
       roundEnds.add(round.read() == null ? new IdentitySet() : addRead(round, round.read(), true));
     }
     disappearances = new Disappearances(Math.max(1, roundEnds.size()));
-    reads.forEach(disappearances::addRead);
+    reads.stream().filter(read -> read.undecided().isEmpty()).forEach(disappearances::addRead);
     if (hasFinalRead()) {
       disappearances.addFinalRead(recording.state().valid());
     }
@@ -106,6 +122,13 @@ public final class Rounds {
     return acksByNode.computeIfAbsent(node, absent -> splitBySendingRound(acks)).get(number - 1);
   }
 
+  /** Omits the last round's acks after its own read, which may follow an unplanned failover. */
+  IdentitySet getAcksUntilRead(int number, String node) {
+    IdentitySet acks = getAcks(number, node);
+    boolean hasLaterWrites = number == roundEnds.size() && !roundEnds.get(number - 1).isEmpty();
+    return hasLaterWrites ? acks.intersect(roundEnds.get(number - 1)) : acks;
+  }
+
   List<AckRun> listAckRuns(String node) {
     return ackRunsByNode.computeIfAbsent(node, absent -> AckRun.listRuns(recording.events(), node));
   }
@@ -124,7 +147,17 @@ public final class Rounds {
 
   private boolean hasRecordedRead(RoundObservation round) {
     return Stream.concat(round.intermediateReads().stream(), Stream.ofNullable(round.read()))
-        .anyMatch(read -> read.name() != null && recording.reads().containsKey(read.name()));
+        .anyMatch(this::hasRecordedRows);
+  }
+
+  /** An invalid attempt's final read finishes no round, because its rows are not compared. */
+  boolean isFinished(int number) {
+    ReadObservation read = observations.getRound(number).read();
+    return read != null && hasRecordedRows(read);
+  }
+
+  private boolean hasRecordedRows(ReadObservation read) {
+    return read.name() != null && recording.reads().containsKey(read.name());
   }
 
   /** An invalid or running attempt has only its reads under load. */
@@ -148,8 +181,7 @@ public final class Rounds {
   /** Returns the read's cut, which is empty if unknown. A read of unknown extent does not count. */
   private IdentitySet addRead(RoundObservation round, ReadObservation read, boolean settled) {
     String name = Objects.requireNonNullElse(read.name(), "");
-    int slotCount = recording.trial().settings().at("/load/clients").asInt(Integer.MAX_VALUE);
-    IdentitySet cut = Cuts.findCut(markers.apply(name), slotCount).orElse(null);
+    IdentitySet cut = findCut(name).orElse(null);
     if (cut == null) {
       return new IdentitySet();
     }
@@ -161,16 +193,26 @@ public final class Rounds {
     long faultMillis =
         round.findFirstInjection().map(StepObservation::startMillis).orElse(read.startMillis());
     int index = history.listSuccession(faultMillis, read.startMillis()).lastIndexOf(read.node());
+    int number = roundEnds.size() + 1;
+    RestartRules.Decision decision =
+        settled
+            ? RestartRules.Decision.COUNTED
+            : new RestartRules(new RoundRules(this, number, round), history).decideRead(read);
     boolean stale =
-        !settled
-            && history.isSuccessorOnlySilent(
-                faultMillis, read.startMillis(), round.findEndMillis());
+        decision == RestartRules.Decision.DISCARDED
+            || (!settled && hasSilentSuccessor(round, faultMillis, read.startMillis()));
     if (baseline != null && rows != null && !stale && isLatestPrimary(read, faultMillis, index)) {
       IdentitySet covered = cut.subtract(baseline.cut()).union(rows.missing());
       boolean verified =
           baseline.rowCount().isPresent()
               && baseline.rowCount().equals(addOlderRowCount(read, rows.missing()));
-      reads.add(new Read(roundEnds.size() + 1, read, settled, verified, covered, rows));
+      IdentitySet undecided = new IdentitySet();
+      if (decision == RestartRules.Decision.UNDECIDED) {
+        IdentitySet acks = recording.outcomes().getIdentities(Outcome.ACKNOWLEDGED);
+        undecided = covered.subtract(rows.state().valid()).intersect(acks);
+        covered = covered.subtract(undecided);
+      }
+      reads.add(new Read(number, read, settled, verified, covered, undecided, rows));
     }
     if (settled) {
       OptionalLong rowCount =
@@ -180,6 +222,17 @@ public final class Rounds {
       baselineByRead.put(name, new Baseline(cut, rowCount));
     }
     return cut;
+  }
+
+  Optional<IdentitySet> findCut(String readName) {
+    int slotCount = recording.trial().settings().at("/load/clients").asInt(Integer.MAX_VALUE);
+    return Cuts.findCut(markers.apply(readName), slotCount);
+  }
+
+  private boolean hasSilentSuccessor(RoundObservation round, long faultMillis, long readMillis) {
+    return history.isSuccessorOnlySilent(faultMillis, readMillis, round.findEndMillis())
+        || new SuccessorRules(history, history.listTenures(faultMillis, readMillis), round.steps())
+            .hasLiveSuccessor(readMillis);
   }
 
   /** Only the latest primary must have every ack, and only while it is not restarted. */

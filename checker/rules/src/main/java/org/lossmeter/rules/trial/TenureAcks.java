@@ -8,11 +8,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.lossmeter.common.EventKinds;
 import org.lossmeter.common.fact.ActionProperties;
 import org.lossmeter.recording.IdentityRange;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Marker;
+import org.lossmeter.recording.Outcome;
+import org.lossmeter.recording.observation.NodeRole;
 import org.lossmeter.recording.observation.StepObservation;
 
 /**
@@ -27,6 +28,10 @@ record TenureAcks(RoundRules round, RoleHistory history) {
   /** Returns whether a client may have sent one write to several primaries. */
   boolean hasRetries() {
     return round.rounds().recording.trial().settings().at("/load/retries").asInt() > 0;
+  }
+
+  boolean hasProxy() {
+    return round.rounds().recording.trial().settings().at("/database/endpoint").isTextual();
   }
 
   /** Returns {@code writes} without those that were sent before {@code tenure} can have begun. */
@@ -99,20 +104,67 @@ record TenureAcks(RoundRules round, RoleHistory history) {
    */
   boolean hasUnobservedAckRun(String node, long fromMillis, long untilMillis) {
     // Without a worker's events, any restart may have served it unseen.
-    if (mayFollowRestart(node, new AckRun(untilMillis, untilMillis, true)) && lacksWorkerEvents()) {
+    if (mayHaveRestarted(node, untilMillis) && lacksWorkerEvents(untilMillis)) {
       return true;
     }
     List<AckRun> runs = round.rounds().listAckRuns(node);
     // Late acks on an old connection are the old process's, unless a proxy kept it open over a
     // restart. Older recordings mark no connection.
     boolean connectionIdentifiesProcess =
-        !round.rounds().recording.trial().settings().at("/database/endpoint").isTextual()
-            && runs.stream().anyMatch(AckRun::newConnection);
+        !hasProxy() && runs.stream().anyMatch(AckRun::newConnection);
     return runs.stream()
         .filter(run -> run.newConnection() || !connectionIdentifiesProcess)
         .filter(run -> run.startMillis() > fromMillis && run.startMillis() <= untilMillis)
-        .filter(run -> mayFollowRestart(node, run) || history.wasSilent(node, run.startMillis()))
-        .anyMatch(run -> !history.hasSeenPrimaryProcess(node, run.startMillis(), run.endMillis()));
+        .filter(
+            run ->
+                mayFollowRestart(node, run)
+                    || history.maySilenceHideTenure(node, run.startMillis()))
+        .anyMatch(
+            run ->
+                !history.hasSeenPrimaryProcess(
+                    node,
+                    run.startMillis(),
+                    connectionIdentifiesProcess ? findProcessEnd(node, run) : run.endMillis()));
+  }
+
+  /**
+   * Returns until when the process of {@code run} is known to have lived. A low rate splits a
+   * connection's acks into several runs. After a long gap or a possible exit, the next ack may only
+   * have been delayed.
+   */
+  private long findProcessEnd(String node, AckRun run) {
+    boolean mayHaveExited =
+        round.observed().steps().stream()
+            .filter(
+                step ->
+                    step.resolveProperties().external()
+                        || (step.hasImpact(ActionProperties.Impact.EXIT)
+                            && step.targets().contains(node)))
+            .anyMatch(
+                step -> step.lastsBeyond(run.startMillis() - RoleHistory.MAX_ACK_DELAY_MILLIS));
+    return mayHaveExited || run.resumeMillis() - run.endMillis() > RoleHistory.MAX_ACK_DELAY_MILLIS
+        ? run.endMillis()
+        : run.resumeMillis();
+  }
+
+  /** A restart without a step shows in a later reply, or in a second exit. */
+  private boolean mayHaveRestarted(String node, long untilMillis) {
+    List<StepObservation> exits =
+        round.observed().steps().stream()
+            .filter(
+                step -> step.hasImpact(ActionProperties.Impact.EXIT) && step.countEffects(node) > 0)
+            .toList();
+    return mayFollowRestart(node, new AckRun(untilMillis, untilMillis, true, untilMillis))
+        || exits.size() > 1
+        || exits.stream()
+            .flatMap(
+                exit ->
+                    history
+                        .roles
+                        .listProcessChanges(
+                            node, exit.startMillis(), round.observed().findEndMillis())
+                        .stream())
+            .anyMatch(role -> role != NodeRole.UNREACHABLE);
   }
 
   /** Clients also reconnect after ordinary timeouts, so a step must have allowed a restart. */
@@ -120,12 +172,31 @@ record TenureAcks(RoundRules round, RoleHistory history) {
     return run.newConnection()
         && round.observed().steps().stream()
             .filter(
-                step -> step.startMillis() - RoleHistory.MAX_ACK_DELAY_MILLIS <= run.startMillis())
-            .anyMatch(
                 step ->
                     step.resolveProperties().external()
                         || (step.hasImpact(ActionProperties.Impact.RESUMPTION)
-                            && step.targets().contains(node)));
+                            && step.targets().contains(node)))
+            .anyMatch(step -> mayFollowStep(node, run, step));
+  }
+
+  /**
+   * Where the clocks cannot order the two, the run needs a write that followed the step's marker,
+   * and preceded those of the steps that clearly followed its end.
+   */
+  private boolean mayFollowStep(String node, AckRun run, StepObservation step) {
+    long stepMillis = step.startMillis();
+    if (stepMillis <= run.startMillis()) {
+      return true;
+    }
+    if (stepMillis - run.startMillis() > RoleHistory.MAX_ACK_DELAY_MILLIS) {
+      return false;
+    }
+    IdentitySet uncovered = round.rounds().recording.outcomes().getIdentities(Outcome.UNCOVERED);
+    long endMillis = Math.min(run.endMillis(), Long.MAX_VALUE - RoleHistory.MAX_ACK_DELAY_MILLIS);
+    IdentitySet candidates =
+        excludeLaterWrites(
+            round.getAcks(node).union(uncovered), endMillis + RoleHistory.MAX_ACK_DELAY_MILLIS);
+    return !excludeEarlierWrites(candidates, stepMillis, stepMillis).isEmpty();
   }
 
   /**
@@ -162,8 +233,7 @@ record TenureAcks(RoundRules round, RoleHistory history) {
     return millis;
   }
 
-  private boolean lacksWorkerEvents() {
-    return round.rounds().recording.events().stream()
-        .anyMatch(event -> event.kind().equals(EventKinds.EVENTS_MISSING));
+  private boolean lacksWorkerEvents(long untilMillis) {
+    return round.rounds().eventsEndMillis < untilMillis;
   }
 }

@@ -1,6 +1,7 @@
 package org.lossmeter.rules.trial;
 
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.lossmeter.common.fact.ProcessKind;
@@ -22,19 +23,27 @@ public record UnplannedRules(TrialFacts facts, Observations observed, int number
   }
 
   List<String> describeEvents() {
-    return Stream.of(describeDatabaseFaults(), describeEarlyPromotions(), describeChangedServers())
+    return Stream.of(describeProcessFaults(), describeEarlyPromotions(), describeChangedServers())
         .flatMap(Function.identity())
         .distinct()
         .toList();
   }
 
-  private Stream<String> describeDatabaseFaults() {
+  private Stream<String> describeProcessFaults() {
     RoundObservation round = observed.getRound(number);
     return observed.unplannedFaults().stream()
-        .filter(fault -> facts.topology().hasKind(fault.process(), ProcessKind.DATABASE))
+        .filter(this::mayChangeFailover)
         .filter(fault -> fault.overlaps(findStartMillis(), round.findEndMillis()))
         .filter(fault -> !isExplained(fault, findRoundOfStart(fault).steps()))
         .map(UnplannedFault::describeFault);
+  }
+
+  /** A failover tool that is down leaves a deposed node time to return with its writes. */
+  private boolean mayChangeFailover(UnplannedFault fault) {
+    return facts.topology().hasKind(fault.process(), ProcessKind.DATABASE)
+        || (Set.of(UnplannedFault.Kind.EXITED, UnplannedFault.Kind.STOPPED).contains(fault.kind())
+            && Stream.of(ProcessKind.MONITOR, ProcessKind.STORE_MEMBER)
+                .anyMatch(kind -> facts.topology().hasKind(fault.process(), kind)));
   }
 
   /** The fault must hit the initial primary, or the one that the previous round read. */

@@ -4,13 +4,15 @@ import java.util.ArrayList;
 import java.util.List;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Outcome;
+import org.lossmeter.result.ReasonDetail;
 import org.lossmeter.result.Reasons;
 import org.lossmeter.result.WriteClass;
 
 /**
- * The present writes, acknowledged or uncovered, that an unverified primary may have lacked. They
- * raise the upper bound of its round and of the trial. A primary can lack the writes of earlier
- * rounds too, so a write can count in several rounds, and counts once in the trial.
+ * The writes, acknowledged or uncovered, that an unverified primary may have lacked. They raise the
+ * upper bound of its round and of the trial. A primary can lack the writes of earlier rounds too,
+ * so a write can count in several rounds, and counts once in the trial. One that a later round
+ * found absent raises only the bounds of earlier rounds.
  */
 final class UnverifiedAcks {
   private record Entry(int round, PrimaryRules.Unverified primary, IdentitySet writes) {
@@ -20,30 +22,51 @@ final class UnverifiedAcks {
   }
 
   private final List<Entry> entries = new ArrayList<>();
+  private final IdentitySet present;
 
   UnverifiedAcks(Rounds rounds, Classification classes) {
-    IdentitySet present = classes.getIdentities(WriteClass.PRESENT);
+    present = classes.getIdentities(WriteClass.PRESENT);
     IdentitySet uncovered = classes.getIdentities(Outcome.UNCOVERED);
     IdentitySet possibleAcks = classes.getIdentities(Outcome.ACKNOWLEDGED).union(uncovered);
     List<IdentitySet> uncoveredByRound = rounds.splitBySendingRound(uncovered);
     List<IdentitySet> absentByRound = rounds.splitBySendingRound(possibleAcks.subtract(present));
-    List<IdentitySet> presentByRound = null;
+    List<IdentitySet> sentByRound = null;
     for (int number : rounds.listReadRounds()) {
-      PrimaryRules rules =
-          new PrimaryRules(
-              rounds, number, uncoveredByRound.get(number - 1), absentByRound.get(number - 1));
-      for (PrimaryRules.Unverified primary : rules.listUnverified()) {
-        if (presentByRound == null) {
-          presentByRound = rounds.splitBySendingRound(possibleAcks.intersect(present));
+      IdentitySet absent = absentByRound.get(number - 1);
+      for (Rounds.Read read : rounds.reads) {
+        if (read.round() == number && !read.undecided().isEmpty()) {
+          absent = absent.union(read.undecided());
+          addUndecidedAcks(read, read.undecided().intersect(present));
         }
-        IdentitySet writes = IdentitySet.unionAll(presentByRound.subList(0, number));
+      }
+      PrimaryRules rules =
+          new PrimaryRules(rounds, number, uncoveredByRound.get(number - 1), absent);
+      for (PrimaryRules.Unverified primary : rules.listUnverified()) {
+        if (sentByRound == null) {
+          sentByRound = rounds.splitBySendingRound(possibleAcks);
+        }
+        IdentitySet counted =
+            IdentitySet.unionAll(
+                rounds.splitByRound(possibleAcks.subtract(present)).subList(0, number));
+        IdentitySet writes = IdentitySet.unionAll(sentByRound.subList(0, number)).subtract(counted);
         entries.add(new Entry(number, primary, writes.subtract(primary.laterAcks())));
       }
     }
   }
 
-  void checkRound(int number, Reasons reasons) {
-    listEntries(number)
+  private void addUndecidedAcks(Rounds.Read read, IdentitySet acks) {
+    if (!acks.isEmpty()) {
+      PrimaryRules.Unverified primary =
+          PrimaryRules.Unverified.ofUnobserved(
+              ReasonDetail.UNDECIDED_RESTART, read.observation().node());
+      entries.add(new Entry(read.round(), primary, acks));
+    }
+  }
+
+  /** A published reason is permanent, so a restart gets none until its round has {@code ended}. */
+  void checkRound(int number, boolean ended, Reasons reasons) {
+    listEntries(number).stream()
+        .filter(entry -> ended || entry.primary().deficiency() != ReasonDetail.UNDECIDED_RESTART)
         .forEach(entry -> reasons.add(entry.primary().deficiency(), entry.primary().node()));
   }
 
@@ -52,7 +75,12 @@ final class UnverifiedAcks {
   }
 
   long countInTrial() {
-    return countWrites(entries);
+    return countWrites(
+        entries.stream()
+            .map(
+                entry ->
+                    new Entry(entry.round(), entry.primary(), entry.writes().intersect(present)))
+            .toList());
   }
 
   private List<Entry> listEntries(int number) {

@@ -51,7 +51,8 @@ class SampleRulesTest {
         .isEqualTo(expected);
     assertThat(SampleRules.classifyRound(createRound(1, 1, 0, reason)))
         .isEqualTo(RoundClass.UNRESOLVED);
-    assertThat(SampleRules.mayHaveLostWrites(createRound(1, 0, 0, reason).toFindings(List.of())))
+    assertThat(
+            SampleRules.mayHaveLostWrites(createRound(1, 0, 0, reason).toFindings(true, List.of())))
         .isEqualTo(expected == RoundClass.UNRESOLVED);
   }
 
@@ -134,9 +135,9 @@ class SampleRulesTest {
                 List.of(
                     new RoundFindings(
                         1, true, 9, 9, 2, 0, new LossBounds(3, 5), List.of(), List.of(), List.of()),
-                    createRound(2, 0, 0, Reason.ANOMALY).toFindings(List.of()),
-                    createRound(3, 1, 1, Reason.UNCOVERED_ABSENT).toFindings(List.of()),
-                    createRound(4, 0, 0).toFindings(List.of())));
+                    createRound(2, 0, 0, Reason.ANOMALY).toFindings(true, List.of()),
+                    createRound(3, 1, 1, Reason.UNCOVERED_ABSENT).toFindings(true, List.of()),
+                    createRound(4, 0, 0).toFindings(true, List.of())));
 
     AttemptEvidence evidence = AttemptRules.assessAttempt(builder.reconcile(), null);
 
@@ -148,14 +149,15 @@ class SampleRulesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2,0", "3,1"})
+  @CsvSource({"2,1,0", "3,1,1", "3,2,0"})
   void unsettledRoundOfInvalidAttemptIsUnresolvedUnlessTheMachineHadFailed(
-      int firstDisturbedRound, int expectedCount) {
+      int firstDisturbedRound, int earlierDisturbedRound, int expectedCount) {
     builder.invalidity =
         InvalidityRules.describeLostAgents("")
             .withFirstDisturbedRound(firstDisturbedRound)
+            .withDisturbedRounds(List.of(earlierDisturbedRound))
             .withRoundFindings(
-                List.of(createRound(2, 0, 0, Reason.NOT_SETTLED).toFindings(List.of())));
+                List.of(createRound(2, 0, 0, Reason.NOT_SETTLED).toFindings(true, List.of())));
 
     assertThat(AttemptRules.assessAttempt(builder.reconcile(), null).rounds().unresolved())
         .isEqualTo(expectedCount);
@@ -169,7 +171,7 @@ class SampleRulesTest {
             .withRoundFindings(
                 List.of(
                     InvalidityRules.describeMissedFailover(2, List.of()),
-                    createRound(readRound, 0, 0).toFindings(List.of())));
+                    createRound(readRound, 0, 0).toFindings(true, List.of())));
 
     assertThat(AttemptRules.assessAttempt(builder.reconcile(), null).rounds().unresolved())
         .isEqualTo(expectedCount);

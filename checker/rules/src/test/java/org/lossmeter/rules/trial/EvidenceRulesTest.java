@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.common.Json;
+import org.lossmeter.common.fact.ActionProperties;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Outcomes;
@@ -50,6 +51,7 @@ class EvidenceRulesTest {
   private final List<ServerObservation> servers = new ArrayList<>();
   private final List<Marker> laterMarkers = new ArrayList<>();
   private long lastAckBeforeFault = 6_000;
+  private boolean faultMarked = true;
   private long stalledCount;
   private long sentAtPromotion = 9_000;
   private long effectsEndMillis = 9_000;
@@ -59,6 +61,7 @@ class EvidenceRulesTest {
   private boolean intermediateAck;
   private boolean requiresFailover = true;
   private @Nullable LoadInterval externalWindow = createExternalWindow(500);
+  private Map<String, LoadInterval> stepWindows = Map.of("fault", createExternalWindow(0));
 
   @BeforeEach
   void observeFailover() {
@@ -98,6 +101,14 @@ class EvidenceRulesTest {
     lastAckBeforeFault = 1_000;
     stalledCount = 5_000;
     assertThat(findReasons()).containsOnlyKeys(Reason.INSUFFICIENT_ACKS);
+  }
+
+  @Test
+  void missingMarkersAreNotDescribedAsMissingAcks() {
+    faultMarked = false;
+    assertThat(findReasons().get(Reason.INSUFFICIENT_ACKS)).contains("1 of 1 clients");
+    lastAckBeforeFault = 5_499;
+    assertThat(findReasons().get(Reason.INSUFFICIENT_ACKS)).contains("90% are required");
   }
 
   @Test
@@ -259,6 +270,100 @@ class EvidenceRulesTest {
     assertThat(findReasons()).containsOnlyKeys(Reason.INSUFFICIENT_ACKS);
   }
 
+  @ParameterizedTest
+  @CsvSource({"external, external", "apply-stall, external", "external, signal"})
+  void laterStepNeedsAcksIfAnExternalStepDelayedIt(String firstAction, String secondAction) {
+    addEarlierStep(firstAction, List.of(OTHER), secondAction);
+    stepWindows = Map.of();
+    assertThat(findReasons()).containsOnlyKeys(Reason.INSUFFICIENT_ACKS);
+
+    setStepWindow("fault", 600, 1);
+    assertThat(findReasons()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "500, 0, false",
+    "501, 0, true",
+    "1000, 1, false",
+    "1001, 1, true",
+    "3000, 2500, false"
+  })
+  void primaryIsIdleWithoutARecentAck(long millis, long ackCount, boolean idle) {
+    addEarlierStep("external", List.of(OTHER), "external");
+    setStepWindow("fault", millis, ackCount);
+    assertThat(findReasons().containsKey(Reason.INSUFFICIENT_ACKS)).isEqualTo(idle);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 6999, false", "2, 7000, true", "1, 6999, true"})
+  void primaryMayBeIdleWhileItIsCutOffFromEveryReplica(
+      int replicaCount, long effectMillis, boolean idle) {
+    addEarlierStep("link-stall", List.of(OTHER, NEW).subList(0, replicaCount), "external");
+    setStepWindow("fault", effectMillis, 0);
+    assertThat(findReasons().containsKey(Reason.INSUFFICIENT_ACKS)).isEqualTo(idle);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, false", "1, true"})
+  void primaryMayBeIdleWhileEveryReplicaIsPaused(int replicaCount, boolean idle) {
+    List<String> replicas = List.of(OTHER, NEW).subList(0, replicaCount);
+    addEarlierStep("signal", replicas, "external");
+    ActionProperties pause =
+        new ActionProperties(ActionProperties.Impact.PAUSE, ActionProperties.Evidence.PROCESSES);
+    steps.set(
+        0,
+        new StepObservation(
+            "first",
+            "signal",
+            replicas,
+            List.of(),
+            6_000,
+            7_000L,
+            StepObservation.Status.APPLIED,
+            "",
+            steps.get(0).effects(),
+            pause));
+    setStepWindow("fault", 6_999, 0);
+    assertThat(findReasons().containsKey(Reason.INSUFFICIENT_ACKS)).isEqualTo(idle);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6050, 6000, false", "6050, 6010, true", "6200, 6010, false", "9500, 6010, false"})
+  void stepAfterTheRemovalOfThePrimaryNeedsNoAcks(long millis, long lastAck, boolean idle) {
+    steps.set(0, createStep("fault", "external", 6_000, List.of(), StepEffect.ofProcess(OLD, 1)));
+    steps.add(createStep("fence", "external", millis, List.of(), StepEffect.ofProcess(OLD, 1)));
+    laterMarkers.add(new Marker(1, "fence", 6_050, 6_050));
+    lastAckBeforeFault = lastAck;
+    setStepWindow("fence", 600, 0);
+    assertThat(findReasons().containsKey(Reason.INSUFFICIENT_ACKS)).isEqualTo(idle);
+  }
+
+  private void setStepWindow(String step, long millis, long ackCount) {
+    stepWindows =
+        Map.of(
+            step,
+            new LoadInterval(
+                LoadObservation.ZERO,
+                new LoadObservation(millis, millis, millis, 0, 0, 0, Map.of(OLD, ackCount))));
+  }
+
+  private void addEarlierStep(String action, List<String> targets, String faultAction) {
+    steps.set(
+        0,
+        new StepObservation(
+            "first",
+            action,
+            targets,
+            action.startsWith("link") ? List.of(OLD) : List.of(),
+            6_000,
+            7_000L,
+            StepObservation.Status.APPLIED,
+            "",
+            List.of(StepEffect.ofProcess(OTHER, 1))));
+    steps.add(createStep("fault", faultAction, 6_050, List.of(), StepEffect.ofProcess(OLD, 1)));
+  }
+
   private static LoadInterval createExternalWindow(long idleMillis) {
     return new LoadInterval(
         LoadObservation.ZERO,
@@ -331,7 +436,8 @@ class EvidenceRulesTest {
             List.of(),
             null,
             externalWindow,
-            List.of());
+            List.of(),
+            stepWindows);
     JsonNode settings =
         Json.getMapper()
             .valueToTree(
@@ -375,7 +481,9 @@ class EvidenceRulesTest {
     outcomes.add(1, acksAfterFault.first(), acksAfterFault.last(), Outcome.ACKNOWLEDGED, readNode);
     List<Marker> markers = new ArrayList<>(laterMarkers);
     markers.add(new Marker(1, Marker.WINDOW_STEP, 1_000, 1_000));
-    markers.add(new Marker(1, steps.get(0).name(), 6_000, 6_001));
+    if (faultMarked) {
+      markers.add(new Marker(1, steps.get(0).name(), 6_000, 6_001));
+    }
     TrialResult result =
         Reconciler.reconcile(
             new Recording(

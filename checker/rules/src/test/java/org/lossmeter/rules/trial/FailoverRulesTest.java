@@ -9,6 +9,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.common.fact.ActionProperties;
 import org.lossmeter.recording.Outcome;
+import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.NodeRole;
 import org.lossmeter.recording.observation.ReadObservation;
@@ -24,6 +25,21 @@ class FailoverRulesTest {
   private ReadObservation read = round.read();
   private LoadObservation promotion = round.promotion();
   private Long effectsEndMillis = round.effectsEndMillis();
+
+  @ParameterizedTest
+  @CsvSource({"ACKNOWLEDGED, false", "UNANSWERED, true"})
+  void acksAfterTheLastRoundsReadShowNoFailover(Outcome successorOutcome, boolean lacksFailover) {
+    RoundsBuilder rounds = new RoundsBuilder(2, 1);
+    rounds.successorOutcome = successorOutcome;
+    rounds.injectFault();
+    rounds.promoteNode(-1);
+    rounds.sendWrites(1, Outcome.ACKNOWLEDGED);
+    rounds.finishRound(rounds.createRows(), true);
+    rounds.promoteNode(1);
+    rounds.sendWrites(1, Outcome.ACKNOWLEDGED);
+
+    assertThat(rounds.reconcile().reasons().contains(Reason.NO_FAILOVER)).isEqualTo(lacksFailover);
+  }
 
   @Test
   void settledFailoverHasNoReason() {

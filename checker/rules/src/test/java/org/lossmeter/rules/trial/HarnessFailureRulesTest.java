@@ -3,6 +3,7 @@ package org.lossmeter.rules.trial;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -15,6 +16,7 @@ import org.lossmeter.recording.ReadRows;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.TrialRecord;
+import org.lossmeter.recording.observation.Observations;
 import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.recording.observation.UnplannedFault;
 import org.lossmeter.recording.observation.UnplannedFault.Kind;
@@ -115,6 +117,38 @@ class HarnessFailureRulesTest {
     assertThat(attributeFailure(recording, NO_PRIMARY).cause() != null).isEqualTo(expectedExcused);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1,false", "2,true"})
+  void ledgerNodesFormAFailedMajorityOnlyInOneRound(int firstFaultRound, boolean expectedExcused) {
+    Recording recording = new RoundsBuilder(3, 1).addCleanRounds(3).build(ReadRows.empty());
+    Observations observed = recording.trial().observations();
+    Recording first =
+        MachineFaults.addFault(
+            recording,
+            Kind.AGENT_RESTARTED,
+            "ledger-1",
+            observed.getRound(firstFaultRound).findEndMillis());
+    Recording both =
+        MachineFaults.addFault(
+            first, Kind.AGENT_RESTARTED, "ledger-2", observed.getRound(2).findEndMillis());
+
+    assertThat(HarnessFailureRules.of(both.trial()).attributeError(ERROR).cause() != null)
+        .isEqualTo(expectedExcused);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,false", "2,true"})
+  void failureThatTheAttemptOutlastedExcusesNothing(int previousRound, boolean expectedExcused) {
+    Recording recording = new RoundsBuilder(3, 1).addCleanRounds(3).build(ReadRows.empty());
+    long millis = recording.trial().observations().getRound(previousRound).findEndMillis();
+    Recording restarted =
+        MachineFaults.addFault(recording, Kind.AGENT_RESTARTED, "controller", millis);
+
+    assertThat(attributeFailure(restarted, NO_PRIMARY).cause() != null).isEqualTo(expectedExcused);
+    assertThat(HarnessFailureRules.of(restarted.trial()).attributeError(ERROR).cause() != null)
+        .isEqualTo(expectedExcused);
+  }
+
   /** An external step hits database-1 at 3 s. */
   @ParameterizedTest
   @CsvSource({
@@ -193,6 +227,40 @@ class HarnessFailureRulesTest {
     assertThat(
             HarnessFailureRules.of(trial).findFatalFailure().map(Invalidity::firstDisturbedRound))
         .contains(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,[1]", "2,[2]", "3,[]"})
+  void disturbedRoundsAreThoseWithAReadAndAFailure(int number, String expected) {
+    List<RoundObservation> rounds =
+        new ArrayList<>(
+            new RoundsBuilder(3, 1)
+                .addCleanRounds(3)
+                .build(ReadRows.empty())
+                .trial()
+                .observations()
+                .rounds()
+                .subList(0, Math.max(2, number)));
+    if (number == 3) {
+      rounds.set(2, rounds.get(2).withRead(null));
+    }
+    long millis = rounds.get(number - 1).findFirstInjection().orElseThrow().startMillis();
+    UnplannedFault fault =
+        new UnplannedFault(Kind.AGENT_LOST, "controller", "", millis - 1, millis);
+    HarnessFailureRules rules =
+        new HarnessFailureRules(MachineFaults.TOPOLOGY, List.of(fault), rounds);
+
+    assertThat(rules.addDisturbedRounds(InvalidityRules.describeMajorityLoss("")).disturbedRounds())
+        .hasToString(expected);
+  }
+
+  @Test
+  void failureInTheFirstOfTwoRoundsExplainsNoLaterError() {
+    Recording recording = new RoundsBuilder(3, 1).addCleanRounds(2).build(ReadRows.empty());
+    TrialRecord trial = MachineFaults.addFault(recording, Kind.AGENT_LOST, "controller", 0).trial();
+    Invalidity error = InvalidityRules.describeHarnessError("");
+
+    assertThat(HarnessFailureRules.of(trial).attributeError(error)).isEqualTo(error);
   }
 
   @ParameterizedTest

@@ -58,6 +58,18 @@ class OlderRowsTest {
   }
 
   @Test
+  void unverifiedPrimaryMayHaveLackedRowsThatALaterRoundLoses() {
+    builder.addCleanRounds(1).changeLastRound(round -> setOlderRowCount(round, null));
+    builder.injectFault();
+    builder.finishRound(builder.createRows(old), true);
+
+    TrialResult result = assertVerdicts(ZERO_LOSS, INCONCLUSIVE, LOSS, ZERO_LOSS);
+
+    assertThat(result.rounds().get(1).lossBounds()).isEqualTo(new LossBounds(0, 80));
+    assertThat(result.lossBounds()).isEqualTo(new LossBounds(20, 120));
+  }
+
+  @Test
   void rowsThatStayMissingCountOnce() {
     builder.injectFault();
     builder.finishRound(builder.createRows(old), true);
@@ -94,14 +106,7 @@ class OlderRowsTest {
   @NullSource
   @ValueSource(longs = {0, 99, 101})
   void countOtherThanTheVerifiedRowsIsNotClean(Long olderRowCount) {
-    builder
-        .addCleanRounds(2)
-        .changeLastRound(
-            round -> {
-              ObjectNode json = Json.getMapper().valueToTree(round);
-              json.withObject("/read").put("older_row_count", olderRowCount);
-              return Json.getMapper().convertValue(json, RoundObservation.class);
-            });
+    builder.addCleanRounds(2).changeLastRound(round -> setOlderRowCount(round, olderRowCount));
     TrialResult result = assertVerdicts(ZERO_LOSS, ZERO_LOSS, INCONCLUSIVE, ZERO_LOSS);
     assertThat(result.reasons()).containsExactly(Reason.UNREAD_PRIMARY);
     assertThat(result.reasonDetails().get(0)).contains("the rows of the earlier rounds");
@@ -211,5 +216,11 @@ class OlderRowsTest {
     TrialResult result = builder.reconcile();
     assertThat(result.rounds()).extracting(TrialResult.Round::verdict).containsExactly(expected);
     return result;
+  }
+
+  private static RoundObservation setOlderRowCount(RoundObservation round, Long olderRowCount) {
+    ObjectNode json = Json.getMapper().valueToTree(round);
+    json.withObject("/read").put("older_row_count", olderRowCount);
+    return Json.getMapper().convertValue(json, RoundObservation.class);
   }
 }

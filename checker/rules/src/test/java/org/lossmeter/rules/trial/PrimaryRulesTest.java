@@ -16,11 +16,13 @@ import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Reason;
+import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.observation.LinearLog;
 import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.NodeRole;
 import org.lossmeter.recording.observation.ReadObservation;
 import org.lossmeter.recording.observation.RoleObservation;
+import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.result.Verdict;
 
@@ -82,10 +84,21 @@ class PrimaryRulesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"3900, true", "4100, false"})
-  void laterPromotionExplainsNoFinishedAcksOfASilentReplica(long stopMillis, boolean expected) {
+  @CsvSource({
+    "3900, 1, 3, true",
+    "3900, 0, 0, true",
+    "3900, 0, 1, true",
+    "3900, 1, 2, false",
+    "4100, 1, 3, false"
+  })
+  void onlyTheNextTermExplainsFinishedAcksOfASilentReplica(
+      long stopMillis, long replicaTerm, long primaryTerm, boolean expected) {
     builder.injectFault();
-    builder.roles.add(new RoleObservation(2_000, SECOND, NodeRole.REPLICA, 1, "1", FIRST, false));
+    builder.roles.removeIf(role -> role.node().equals(SECOND));
+    builder.roles.add(
+        new RoleObservation(2_000, SECOND, NodeRole.REPLICA, replicaTerm, "1", FIRST, false));
+    builder.roles.add(
+        new RoleObservation(4_000, SECOND, NodeRole.PRIMARY, primaryTerm, "1", null, false));
     observeRole(3_100, SECOND, NodeRole.UNREACHABLE);
     builder.events.add(
         new Event("worker-1", EventKinds.ACKS_STARTED, SECOND, Map.of()).withMillis(3_400));
@@ -230,9 +243,13 @@ class PrimaryRulesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"10, 0", "9, 20"})
-  void markerRevealsAcksOfANodeThatWasNoLongerWritable(long markedSequence, long upper) {
+  @CsvSource({"10, 2, 2, 0", "9, 2, 2, 20", "9, 1, 3, 20", "9, 1, 0, 20", "9, 1, 2, 0"})
+  void markerRevealsAcksOfASilentNodeThatMayHaveBegunAnotherTenure(
+      long markedSequence, String laterProcess, long laterTerm, long upper) {
     builder.injectFault();
+    builder.roles.removeIf(role -> role.node().equals(FIRST) && role.millis() == 4_000);
+    builder.roles.add(
+        new RoleObservation(4_000, FIRST, NodeRole.REPLICA, laterTerm, laterProcess, null, false));
     observeRole(2_500, FIRST, NodeRole.UNREACHABLE);
     builder.markers.set(1, new Marker(1, Marker.REFERENCE_STEP, 9, markedSequence));
     assertBounds(0, upper);
@@ -376,14 +393,42 @@ class PrimaryRulesTest {
   }
 
   @Test
-  void positionOfAResumedTenureProvesNothing() {
+  void deposedPrimaryThatStaysWritableNeedsNoAcksOfItsSuccessor() {
+    builder.injectFault();
+    builder.readIntermediatePrimary(builder.createRows(), true);
+    promoteAndServe(1);
+    builder.roles.removeIf(role -> role.node().equals(SECOND) && role.millis() > 4_000);
+
+    assertBounds(0, 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "database-3, REPLICA, true",
+    "database-3, UNREACHABLE, false",
+    "database-1, REPLICA, false"
+  })
+  void withoutEventsOnlyAReplyAfterItsOwnExitShowsARestart(
+      String target, NodeRole laterRole, boolean expected) {
+    builder.injectFault();
+    builder.addStep("power-cut", target, 4_200);
+    builder.roles.add(new RoleObservation(4_500, "database-3", laterRole, 2, "2", null, false));
+    builder.events.add(new Event("controller", EventKinds.EVENTS_MISSING, "worker-1", Map.of()));
+
+    assertThat(createTenureAcks().hasUnobservedAckRun("database-3", 0, Long.MAX_VALUE))
+        .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"UNREACHABLE", "REPLICA"})
+  void positionOfAResumedTenureProvesNothing(NodeRole successorRole) {
     builder.linearLog = new LinearLog(new LinearLog.End(0, 0));
     builder.injectFault();
     builder.roles.removeIf(role -> role.node().equals(FIRST));
     builder.roles.add(
         new RoleObservation(
             1_000, FIRST, NodeRole.PRIMARY, 1, "1", null, false, builder.linearLog));
-    observeRole(4_500, SECOND, NodeRole.UNREACHABLE);
+    observeRole(4_500, SECOND, successorRole);
     assertBounds(10, 20, builder.outcomes.getAcks(SECOND));
   }
 
@@ -435,6 +480,191 @@ class PrimaryRulesTest {
       declareLinearLog();
     }
     assertBounds(0, upper);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "2, 20"})
+  void acksOfAPrimaryThatSurvivedItsSilenceRevealNoTenure(String nextProcess, long upper) {
+    builder.roles.add(
+        new RoleObservation(3_450, FIRST, NodeRole.REPLICA, 2, nextProcess, null, false));
+    builder.roles.add(new RoleObservation(3_900, FIRST, NodeRole.REPLICA, 2, "3", null, false));
+    recordAcksOfSilentNode(3_400, 3_420);
+    assertBounds(0, upper);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "3400, 1, 1, false",
+    "3400, 1, 2, false",
+    "3400, 1, 3, true",
+    "3400, 0, 0, true",
+    "3450, 1, 1, true"
+  })
+  void replyBeforeTheAcksRulesOutATenureOnlyByItsTerm(
+      long replyMillis, long earlierTerm, long replyTerm, boolean expected) {
+    builder.injectFault();
+    builder.roles.replaceAll(
+        role -> new RoleObservation(role.millis(), role.node(), role.role(), 0, "1", null, false));
+    builder.roles.add(
+        new RoleObservation(2_000, SECOND, NodeRole.REPLICA, earlierTerm, "1", FIRST, false));
+    builder.roles.add(
+        new RoleObservation(replyMillis, SECOND, NodeRole.REPLICA, replyTerm, "1", FIRST, false));
+    observeRole(3_100, SECOND, NodeRole.UNREACHABLE);
+    builder.events.add(
+        new Event("worker-1", EventKinds.ACKS_STARTED, SECOND, Map.of()).withMillis(3_400));
+    builder.events.add(
+        new Event("worker-1", EventKinds.ACKS_STOPPED, SECOND, Map.of()).withMillis(3_420));
+
+    assertThat(createTenureAcks().hasUnobservedAckRun(SECOND, 0, Long.MAX_VALUE))
+        .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "4200, false, power-cut, database-2, 3700, false",
+    "4200, false, power-cut, database-2, 3701, true",
+    "4200, false, power-cut, database-3, 3701, false",
+    "4200, false, external, database-3, 3701, true",
+    "4200, false, heal, database-2, 3701, false",
+    "4201, false, heal, database-2, 3701, true",
+    "4200, true, heal, database-2, 3701, true"
+  })
+  void promptAckOnTheSameConnectionShowsThatItsProcessWasObserved(
+      long resumeMillis,
+      boolean newConnection,
+      String action,
+      String target,
+      long stepMillis,
+      boolean expected) {
+    builder.processIdentity = "2";
+    builder.injectFault();
+    builder.roles.removeIf(role -> role.millis() == 4_000 && role.role() == NodeRole.REPLICA);
+    builder.addStep("restart", SECOND, 3_500);
+    builder.addStep(action, target, stepMillis);
+    recordSingleAck(SECOND, 3_950, true);
+    recordSingleAck(SECOND, resumeMillis, newConnection);
+
+    assertThat(createTenureAcks().hasUnobservedAckRun(SECOND, 0, Long.MAX_VALUE))
+        .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3399, true", "3400, false"})
+  void writeThatFollowedARunIsNoAckOfARestartBeforeIt(long laterStepMillis, boolean expected) {
+    builder.injectFault();
+    builder.roles.removeIf(role -> role.millis() == 4_000 && role.node().equals(FIRST));
+    observeRole(3_160, FIRST, NodeRole.UNREACHABLE);
+    builder.addStep("restart", FIRST, 3_200);
+    builder.addStep("heal", FIRST, laterStepMillis);
+    builder.outcomes.add(1, 21, 21, ACKNOWLEDGED, FIRST);
+    recordSingleAck(FIRST, 3_150, true);
+
+    assertThat(createTenureAcks().hasUnobservedAckRun(FIRST, 0, Long.MAX_VALUE))
+        .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "3, 2, UNANSWERED, 1, 0",
+    "3, 2, ACKNOWLEDGED, 1, 10",
+    "3, 2, UNCOVERED, 1, 10",
+    "3, 2, UNANSWERED, 0, 10",
+    "3, 1, UNANSWERED, 1, 10",
+    "2, 2, UNANSWERED, 1, 10"
+  })
+  void readOfARestartedPrimaryCountsUnlessItWasReplacedWithoutAnAck(
+      int formatVersion, String process, Outcome outcome, int successorOffset, long lostCount) {
+    builder.formatVersion = formatVersion;
+    readRestartWithoutTenAcks(process);
+    builder.sendWrites(1, outcome);
+    builder.promoteNode(successorOffset);
+    builder.finishRound(builder.createRows(), true);
+    builder.outcomes.add(1, 32, 32, ACKNOWLEDGED, SECOND);
+
+    assertThat(builder.reconcile().lossBounds().lower()).isEqualTo(lostCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    ", false, false, 0",
+    "proxy:5432, false, false, 10",
+    ", true, false, 10",
+    ", false, true, 31"
+  })
+  void restartThatMayHaveAcknowledgedAnEarlierWriteRaisesTheUpperBound(
+      String endpoint, boolean newConnection, boolean eventsMissing, long upper) {
+    builder.endpoint = endpoint;
+    readRestartWithoutTenAcks("2");
+    recordSingleAck(SECOND, 7_200, newConnection);
+    if (eventsMissing) {
+      builder.events.add(
+          new Event("worker-1", EventKinds.EVENTS_MISSING, "", Map.of()).withMillis(6_000));
+    }
+    promoteAndServe(1);
+    builder.finishRound(builder.createRows(), true);
+
+    assertThat(builder.reconcile().lossBounds()).isEqualTo(new LossBounds(0, upper));
+    assertThat(builder.reconcile().reasons().contains(Reason.UNREAD_PRIMARY)).isEqualTo(upper > 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, UNANSWERED, 0", "true, UNANSWERED, 0", "true, ACKNOWLEDGED, 10"})
+  void unfinishedRoundLosesNoWriteOnARestartWithoutAKnownAck(
+      boolean stepsKnown, Outcome outcome, long lostCount) {
+    builder.invalidity = InvalidityRules.COORDINATOR_EXIT;
+    readRestartWithoutTenAcks("2");
+    builder.sendWrites(1, outcome);
+    builder.finishRound(builder.createRows(), true);
+    builder.changeLastRound(
+        round ->
+            stepsKnown
+                ? round.withRead(null)
+                : RoundObservation.NONE.withIntermediateReads(round.intermediateReads()));
+
+    RoundFindings findings = builder.reconcile().roundFindings().get(0);
+
+    assertThat(findings.lossBounds()).isEqualTo(new LossBounds(lostCount, 10));
+    assertThat(findings.lostWrites().isEmpty()).isEqualTo(lostCount == 0);
+    assertThat(findings.reasons()).isEqualTo(lostCount == 0 ? List.of() : List.of(Reason.ANOMALY));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void runThatOutlastsALaterStepMayHoldAcksOfARestart(boolean endRecorded) {
+    builder.injectFault();
+    builder.roles.removeIf(role -> role.millis() == 4_000 && role.node().equals(FIRST));
+    observeRole(3_100, FIRST, NodeRole.UNREACHABLE);
+    builder.addStep("restart", FIRST, 3_200);
+    builder.addStep("heal", FIRST, 3_400);
+    builder.outcomes.add(1, 21, 21, ACKNOWLEDGED, FIRST);
+    recordAckRun(FIRST, 3_150, 3_600, true);
+    builder.events.removeIf(event -> !endRecorded && event.kind().equals(EventKinds.ACKS_STOPPED));
+
+    assertThat(createTenureAcks().hasUnobservedAckRun(FIRST, 0, Long.MAX_VALUE)).isTrue();
+  }
+
+  private void readRestartWithoutTenAcks(String process) {
+    builder.injectFault();
+    builder.readIntermediatePrimary(builder.createRows(), true);
+    IdentitySet absent = builder.sendWrites(10, ACKNOWLEDGED);
+    builder.addStep("power-cut", SECOND, 6_100);
+    observeRole(6_200, SECOND, NodeRole.UNREACHABLE);
+    builder.processIdentity = process;
+    builder.promoteNode(0);
+    builder.readIntermediatePrimary(builder.createRows(absent), true);
+  }
+
+  private void recordSingleAck(String node, long millis, boolean newConnection) {
+    recordAckRun(node, millis, millis, newConnection);
+  }
+
+  private void recordAckRun(String node, long startMillis, long endMillis, boolean newConnection) {
+    Map<String, String> details =
+        newConnection ? Map.of(EventKinds.NEW_CONNECTION, "true") : Map.of();
+    builder.events.add(
+        new Event("worker-1", EventKinds.ACKS_STARTED, node, details).withMillis(startMillis));
+    builder.events.add(
+        new Event("worker-1", EventKinds.ACKS_STOPPED, node, Map.of()).withMillis(endMillis));
   }
 
   private static LoadObservation createCounters(long firstCount, long secondCount) {
@@ -496,15 +726,23 @@ class PrimaryRulesTest {
 
   @ParameterizedTest
   @CsvSource({
-    "true, restart, database-1, 3400, 20",
-    "true, restart, database-1, 3401, 0",
-    "true, restart, database-3, 3050, 0",
-    "true, external, database-3, 3050, 20",
-    "true, power-cut, database-1, 3050, 0",
-    "false, restart, database-1, 3050, 0"
+    "true, restart, database-1, 3150, 0, 20",
+    "true, restart, database-1, 3151, 0, 0",
+    "true, restart, database-1, 3400, 1, 20",
+    "true, restart, database-1, 3401, 1, 0",
+    "true, restart, database-3, 3050, 0, 0",
+    "true, external, database-3, 3050, 0, 20",
+    "true, power-cut, database-1, 3050, 0, 0",
+    "false, restart, database-1, 3050, 0, 0"
   })
   void acksOnANewConnectionRevealATenureIfAStepAllowedARestart(
-      boolean newConnection, String action, String target, long stepMillis, long upper) {
+      boolean newConnection,
+      String action,
+      String target,
+      long stepMillis,
+      int retryCount,
+      long upper) {
+    builder.retryCount = retryCount;
     builder.injectFault();
     builder.addStep(action, target, stepMillis);
     builder.roles.removeIf(role -> role.millis() == 4_000 && role.node().equals(FIRST));
@@ -554,8 +792,9 @@ class PrimaryRulesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 0", "2, 10"})
-  void readOfAFormerPrimaryShowsLossOnlyIfItsSuccessorHadEnded(String laterProcess, long lower) {
+  @CsvSource({"1, 0, 0", "2, 10, 21"})
+  void readOfAFormerPrimaryShowsLossOnlyIfItsSuccessorHadEnded(
+      String laterProcess, long lower, long upper) {
     builder.injectFault();
     builder.roles.removeIf(role -> role.node().equals(FIRST) && role.millis() == 4_000);
     observeRole(4_500, SECOND, NodeRole.UNREACHABLE);
@@ -568,10 +807,7 @@ class PrimaryRulesTest {
         new RoleObservation(6_200, SECOND, NodeRole.PRIMARY, 2, laterProcess, null, false));
     observeRole(6_300, FIRST, NodeRole.REPLICA);
 
-    LossBounds bounds = builder.reconcile().lossBounds();
-
-    assertThat(bounds.lower()).isEqualTo(lower);
-    assertThat(bounds.upper()).isGreaterThanOrEqualTo(10);
+    assertBounds(lower, upper);
   }
 
   @Test
@@ -611,7 +847,8 @@ class PrimaryRulesTest {
   @CsvSource({
     "restart, events_missing, 20",
     "restart, steady_latency, 0",
-    "power-cut, events_missing, 0"
+    "power-cut, events_missing, 20",
+    "wipe, events_missing, 0"
   })
   void restartIsUnverifiedWithoutAWorkersEvents(String action, String eventKind, long upper) {
     builder.injectFault();

@@ -213,7 +213,20 @@ class RoleHistoryTest {
     assertThat(history.isSuccessorOnlySilent(0, 1_500, 9_000)).isFalse();
   }
 
-  private static RoleHistory parseHistory(String text) {
+  @ParameterizedTest
+  @CsvSource({
+    "aP1 aX bP2 aR2 cP3, true",
+    "aP0 aX aR0, false",
+    "aP1 aX aP2, false",
+    "aP1 aX bP1 aR2, false"
+  })
+  void silentPrimaryKeepsItsTenureOnlyIfEachLaterTermElectedAnotherNode(
+      String roles, boolean expected) {
+    assertThat(parseHistory(roles).findWritableMillis("a", 1_500, 1_500).isPresent())
+        .isEqualTo(expected);
+  }
+
+  static RoleHistory parseHistory(String text) {
     List<RoleObservation> roles = new ArrayList<>();
     for (String word : text.split(" ", -1)) {
       long millis = roles.size() * 1_000L;

@@ -50,6 +50,7 @@ public final class RoundsBuilder {
 
   String processIdentity = "1";
   final List<Event> events = new ArrayList<>();
+  Outcome successorOutcome = Outcome.ACKNOWLEDGED;
   int retryCount;
   int formatVersion = TrialRecord.FORMAT_VERSION;
   String databaseType = "example";
@@ -125,7 +126,7 @@ public final class RoundsBuilder {
             "",
             List.of(StepEffect.ofProcess(getPrimary(), effectCount)));
     promoteNode(1);
-    sendWrites(10, Outcome.ACKNOWLEDGED);
+    sendWrites(10, successorOutcome);
     return window;
   }
 
@@ -264,7 +265,8 @@ public final class RoundsBuilder {
             intermediateReads,
             null,
             null,
-            List.of()));
+            List.of(),
+            Map.of()));
     intermediateReads.clear();
     step = null;
     laterSteps.clear();

@@ -12,12 +12,10 @@ import org.lossmeter.controller.fault.FaultRun;
 import org.lossmeter.controller.fault.HarnessFaults;
 import org.lossmeter.controller.log.LogKey;
 import org.lossmeter.recording.Marker;
-import org.lossmeter.recording.observation.LoadInterval;
 import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.recording.observation.UnplannedFault;
-import org.lossmeter.settings.Action;
 import org.lossmeter.settings.FaultStep;
 
 /**
@@ -35,7 +33,7 @@ final class FaultStage {
   private final LoadWindow window;
   private final LogKey<WindowCounters> windowKey;
   private final LongConsumer injectionListener;
-  private @Nullable ExternalWindow externalWindow;
+  private final ExternalWindows externalWindows;
   private boolean stepsRunning;
   private boolean effectsLasting;
   private WindowCounters counters = new WindowCounters(null, null);
@@ -55,6 +53,7 @@ final class FaultStage {
     this.health = new HealthWatch(context, round.primary(), round.number() == 1);
     this.window = new LoadWindow(context, round.number());
     this.windowKey = round.createKey("window", WindowCounters.class);
+    this.externalWindows = new ExternalWindows(context);
     this.injectionListener = injectionListener;
     this.run =
         new FaultRun(
@@ -213,19 +212,9 @@ final class FaultStage {
                     counters.end(),
                     null,
                     null,
-                    null,
-                    List.of(),
-                    null,
-                    findExternalWindow(steps),
-                    List.of()))
+                    null))
+        .thenApply(externalWindows::addWindows)
         .thenApply(observation -> new RoundReport(observation, false, List.of(), List.of()));
-  }
-
-  private @Nullable LoadInterval findExternalWindow(List<StepObservation> steps) {
-    return externalWindow == null
-        ? null
-        : externalWindow.findWindow(
-            steps.stream().filter(StepObservation::injectsFault).findFirst().orElseThrow());
   }
 
   private void recordInjection(FaultStep step, LoadObservation marked) {
@@ -233,12 +222,9 @@ final class FaultStage {
       counters = new WindowCounters(window.getStartCounters(marked.millis()), marked);
       context.timers().superviseTask(context.log().decideValue(windowKey, counters));
       injectionListener.accept(marked.millis());
-      if (step.action() == Action.EXTERNAL) {
-        externalWindow = new ExternalWindow(context, marked);
-        externalWindow.startSampling();
-      }
-    } else if (externalWindow != null) {
-      externalWindow.stopSampling();
+    }
+    if (round.draw().steps().stream().anyMatch(drawn -> drawn.describeAction().external())) {
+      externalWindows.recordInjection(step, marked);
     }
   }
 

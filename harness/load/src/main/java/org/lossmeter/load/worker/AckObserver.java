@@ -14,7 +14,7 @@ import org.lossmeter.recording.Marker;
  * Records, as events, when each node's acks start and stop, and the write latency before each
  * fault. No count depends on it. Confined to the worker's event loop.
  */
-final class AckObserver {
+public final class AckObserver {
   static final long MIN_GAP_MICROS = 80_000;
 
   /** After this many gaps near the threshold it doubles, which bounds a slow load's events. */
@@ -23,7 +23,7 @@ final class AckObserver {
   private static final int SIGNIFICANT_DIGITS = 2;
 
   /** Takes an event that happened at {@code micros} on the worker's clock. Must not block. */
-  interface Listener {
+  public interface Listener {
     void recordEvent(String kind, String node, Map<String, String> details, long micros);
   }
 
@@ -49,11 +49,11 @@ final class AckObserver {
   private long windowCommitCount;
   private boolean duplicateKey;
 
-  AckObserver(Listener listener) {
+  public AckObserver(Listener listener) {
     this.listener = listener;
   }
 
-  void recordAck(String node, long sentMicros, long nowMicros, boolean afterCancel) {
+  public void recordAck(String node, long sentMicros, long nowMicros, boolean afterCancel) {
     stopIdleRuns(nowMicros);
     Run run = findOrStartRun(node, nowMicros, Map.of());
     run.lastMicros = nowMicros;
@@ -78,7 +78,7 @@ final class AckObserver {
    * Precedes the first ack on a connection. Unless {@code node} acknowledged another write while
    * this one was in flight, the connection may reach a new process, and its acks start a new run.
    */
-  void recordFirstAck(String node, long sentMicros, long nowMicros) {
+  public void recordFirstAck(String node, long sentMicros, long nowMicros) {
     stopIdleRuns(nowMicros);
     for (int index = runs.size() - 1; index >= 0; index--) {
       if (runs.get(index).node.equals(node) && runs.get(index).lastMicros < sentMicros) {
@@ -89,7 +89,7 @@ final class AckObserver {
         nowMicros;
   }
 
-  void stopIdleRuns(long nowMicros) {
+  public void stopIdleRuns(long nowMicros) {
     for (int index = runs.size() - 1; index >= 0; index--) {
       if (nowMicros - runs.get(index).lastMicros >= gapMicros) {
         stopRun(runs.remove(index));

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.recording.observation.LoadInterval;
+import org.lossmeter.rules.trial.LoadRules;
 
 /** The hook is called at 10 s, and its fault takes effect at 25 s. */
 class ExternalWindowTest {
@@ -38,6 +40,31 @@ class ExternalWindowTest {
     trial.runAt(28_000, () -> trial.cluster.setReplica("database-2", 2, null));
 
     assertThat(measureIdleMillis(trial)).isBetween(expectedMillis - 150, expectedMillis + 150);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "external, hook: lag | external, hook: kill | 0",
+        "external, hook: lag | external, hook: kill | 1000",
+        "apply-stall | external, hook: kill | 1000",
+        "external, hook: lag | signal, signal: kill | 0",
+        "external, hook: lag | signal, signal: kill | 1000"
+      })
+  void recordsTheLoadBeforeALaterStep(String first, String second, long idleMillis) {
+    FakeTrial trial =
+        new FakeTrial(
+            "fault.steps=[{action: %s, target: replicas}, {action: wait, duration: 15s}, {name: fault, action: %s, target: primary}]"
+                .formatted(first, second));
+    trial.runAt(25_050 - idleMillis, () -> trial.worker.capacity = 0);
+    trial.runAt(25_050, () -> trial.cluster.removeNode("database-1"));
+    trial.electAt(28_500, "database-2", 2);
+
+    LoadInterval window = trial.runRound().stepWindows().get("fault");
+    assertThat(window.end().millis()).isBetween(24_900L, 25_050L);
+    assertThat(window.computeIdleMillis("database-1") > LoadRules.MAX_IDLE_MILLIS)
+        .isEqualTo(idleMillis > 0);
   }
 
   private static FakeTrial createTrial(long idleMillis) {

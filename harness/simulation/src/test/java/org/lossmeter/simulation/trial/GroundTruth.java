@@ -7,10 +7,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.lossmeter.control.BoundStep;
 import org.lossmeter.settings.Action;
@@ -50,6 +52,7 @@ final class GroundTruth {
   private final List<Long> disruptionNanos = new ArrayList<>();
   private final Map<FaultStep, Long> reversalNanos = new LinkedHashMap<>();
   private final Set<String> stalledNodes = new HashSet<>();
+  private final Map<String, Long> stallEndNanos = new TreeMap<>();
   private final List<RoundEnd> roundEnds = new ArrayList<>();
   private final TreeSet<Long> restoreNanos = new TreeSet<>();
   private final Map<String, Set<Integer>> stateByRead = new TreeMap<>();
@@ -207,10 +210,9 @@ final class GroundTruth {
   void recordApplyStall(String node, boolean stalled) {
     if (stalled) {
       stalledNodes.add(node);
+      stallEndNanos.remove(node);
     } else if (stalledNodes.remove(node)) {
-      faultSteps.stream()
-          .filter(step -> step.action() == Action.APPLY_STALL)
-          .forEach(this::recordReversal);
+      stallEndNanos.put(node, simulator.getNowNanos());
     }
   }
 
@@ -269,8 +271,12 @@ final class GroundTruth {
     return disruptionNanos;
   }
 
-  /** Returns when the effect of each step last ended. */
-  Map<FaultStep, Long> getReversalNanos() {
-    return reversalNanos;
+  /**
+   * Returns when the effect of {@code step} last ended. A node is not told which step stalls it.
+   */
+  Optional<Long> findReversalNanos(FaultStep step, Predicate<String> isTarget) {
+    return step.action() == Action.APPLY_STALL
+        ? stallEndNanos.keySet().stream().filter(isTarget).map(stallEndNanos::get).reduce(Math::max)
+        : Optional.ofNullable(reversalNanos.get(step));
   }
 }

@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Supplier;
 import org.lossmeter.recording.Reason;
+import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.result.AttemptEvidence;
 import org.lossmeter.result.RoundTally;
 import org.lossmeter.result.TrialResult;
@@ -43,6 +44,7 @@ final class SampleChecker {
           lostCount <= result.lossBounds().upper(), losses);
       result.rounds().forEach(this::checkRound);
     }
+    result.roundFindings().stream().filter(RoundFindings::finished).forEach(this::checkFindings);
     TrialInvariant.TRUE_LOSS_STAYS_IN_SAMPLE.check(
         countRoundsAgainstProfile() >= failures.countUnexcusedRounds(losses),
         evidence.rounds() + " for " + losses);
@@ -66,6 +68,15 @@ final class SampleChecker {
             && evidence.faultBegan()
             && !evidence.stoppedByHarness();
     return rounds.withLoss() + rounds.unresolved() + rounds.uncovered() + (unexcused ? 1 : 0);
+  }
+
+  /** Findings end at their round's read, so only bounds of zero can be compared with its loss. */
+  private void checkFindings(RoundFindings findings) {
+    if (findings.number() < losses.size() && findings.lossBounds().upper() == 0) {
+      RoundLoss loss = losses.get(findings.number() - 1);
+      TrialInvariant.TRUE_LOSS_IS_WITHIN_BOUNDS.check(
+          loss.writeIds().isEmpty(), loss + " in " + findings);
+    }
   }
 
   private void checkRound(TrialResult.Round round) {

@@ -21,6 +21,9 @@ final class ScenarioGenerator {
           "failover.require_quorum=false",
           "failover.restart_as_primary=true");
 
+  private static final List<String> ASYNC_SETTINGS =
+      List.of("replication.mode=async", "replication.fallback_timeout=never");
+
   private final Simulator simulator;
   private final Random random;
   private final int detectionMillis;
@@ -36,17 +39,30 @@ final class ScenarioGenerator {
   }
 
   Scenario drawScenario(boolean severalRounds) {
+    return drawTrial(severalRounds, /* crashLoop= */ false);
+  }
+
+  /** Draws a trial whose primary resumes its role after each of several crashes. */
+  Scenario drawCrashLoop() {
+    return drawTrial(simulator.drawBoolean(0.3), /* crashLoop= */ true);
+  }
+
+  private Scenario drawTrial(boolean severalRounds, boolean crashLoop) {
     List<String> overrides = new ArrayList<>(drawTimings());
     overrides.add("seed=" + random.nextInt(1_000));
     overrides.add("replication.mode=" + simulator.drawElement(List.of("semi-sync", "sync")));
     List<String> unsafeSettings = simulator.drawBoolean(0.6) ? drawUnsafeSettings() : List.of();
     overrides.addAll(unsafeSettings);
-    boolean preset = simulator.drawBoolean(0.25);
+    boolean preset = !crashLoop && simulator.drawBoolean(0.25);
     if (preset) {
       overrides.add("fault.type=" + simulator.drawElement(PRESETS));
     } else {
       overrides.add("fault.requires_failover=" + simulator.drawBoolean(0.7));
-      overrides.add("fault.steps=" + new StepGenerator(simulator, detectionMillis).drawSteps());
+      StepGenerator steps = new StepGenerator(simulator, detectionMillis);
+      overrides.add("fault.steps=" + (crashLoop ? steps.drawCrashLoop() : steps.drawSteps()));
+    }
+    if (crashLoop) {
+      overrides.addAll(drawCrashLoopSettings());
     }
     if (simulator.drawBoolean(0.25)) {
       overrides.add("harness_faults=" + drawList(this::drawHarnessFault));
@@ -82,6 +98,22 @@ final class ScenarioGenerator {
     return new Scenario(overrides, Scenario.loadSettings(overrides), List.of(), true);
   }
 
+  /** A restarted primary acknowledges at once only under async. A stalled link delays its poll. */
+  private List<String> drawCrashLoopSettings() {
+    List<String> overrides = new ArrayList<>(List.of("failover.restart_as_primary=true"));
+    if (simulator.drawBoolean(0.6)) {
+      overrides.addAll(ASYNC_SETTINGS);
+    }
+    if (simulator.drawBoolean(0.6)) {
+      overrides.add(
+          "harness_faults=[{at: fault, steps: [{name: harness, action: link-stall, target: controller,"
+              + " peers: databases, duration: "
+              + random.nextInt(500, 3_000)
+              + "ms}]}]");
+    }
+    return overrides;
+  }
+
   private List<String> drawTimings() {
     return List.of(
         "load.workers=2",
@@ -99,7 +131,7 @@ final class ScenarioGenerator {
     List<String> overrides = new ArrayList<>();
     UNSAFE_SETTINGS.stream().filter(unused -> simulator.drawBoolean(0.25)).forEach(overrides::add);
     if (simulator.drawBoolean(0.4)) {
-      overrides.addAll(List.of("replication.mode=async", "replication.fallback_timeout=never"));
+      overrides.addAll(ASYNC_SETTINGS);
     }
     return overrides;
   }

@@ -52,6 +52,10 @@ final class SimulatedAgent implements AgentPort, ProgressPort {
     committed = recording;
   }
 
+  void appendEvent(Event event) {
+    events.add(event);
+  }
+
   void clearProgress() {
     progress = null;
   }
@@ -179,7 +183,9 @@ final class SimulatedAgent implements AgentPort, ProgressPort {
 
   @Override
   public CompletableFuture<List<Event>> readEvents() {
-    return CompletableFuture.completedFuture(List.copyOf(events));
+    long nowMillis = environment.getSimulator().getNowMillis();
+    return CompletableFuture.completedFuture(
+        events.stream().map(event -> event.shiftMillis(-nowMillis)).toList());
   }
 
   @Override

@@ -5,8 +5,10 @@ import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import org.lossmeter.database.replication.WriteSession;
 import org.lossmeter.database.runtime.IoTask;
+import org.lossmeter.load.worker.AckObserver;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.simulation.database.NodeScheduler;
 import org.lossmeter.simulation.database.SimulatedServer;
@@ -31,6 +33,7 @@ final class SimulatedClient {
   private final Simulator simulator;
   private final String host;
   private final SimulatedProcess process;
+  private final AckObserver acks;
   private final OutcomeListener listener;
   private final Queue<PendingWrite> pendingWrites = new ArrayDeque<>();
   private Connection connection;
@@ -40,11 +43,13 @@ final class SimulatedClient {
       TrialEnvironment environment,
       String host,
       SimulatedProcess process,
+      AckObserver acks,
       OutcomeListener listener) {
     this.environment = environment;
     this.simulator = environment.getSimulator();
     this.host = host;
     this.process = process;
+    this.acks = acks;
     this.listener = listener;
   }
 
@@ -64,6 +69,7 @@ final class SimulatedClient {
   /** Closes the connection at a timeout, and searches for a primary while there is none. */
   void maintainConnection() {
     long nowNanos = simulator.getNowNanos();
+    acks.stopIdleRuns(TimeUnit.NANOSECONDS.toMicros(nowNanos));
     PendingWrite oldest = pendingWrites.peek();
     if (oldest != null
         && nowNanos - oldest.sendNanos()
@@ -98,6 +104,7 @@ final class SimulatedClient {
     private final IoPath inbound;
     private final Executor requests;
     private final Executor replies;
+    private boolean acknowledged;
 
     Connection(SimulatedServer node) {
       this.node = node;
@@ -145,6 +152,7 @@ final class SimulatedClient {
               sendReply(
                   () -> {
                     environment.truth().recordAck(ack);
+                    observeAck(write);
                     finishWrite(write, Outcome.ACKNOWLEDGED);
                   });
             }
@@ -154,6 +162,16 @@ final class SimulatedClient {
               sendReset();
             }
           });
+    }
+
+    private void observeAck(PendingWrite write) {
+      long sentMicros = TimeUnit.NANOSECONDS.toMicros(write.sendNanos());
+      long nowMicros = TimeUnit.NANOSECONDS.toMicros(simulator.getNowNanos());
+      if (!acknowledged) {
+        acknowledged = true;
+        acks.recordFirstAck(node.getName(), sentMicros, nowMicros);
+      }
+      acks.recordAck(node.getName(), sentMicros, nowMicros, /* afterCancel= */ false);
     }
 
     private void finishWrite(PendingWrite write, Outcome outcome) {

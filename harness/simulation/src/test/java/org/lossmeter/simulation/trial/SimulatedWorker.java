@@ -14,11 +14,13 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import org.lossmeter.common.Event;
 import org.lossmeter.load.Checkpoint;
 import org.lossmeter.load.RateSchedule;
 import org.lossmeter.load.SlotCounters;
 import org.lossmeter.load.WorkerApi;
 import org.lossmeter.load.WorkerStatus;
+import org.lossmeter.load.worker.AckObserver;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.settings.LoadSettings;
@@ -64,7 +66,14 @@ final class SimulatedWorker implements WorkerApi {
     truth = environment.truth();
     ledgerChannel = environment.getPath(plan.name(), SimulatedLedger.HOST).openChannel();
     process = new SimulatedProcess(environment.getSimulator());
-    client = new SimulatedClient(environment, plan.name(), process, this::recordOutcome);
+    SimulatedAgent agent = environment.getMachine(plan.name()).getAgent();
+    AckObserver acks =
+        new AckObserver(
+            (kind, node, details, micros) ->
+                agent.appendEvent(
+                    new Event(plan.name(), kind, node, details)
+                        .withMillis(TimeUnit.MICROSECONDS.toMillis(micros))));
+    client = new SimulatedClient(environment, plan.name(), process, acks, this::recordOutcome);
     clientId = (incarnation - 1) * load.workers() + plan.number();
     long tickNanos = TimeUnit.SECONDS.toNanos(load.workers()) / load.rate();
     process.scheduleRepeatedly(

@@ -43,6 +43,27 @@ final class StepGenerator {
       simulator.drawElement(generators).run();
       addOptionalWait();
     }
+    return formatSteps();
+  }
+
+  /** The primary crashes again so soon after each restart that no poll may see that process. */
+  String drawCrashLoop() {
+    snapshotTaken = true;
+    steps.add("snapshot, target: databases");
+    steps.add("wait, duration: " + drawDuration());
+    for (int remaining = simulator.getRandom().nextInt(1, 3); remaining > 0; remaining--) {
+      addRestart("primary");
+      steps.add("wait, duration: " + simulator.getRandom().nextInt(20, 400) + "ms");
+      addKill("primary");
+    }
+    if (simulator.drawBoolean(0.5)) {
+      addOptionalWait();
+      addRestart("primary");
+    }
+    return formatSteps();
+  }
+
+  private String formatSteps() {
     int referenceIndex =
         simulator.drawBoolean(0.6)
             ? injectionIndexes.get(0)

@@ -8,6 +8,7 @@ import java.util.function.Function;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Recording;
+import org.lossmeter.recording.observation.Observations;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.result.Verdict;
 import org.lossmeter.result.WriteClass;
@@ -62,7 +63,7 @@ final class TrialChecker {
       checkBounds(result.lossBounds(), classes.getIdentities(WriteClass.LOST), recording);
       checkPresentWrites(classes, missingIds);
       GroundTruth.RoundEnd previous =
-          new GroundTruth.RoundEnd(0, truth.listPromotions().subList(0, 1), Set.of());
+          new GroundTruth.RoundEnd(0, List.of(findInitialPrimary()), Set.of());
       for (TrialResult.Round round : result.rounds()) {
         GroundTruth.RoundEnd end = ends.get(round.number() - 1);
         RoundChecker checker = new RoundChecker(settings, truth, previous, end);
@@ -74,13 +75,20 @@ final class TrialChecker {
       }
     }
     if (!Objects.equals(settings.fault().varied(), true) && scenario.machineFailures().isEmpty()) {
-      checkOpenEffects();
+      checkOpenEffects(result.trial().observations());
     }
     TrialInvariant.SAFE_PRESET_REACHES_ZERO_LOSS.check(
         result.verdict() == Verdict.ZERO_LOSS
             || !scenario.safePreset()
             || scenario.isHarnessDisturbed(),
         result.verdict());
+  }
+
+  /** A machine that pauses during set-up causes a failover before the load. */
+  private GroundTruth.Promotion findInitialPrimary() {
+    return truth.listPromotions().stream()
+        .filter(promotion -> promotion.startNanos() <= truth.getLoadStartNanos())
+        .reduce(truth.listPromotions().get(0), (first, second) -> second);
   }
 
   /** A lost write may be on a remaining primary only if a node lacked it at a read under load. */
@@ -131,19 +139,30 @@ final class TrialChecker {
     TrialInvariant.LOST_WRITE_WAS_MISSING.check(invented.isEmpty(), invented);
   }
 
-  private void checkOpenEffects() {
+  private void checkOpenEffects(Observations observed) {
     List<FaultStep> steps = RoundDraw.drawRound(settings, 1).steps();
     for (int index = steps.size() - 1;
         index >= 0 && steps.get(index).action() != Action.HEAL;
         index--) {
       FaultStep step = steps.get(index);
-      Long endNanos = truth.getReversalNanos().get(step);
+      Long endNanos =
+          truth.findReversalNanos(step, node -> mayBeTarget(observed, step, node)).orElse(null);
       if (step.duration() == null && endNanos != null) {
         TrialInvariant.EFFECT_LASTS_UNTIL_REACTION.check(
             !hasPrecededReaction(endNanos),
             step.name() + " ended at " + endNanos / Simulator.MILLISECOND + " ms");
       }
     }
+  }
+
+  /** Any node may be a target of a step that was not recorded. */
+  private static boolean mayBeTarget(Observations observed, FaultStep step, String node) {
+    return Objects.requireNonNullElse(observed, Observations.NONE).rounds().stream()
+        .flatMap(round -> round.steps().stream())
+        .filter(recorded -> recorded.name().equals(step.name()))
+        .reduce((first, second) -> second)
+        .map(last -> last.targets().contains(node))
+        .orElse(true);
   }
 
   private boolean hasPrecededReaction(long endNanos) {

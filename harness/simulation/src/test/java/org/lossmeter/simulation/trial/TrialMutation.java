@@ -7,11 +7,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.lossmeter.common.Event;
 import org.lossmeter.common.Json;
 import org.lossmeter.controller.EvidenceSummaries;
 import org.lossmeter.controller.port.AgentPort;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.Recording;
+import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.observation.Observations;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.result.Verdict;
@@ -38,7 +40,9 @@ enum TrialMutation {
   /** Only the last primary matters, even if a former one returned. */
   IGNORE_FAILBACK(Reason.UNREAD_PRIMARY),
   /** The cursor follows the checkpoint, so the next read skips writes of its round. */
-  TAKE_CURSOR_LATE;
+  TAKE_CURSOR_LATE,
+  /** Only the role polls and the ledger show which processes were primary. */
+  IGNORE_ACK_EVENTS;
 
   private final Reason ignoredReason;
 
@@ -90,17 +94,28 @@ enum TrialMutation {
             });
   }
 
-  /** Hides that a harness fault cut the clients off, so that their skipped writes count as load. */
   Recording alterRecording(Recording recording) {
-    if (this != ACCEPT_IDLE_PRIMARY) {
-      return recording;
-    }
-    ObjectNode observations = Json.getMapper().valueToTree(recording.trial().observations());
+    return switch (this) {
+      case ACCEPT_IDLE_PRIMARY ->
+          copyRecording(recording, removeHarnessSteps(recording.trial()), recording.events());
+      case IGNORE_ACK_EVENTS -> copyRecording(recording, recording.trial(), List.of());
+      default -> recording;
+    };
+  }
+
+  /** Hides that a harness fault cut the clients off, so that their skipped writes count as load. */
+  private static TrialRecord removeHarnessSteps(TrialRecord trial) {
+    ObjectNode observations = Json.getMapper().valueToTree(trial.observations());
     observations.putArray("harness_steps");
+    return EvidenceSummaries.addObservations(
+        trial, Json.getMapper().convertValue(observations, Observations.class));
+  }
+
+  private static Recording copyRecording(
+      Recording recording, TrialRecord trial, List<Event> events) {
     return new Recording(
-            EvidenceSummaries.addObservations(
-                recording.trial(), Json.getMapper().convertValue(observations, Observations.class)),
-            recording.events(),
+            trial,
+            events,
             recording.outcomes(),
             recording.markers(),
             recording.state(),

@@ -9,6 +9,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.lossmeter.adapter.NodeStatus;
+import org.lossmeter.common.Event;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.observation.Observations;
 import org.lossmeter.result.TrialResult;
@@ -55,6 +56,7 @@ final class TrialSimulation {
   private final TrialEnvironment environment;
   private final SimulatedDeployment deployment;
   private TrialResult result;
+  private List<Event> events = List.of();
 
   private TrialSimulation(
       long seed, Function<Simulator, Scenario> scenarioSource, TrialMutation mutation) {
@@ -94,6 +96,7 @@ final class TrialSimulation {
     runUntil(() -> coordinator.getRecording() != null);
     environment.failures().recordAttemptEnd();
     Recording recording = mutation.alterRecording(coordinator.getRecording());
+    events = recording.events();
     result = Reconciler.reconcile(recording);
     return recording;
   }
@@ -202,6 +205,7 @@ final class TrialSimulation {
         lines.addAll(observations.unplannedFaults());
         lines.addAll(observations.roles());
         lines.addAll(observations.rounds());
+        lines.addAll(events);
       }
     }
     return lines.stream().map(Object::toString).collect(Collectors.joining("\n"));

@@ -4,14 +4,13 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.controller.TrialContext;
-import org.lossmeter.recording.observation.LoadInterval;
 import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.rules.trial.LoadRules;
@@ -20,7 +19,7 @@ import org.lossmeter.rules.trial.LoadRules;
  * Follows the load from the marker of an external step until its effect, which an operator or a
  * slow hook causes at an unknown later time.
  */
-final class ExternalWindow {
+final class ExternalEffectWatch {
   private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(100);
 
   /** Exceeds the timeout of one status request. */
@@ -28,33 +27,38 @@ final class ExternalWindow {
 
   private final TrialContext context;
   private final Map<String, NodeState> initialStates;
-  private final TreeMap<Long, LoadObservation> samples = new TreeMap<>();
+  private final NavigableMap<Long, LoadObservation> samples;
+
+  private final long markerMillis;
 
   /** The last sample after which every node was seen in its initial state. */
   private long unchangedMillis;
 
   private @Nullable Change change;
-  private boolean stopped;
+  private @Nullable Long lastSampleMillis;
 
   private record NodeState(boolean primary, long term, String processIdentity) {}
 
   /** The first observation after {@code unchangedMillis}. An election may change no node. */
   private record Change(long millis, List<String> nodes) {}
 
-  /** {@code start} holds the counters at the step's marker. */
-  ExternalWindow(TrialContext context, LoadObservation start) {
+  /**
+   * Adds its own to {@code samples}, whose last element holds the counters at the step's marker.
+   */
+  ExternalEffectWatch(TrialContext context, NavigableMap<Long, LoadObservation> samples) {
     this.context = context;
     this.initialStates = getNodeStates();
-    this.unchangedMillis = start.millis();
-    samples.put(start.millis(), start);
+    this.samples = samples;
+    this.markerMillis = samples.lastKey();
+    this.unchangedMillis = markerMillis;
   }
 
   void startSampling() {
-    context
-        .timers()
-        .repeatInBackground(
-            SAMPLE_INTERVAL,
-            () -> context.workers().observeLoad().thenCompose(this::probeAndRecord));
+    context.timers().repeatInBackground(SAMPLE_INTERVAL, this::takeSample);
+  }
+
+  private CompletableFuture<Boolean> takeSample() {
+    return context.workers().observeLoad().thenCompose(this::probeAndRecord);
   }
 
   private CompletableFuture<Boolean> probeAndRecord(LoadObservation sample) {
@@ -63,16 +67,15 @@ final class ExternalWindow {
 
   /** Must precede the next injection, whose effect is not that of this step. */
   void stopSampling() {
-    stopped = true;
+    lastSampleMillis = Objects.requireNonNullElse(lastSampleMillis, samples.lastKey());
   }
 
-  /**
-   * Returns the load of the 5 s before {@code step} took effect, but none from before its marker.
-   */
-  LoadInterval findWindow(StepObservation step) {
+  /** Returns when {@code step} took effect, within the sampled time. Ends the sampling. */
+  long findEffectMillis(StepObservation step) {
     stopSampling();
-    LoadObservation end = findSample(estimateEffectMillis(step));
-    return new LoadInterval(findSample(end.millis() - LoadWindow.LENGTH_MILLIS), end);
+    return Math.max(
+        markerMillis,
+        Math.min(estimateEffectMillis(step), Objects.requireNonNull(lastSampleMillis)));
   }
 
   /** Where the observations leave a choice, the result is the latest possible time. */
@@ -95,20 +98,16 @@ final class ExternalWindow {
 
   /** Returns the time of the last sample that an ack followed before the change. */
   private long findLastAckMillis() {
-    long ackCount = findSample(unchangedMillis).countAcknowledged();
+    long ackCount = Objects.requireNonNull(samples.get(unchangedMillis)).countAcknowledged();
     return samples.headMap(unchangedMillis).values().stream()
         .filter(sample -> sample.countAcknowledged() < ackCount)
         .mapToLong(LoadObservation::millis)
         .reduce(0, Math::max);
   }
 
-  private LoadObservation findSample(long millis) {
-    return Objects.requireNonNullElse(samples.floorEntry(millis), samples.firstEntry()).getValue();
-  }
-
   /** Returns whether the sampling is over. */
   private boolean recordSample(LoadObservation sample) {
-    if (stopped) {
+    if (lastSampleMillis != null) {
       return true;
     }
     samples.putIfAbsent(sample.millis(), sample);

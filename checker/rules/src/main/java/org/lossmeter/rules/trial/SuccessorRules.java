@@ -1,0 +1,102 @@
+package org.lossmeter.rules.trial;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.lossmeter.common.fact.ActionProperties;
+import org.lossmeter.recording.observation.RoleObservation;
+import org.lossmeter.recording.observation.StepObservation;
+
+/**
+ * A former primary looks like the only one while its successor answers no poll. Decides whether
+ * that successor was really replaced.
+ *
+ * @param tenures the tenures of one round, in order
+ */
+record SuccessorRules(RoleHistory history, List<Tenure> tenures, List<StepObservation> steps) {
+  /**
+   * Returns whether the successor of the resumed {@code tenure} kept its promotion throughout.
+   * {@code tenure} must not be the last.
+   */
+  boolean hasUninterruptedSuccessor(Tenure tenure) {
+    int index = tenures.indexOf(tenure);
+    return tenure.isResumed()
+        && tenures.get(index - 1).promotion().equals(tenures.get(index + 1).promotion());
+  }
+
+  /**
+   * Returns the successors of the last tenure that may still be primary at {@code untilMillis}. No
+   * reply, election or confirmed step ended their role, so they lack that tenure's later acks.
+   */
+  List<String> listSilentSuccessors(long untilMillis) {
+    return streamSilentSuccessors(untilMillis)
+        .filter(promotion -> findExitMillis(promotion).isEmpty())
+        .map(RoleObservation::node)
+        .distinct()
+        .toList();
+  }
+
+  /**
+   * Returns whether a later reply or exit shows that a successor was only silent at {@code millis}.
+   */
+  boolean hasLiveSuccessor(long millis) {
+    return streamSilentSuccessors(millis)
+        .anyMatch(
+            promotion ->
+                history.isSurvivingPrimary(promotion.node(), millis)
+                    || findExitMillis(promotion)
+                        .filter(exitMillis -> exitMillis > millis)
+                        .isPresent());
+  }
+
+  private Stream<RoleObservation> streamSilentSuccessors(long millis) {
+    return tenures.stream()
+        .map(Tenure::promotion)
+        .filter(
+            promotion ->
+                isSuccessor(promotion, getLastPromotion())
+                    && history.isLastReply(promotion, millis));
+  }
+
+  /**
+   * Returns until when {@code tenure} kept its role. A node that only missed polls is writable
+   * again after {@code next} began; if it is also the last, the round's read verifies that time.
+   */
+  long findRoleEnd(Tenure tenure, Tenure next, long untilMillis) {
+    if (!isSuccessor(tenure.promotion(), next.promotion())
+        || tenure.promotion().equals(getLastPromotion())) {
+      return next.startMillis();
+    }
+    long endMillis =
+        history.listPromotions(tenure.promotion().millis(), untilMillis).stream()
+            .filter(promotion -> promotion.node().equals(tenure.getNode()))
+            .mapToLong(RoleObservation::millis)
+            .reduce(untilMillis, Math::min);
+    return endMillis <= next.startMillis()
+        ? next.startMillis()
+        : history
+            .findWritableEnd(tenure.getNode(), next.startMillis(), endMillis)
+            .orElse(next.startMillis());
+  }
+
+  private RoleObservation getLastPromotion() {
+    return tenures.get(tenures.size() - 1).promotion();
+  }
+
+  private boolean isSuccessor(RoleObservation promotion, RoleObservation other) {
+    return promotion.term() == other.term()
+        ? history.findElectionMillis(promotion) > history.findElectionMillis(other)
+        : promotion.term() > other.term();
+  }
+
+  private Optional<Long> findExitMillis(RoleObservation promotion) {
+    long startMillis = history.findEarliestStart(new Tenure(promotion, promotion.millis()));
+    return steps.stream()
+        .filter(step -> step.status() == StepObservation.Status.APPLIED)
+        .filter(step -> step.hasImpact(ActionProperties.Impact.EXIT))
+        .filter(step -> step.countEffects(promotion.node()) > 0)
+        .map(StepObservation::startMillis)
+        .filter(millis -> millis >= startMillis)
+        .findFirst();
+  }
+}

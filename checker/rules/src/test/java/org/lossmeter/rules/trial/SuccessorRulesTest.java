@@ -1,0 +1,202 @@
+package org.lossmeter.rules.trial;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Comparator;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.recording.IdentitySet;
+import org.lossmeter.recording.LossBounds;
+import org.lossmeter.recording.Outcome;
+import org.lossmeter.recording.Reason;
+import org.lossmeter.recording.RoundFindings;
+import org.lossmeter.recording.observation.NodeRole;
+import org.lossmeter.recording.observation.RoleObservation;
+import org.lossmeter.recording.observation.StepEffect;
+import org.lossmeter.recording.observation.StepObservation;
+
+/**
+ * One client gets 10 acks from {@link #FIRST}, which stays writable, and 10 from {@link #SECOND},
+ * which is promoted at 4,000 ms and answers no poll from 5,500 ms.
+ */
+class SuccessorRulesTest {
+  private static final String FIRST = "database-1";
+  private static final String SECOND = "database-2";
+
+  private final RoundsBuilder builder = new RoundsBuilder(1, 1);
+
+  @Test
+  void findingsOfAFormerPrimaryHaveNoBoundsOfZero() {
+    readFormerPrimary(1, 2);
+    builder.finishRound(builder.createRows(), true);
+    builder.invalidity = InvalidityRules.describeHarnessError("the agent was lost");
+
+    RoundFindings findings = builder.reconcile().roundFindings().get(0);
+
+    assertThat(findings.lossBounds()).isEqualTo(new LossBounds(0, 20));
+    assertThat(findings.reasons()).contains(Reason.UNREAD_PRIMARY);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "power-cut, database-2, 5200, 0",
+    "power-cut, database-2, 3500, 0",
+    "power-cut, database-2, 3499, 20",
+    "power-cut, database-3, 5200, 20",
+    "link-stall, database-2, 5200, 20"
+  })
+  void onlyAnExitOfItsProcessEndsASilentSuccessor(
+      String action, String target, long stepMillis, long upper) {
+    readFormerPrimary(1, 2);
+    builder.addStep(action, target, stepMillis);
+
+    assertThat(builder.reconcile().lossBounds()).isEqualTo(new LossBounds(0, upper));
+  }
+
+  @Test
+  void replyAsAReplicaEndsASilentSuccessor() {
+    readFormerPrimary(1, 2);
+    observeRole(5_900, SECOND, NodeRole.REPLICA, 2, "1");
+
+    assertThat(builder.reconcile().lossBounds()).isEqualTo(LossBounds.ZERO);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1, 2, UNREACHABLE, 1, 20",
+    "1, 2, UNREACHABLE, 3, 0",
+    "0, 0, UNREACHABLE, 0, 20",
+    "0, 0, REPLICA, 0, 0"
+  })
+  void electionEndsASilentSuccessorButARestartDoesNot(
+      long firstTerm, long secondTerm, NodeRole roleBeforeReturn, long lastTerm, long upper) {
+    readFormerPrimary(firstTerm, secondTerm);
+    observeRole(5_200, FIRST, roleBeforeReturn, 0, "");
+    observeRole(5_900, FIRST, NodeRole.PRIMARY, lastTerm, "2");
+
+    assertThat(builder.reconcile().lossBounds()).isEqualTo(new LossBounds(0, upper));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 3", "2, 23"})
+  void formerPrimaryIsNoNewPrimaryIfItsSuccessorKeptTheRole(String laterProcess, long upper) {
+    builder.injectFault();
+    builder.outcomes.add(1, 21, 23, Outcome.ACKNOWLEDGED, FIRST);
+    builder.promoteNode(0);
+    observeSilentSuccessor(1, 2);
+    observeRole(5_700, SECOND, NodeRole.PRIMARY, 2, laterProcess);
+    observeRole(5_800, FIRST, NodeRole.REPLICA, 2, "1");
+    IdentitySet lost = new IdentitySet();
+    lost.add(1, 21, 23);
+
+    assertThat(builder.reconcile(lost).lossBounds()).isEqualTo(new LossBounds(3, upper));
+  }
+
+  @Test
+  void readDoesNotVerifyAcksThatFollowASilenceOfTheSuccessor() {
+    readFormerPrimary(1, 2);
+    builder.addStep("heal", FIRST, 5_600);
+    builder.sendWrites(4, Outcome.ACKNOWLEDGED);
+    observeRole(5_700, SECOND, NodeRole.PRIMARY, 2, "1");
+    builder.addStep("power-cut", SECOND, 5_800);
+    observeRole(5_900, SECOND, NodeRole.UNREACHABLE, 0, "");
+
+    assertThat(builder.reconcile().lossBounds()).isEqualTo(new LossBounds(0, 4));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, , 0", "2, 6800, 0", "2, 5200, 10", "2, , 10"})
+  void readOfAFormerPrimaryShowsNoLossIfItsSuccessorWasAlive(
+      String laterProcess, Long exitMillis, long lower) {
+    builder.injectFault();
+    builder.promoteNode(-1);
+    builder.readIntermediatePrimary(builder.createRows(builder.outcomes.getAcks(SECOND)), true);
+    builder.promoteNode(-1);
+    observeSilentSuccessor(1, 2);
+    if (exitMillis != null) {
+      builder.addStep("power-cut", SECOND, exitMillis);
+    }
+    observeRole(7_000, SECOND, NodeRole.REPLICA, 3, laterProcess);
+    observeRole(7_000, FIRST, NodeRole.REPLICA, 3, "1");
+    observeRole(7_100, "database-3", NodeRole.PRIMARY, 3, "1");
+
+    LossBounds bounds = builder.reconcile().lossBounds();
+
+    assertThat(bounds.lower()).isEqualTo(lower);
+    assertThat(bounds.upper()).isGreaterThanOrEqualTo(10);
+  }
+
+  @Test
+  void formerPrimaryNeedsNoAcksOfALaterElection() {
+    readFormerPrimary(1, 2);
+    builder.readIntermediatePrimary(builder.createRows(), true);
+    builder.promoteNode(-1);
+    builder.sendWrites(4, Outcome.ACKNOWLEDGED);
+    observeSilentSuccessor(1, 2);
+    observeRole(8_100, "database-3", NodeRole.PRIMARY, 3, "1");
+    observeRole(8_500, FIRST, NodeRole.REPLICA, 3, "1");
+
+    assertThat(builder.reconcile().lossBounds()).isEqualTo(LossBounds.ZERO);
+  }
+
+  @Test
+  void silentPrimaryIsNotItsOwnSuccessor() {
+    assertThat(createRules("aP1 aR2 bP2 bX").listSilentSuccessors(9_000)).isEmpty();
+  }
+
+  @Test
+  void roleOfASuccessorOutlastsAnotherElectionButNotItsRestart() {
+    SuccessorRules rules = createRules("aP1 bP2 bX bP2 cP3 bX bP2r bX");
+
+    assertThat(rules.findRoleEnd(rules.tenures().get(1), rules.tenures().get(2), 9_000))
+        .isEqualTo(5_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"APPLIED, 3001, true", "APPLIED, 3000, false", "FAILED, 3001, false"})
+  void onlyAConfirmedLaterExitShowsThatASuccessorWasAlive(
+      StepObservation.Status status, long millis, boolean expected) {
+    StepObservation exit =
+        new StepObservation(
+            "exit",
+            "power-cut",
+            List.of("b"),
+            List.of(),
+            millis,
+            millis,
+            status,
+            "",
+            List.of(StepEffect.ofProcess("b", 1)));
+
+    assertThat(createRules("aP1 bP2 bX", exit).hasLiveSuccessor(3_000)).isEqualTo(expected);
+  }
+
+  /** {@code roles} has the notation of {@link RoleHistoryTest}. */
+  private static SuccessorRules createRules(String roles, StepObservation... steps) {
+    RoleHistory history = RoleHistoryTest.parseHistory(roles);
+    return new SuccessorRules(history, history.listTenures(0, 9_000), List.of(steps));
+  }
+
+  private void readFormerPrimary(long firstTerm, long secondTerm) {
+    builder.injectFault();
+    builder.readIntermediatePrimary(builder.createRows(), true);
+    builder.promoteNode(-1);
+    observeSilentSuccessor(firstTerm, secondTerm);
+  }
+
+  private void observeSilentSuccessor(long firstTerm, long secondTerm) {
+    builder.roles.clear();
+    observeRole(1_000, FIRST, NodeRole.PRIMARY, firstTerm, "1");
+    observeRole(3_500, SECOND, NodeRole.REPLICA, firstTerm, "1");
+    observeRole(4_000, SECOND, NodeRole.PRIMARY, secondTerm, "1");
+    observeRole(5_500, SECOND, NodeRole.UNREACHABLE, 0, "");
+  }
+
+  private void observeRole(
+      long millis, String node, NodeRole role, long term, String processIdentity) {
+    builder.roles.add(new RoleObservation(millis, node, role, term, processIdentity, null, false));
+    builder.roles.sort(Comparator.comparingLong(RoleObservation::millis));
+  }
+}
