@@ -145,7 +145,9 @@ public final class PostgresqlAdapter implements DatabaseAdapter {
     }
     AdapterContext context = AdapterContext.ofAttachedCluster(settings, localConfiguration);
     try (PostgresqlObserver observer = new PostgresqlObserver(context)) {
-      return observer.inspectReplication();
+      ConfigurationInspection inspection = observer.inspectReplication();
+      new AttachedClusterCheck(observer.pool, observer.nodes, settings).checkConnectionLimits();
+      return inspection;
     } finally {
       context.dialer().close();
     }

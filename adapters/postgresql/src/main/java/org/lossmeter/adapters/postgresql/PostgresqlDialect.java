@@ -7,8 +7,10 @@ import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.sql.SqlDialect;
 import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.common.Endpoint;
+import org.lossmeter.settings.AckPoint;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ReplicationMode;
+import org.lossmeter.settings.ReplicationSettings;
 import org.lossmeter.settings.TrialSettings;
 import org.postgresql.PGConnection;
 import org.postgresql.core.BaseConnection;
@@ -53,21 +55,32 @@ final class PostgresqlDialect implements SqlDialect {
   }
 
   /**
-   * The load keeps the server's {@code synchronous_commit}, which a pooler must not turn into a
-   * local commit.
+   * The load keeps the server's {@code synchronous_commit}, which a pooler or a default of the role
+   * must not weaken. A step that changes it is the fault under test.
    */
   @Override
   public void prepareLoadSession(SqlSession session, TrialSettings settings)
       throws SQLException, PermanentSetupException {
-    if (settings.database().endpoint() == null
-        || settings.replication().mode() == ReplicationMode.ASYNC) {
+    if (PostgresqlFormat.INSTANCE
+        .listChangedNames(settings)
+        .contains(ServerParameters.SYNCHRONOUS_COMMIT)) {
       return;
     }
+    ReplicationSettings expected = settings.replication();
+    boolean awaitsStandby = expected.mode() != ReplicationMode.ASYNC;
+    boolean awaitsFsync = expected.ackPoint() == AckPoint.FSYNC;
     String level = session.queryText("SHOW synchronous_commit");
-    if (ServerParameters.LOCAL_COMMIT_LEVELS.contains(level)) {
+    boolean weaker =
+        switch (level) {
+          case "off" -> awaitsStandby || awaitsFsync;
+          case "local" -> awaitsStandby;
+          case "remote_write" -> awaitsStandby && awaitsFsync;
+          default -> false;
+        };
+    if (weaker) {
       throw new PermanentSetupException(
-          "synchronous_commit is %s behind database.endpoint, but the nodes' own sessions wait for a standby"
-              .formatted(level));
+          "synchronous_commit is %s on a load connection, but the trial has replication.mode %s and ack_point %s"
+              .formatted(level, expected.mode().getLabel(), expected.ackPoint().getLabel()));
     }
   }
 

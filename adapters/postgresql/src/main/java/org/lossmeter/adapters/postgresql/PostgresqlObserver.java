@@ -60,11 +60,21 @@ class PostgresqlObserver implements ClusterObserver {
             error -> PSQLState.CONNECTION_REJECTED.getState().equals(error.getSQLState()));
   }
 
+  /** Writes only once every node has passed its checks. */
   @Override
   public void initializeCluster() throws IOException {
     String primary = findPrimary();
-    String sql = PostgresqlDialect.formatCreateTable(plan);
+    AttachedClusterCheck check = new AttachedClusterCheck(pool, nodes, plan.settings());
+    check.checkConnectionLimits();
+    confirmReplication(primary);
+    check.awaitStandbys(primary);
+
+    // A commit that waited for a stalled standby would outlive the trial.
+    String sql =
+        "SELECT set_config('synchronous_commit', 'local', true); "
+            + PostgresqlDialect.formatCreateTable(plan);
     pool.runUpdate(primary, STATUS_TIMEOUT, session -> session.executeStatement(sql));
+    check.awaitStandbys(primary);
     workload.prepareDatabase(connector, primary);
   }
 

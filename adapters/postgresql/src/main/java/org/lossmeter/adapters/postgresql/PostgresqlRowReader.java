@@ -31,6 +31,9 @@ record PostgresqlRowReader(SqlConnector connector, String attemptId) implements 
   @Override
   public void readState(String node, Supplier<RowSink> sinks) throws IOException {
     ProbeTable table = ProbeTable.forAttempt(attemptId);
+    if (isTableAbsent(node, table.name())) {
+      return;
+    }
     long blockCount;
     try (SqlSessionPool pool = new SqlSessionPool(connector)) {
       blockCount =
@@ -56,7 +59,8 @@ record PostgresqlRowReader(SqlConnector connector, String attemptId) implements 
 
   @Override
   public List<AccountBalance> readBalances(String node) throws IOException {
-    return AccountTable.forAttempt(attemptId).readBalances(connector, node);
+    AccountTable table = AccountTable.forAttempt(attemptId);
+    return isTableAbsent(node, table.name()) ? List.of() : table.readBalances(connector, node);
   }
 
   @Override
@@ -99,5 +103,21 @@ record PostgresqlRowReader(SqlConnector connector, String attemptId) implements 
         "hashtext(encode(%s || %s, 'hex'))"
             .formatted(ProbeTable.KEY_COLUMN, ProbeTable.VALUE_COLUMN),
         new PostgresqlDialect().getBinaryLiteralPrefix());
+  }
+
+  /**
+   * A primary that never received a table has lost all of its rows. A table that only privileges or
+   * the {@code search_path} hide is not absent, so its read fails.
+   */
+  private boolean isTableAbsent(String node, String tableName) throws IOException {
+    try (SqlSessionPool pool = new SqlSessionPool(connector)) {
+      return pool.runQuery(
+          node,
+          QUERY_TIMEOUT,
+          session ->
+              session
+                  .queryRows("SELECT 1 FROM pg_catalog.pg_class WHERE relname = ?", tableName)
+                  .isEmpty());
+    }
   }
 }

@@ -1,6 +1,7 @@
 package org.lossmeter.adapters.postgresql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static org.lossmeter.adapters.testkit.ServerCluster.NODE_1;
 import static org.lossmeter.adapters.testkit.ServerCluster.NODE_2;
@@ -21,6 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.DatabaseLogin;
+import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.adapters.testkit.LoadSession;
 import org.lossmeter.adapters.testkit.RecordingListener;
@@ -84,5 +86,15 @@ class PostgresqlDialectTest {
                 .mode())
         .isEqualTo(ReplicationMode.ASYNC);
     cluster.assertAttachRefused("synchronous_commit='local'", login, "replication.mode=semi-sync");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"off", "local", "remote_write"})
+  void loadConnectionRefusesAWeakerCommitLevel(String level) throws Exception {
+    primary.executeStatement("ALTER ROLE lossmeter SET synchronous_commit = " + level);
+
+    assertThatThrownBy(() -> cluster.sendWrite(NODE_1, "weak"))
+        .hasCauseInstanceOf(PermanentSetupException.class)
+        .hasMessageContaining("synchronous_commit is " + level);
   }
 }

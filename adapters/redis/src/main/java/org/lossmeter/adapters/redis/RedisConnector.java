@@ -17,6 +17,7 @@ import org.lossmeter.adapter.DatabaseLogin;
 import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapters.ClientTls;
 import org.lossmeter.adapters.resp.RespDialect;
+import org.lossmeter.adapters.resp.RespErrors;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.settings.TrialSettings;
 import redis.clients.jedis.BuilderFactory;
@@ -26,6 +27,7 @@ import redis.clients.jedis.Jedis;
 import redis.clients.jedis.Pipeline;
 import redis.clients.jedis.Response;
 import redis.clients.jedis.exceptions.JedisConnectionException;
+import redis.clients.jedis.exceptions.JedisDataException;
 import redis.clients.jedis.exceptions.JedisException;
 import redis.clients.jedis.params.ScanParams;
 import redis.clients.jedis.resps.ScanResult;
@@ -142,8 +144,12 @@ final class RedisConnector {
                     .build())) {
       return query.runQuery(jedis);
     } catch (JedisException e) {
-      String message = process + ": " + e.getMessage();
-      throw isPermanent(e) ? new PermanentSetupException(message, e) : new IOException(message, e);
+      String message = process + ": " + RespErrors.removeArguments(String.valueOf(e.getMessage()));
+      // The message of an error reply may quote the password.
+      JedisException cause = e instanceof JedisDataException ? new JedisDataException(message) : e;
+      throw isPermanent(e)
+          ? new PermanentSetupException(message, cause)
+          : new IOException(message, cause);
     }
   }
 

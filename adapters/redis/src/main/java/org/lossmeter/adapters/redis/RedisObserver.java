@@ -20,6 +20,8 @@ import redis.clients.jedis.Jedis;
  * The administration that changes no role, and so works under any failover manager. Thread-safe.
  */
 class RedisObserver implements ClusterObserver {
+  private static final String UNUSED_CLIENT_ID = Long.toString(Long.MAX_VALUE);
+
   final AttemptPlan plan;
   final RedisConnector connector;
   final List<String> nodes;
@@ -31,12 +33,19 @@ class RedisObserver implements ClusterObserver {
     nodes = plan.getProcesses(Role.DATABASE).stream().map(ProcessPlan::name).toList();
   }
 
-  /** The first roles come from the servers' configuration files. */
+  /**
+   * The first roles come from the servers' configuration files. Writes nothing, so an inspection
+   * also calls it.
+   */
   @Override
   public void initializeCluster() throws IOException {
     if (plan.settings().database().cluster() != null) {
       for (String node : nodes) {
         confirmPlainConnection(node);
+      }
+      for (String node : nodes) {
+        confirmReadable(node);
+        MemoryBudget.checkPlannedLoad(node, connector.queryInfo(node), plan.settings().load());
       }
     }
   }
@@ -129,6 +138,24 @@ class RedisObserver implements ClusterObserver {
     }
   }
 
+  /**
+   * Sends each command of the final read, because ACL rules and renamed commands differ by node.
+   */
+  private void confirmReadable(String node) throws IOException {
+    connector.queryInOneRoundTrip(
+        node,
+        List.of(
+            List.of("CLIENT", "SETNAME", "lossmeter-check"),
+            List.of("CLIENT", "LIST"),
+            List.of("CLIENT", "KILL", "ID", UNUSED_CLIENT_ID),
+            List.of("SCAN", "0", "MATCH", connector.getKeyPrefix() + "*", "COUNT", "1"),
+            List.of("LRANGE", getCheckKey(), "0", "0")));
+  }
+
+  private String getCheckKey() {
+    return connector.getKeyPrefix() + ProbeCodec.RESERVED_KEY_PREFIX + "replication";
+  }
+
   RedisConfiguration queryConfiguration(String node) throws IOException {
     return connector.runQuery(
         node, RedisConnector.STATUS_TIMEOUT, RedisConfiguration::queryConfiguration);
@@ -179,9 +206,7 @@ class RedisObserver implements ClusterObserver {
             primary,
             RedisConnector.STATUS_TIMEOUT,
             jedis -> {
-              jedis.rpush(
-                  connector.getKeyPrefix() + ProbeCodec.RESERVED_KEY_PREFIX + "replication",
-                  "check");
+              jedis.rpush(getCheckKey(), "check");
               if (plan.settings().load().waitForFsync()) {
                 // Fails permanently if the server or the account lacks the command.
                 jedis.waitAOF(0, 0, 1);
@@ -192,6 +217,15 @@ class RedisObserver implements ClusterObserver {
     if (confirmationCount < nodes.size() - 1) {
       throw new IOException(
           "only " + confirmationCount + " replicas confirmed a write to " + primary);
+    }
+    for (String node : nodes) {
+      // A replica also confirms a command that it does not know.
+      if (connector
+          .runQuery(node, RedisConnector.STATUS_TIMEOUT, jedis -> jedis.lrange(getCheckKey(), 0, 0))
+          .isEmpty()) {
+        throw new PermanentSetupException(
+            node + " confirmed an RPUSH without storing it; check rename-command");
+      }
     }
   }
 }

@@ -33,6 +33,9 @@ final class RedisRowReader implements RowReader {
   /** With the thread count and the pipeline depth, this bounds the rows in memory. */
   private static final int PAGE_BYTES = 64 << 10;
 
+  /** The size of the replies that a server holds at once for a read. */
+  static final int MAX_BUFFERED_BYTES = THREAD_COUNT * PIPELINE_DEPTH * PAGE_BYTES;
+
   private final RedisConnector connector;
   private final int pageRowCount;
 

@@ -3,6 +3,7 @@ package org.lossmeter.adapters.redis;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.WriteClient;
@@ -13,6 +14,8 @@ import org.lossmeter.adapters.NodeResolver;
 import org.lossmeter.adapters.resp.RespDialect;
 import org.lossmeter.adapters.resp.RespWriteConnection;
 import org.lossmeter.network.Dialer;
+import org.lossmeter.process.BlockingTasks;
+import org.lossmeter.settings.AttemptPlan;
 
 /** Opens load connections, with TLS and through {@code database.endpoint} if those are set. */
 final class RedisWriteClient implements WriteClient {
@@ -20,10 +23,14 @@ final class RedisWriteClient implements WriteClient {
   private final RespDialect dialect;
   private final @Nullable ClientTls tls;
   private final @Nullable NodeResolver resolver;
+  private final AttemptPlan plan;
+  private final RedisConnector connector;
+  private @Nullable CompletableFuture<MemoryBudget> budget;
 
   RedisWriteClient(AdapterContext context) {
     AdapterContext routed = context.routeLoad();
-    RedisConnector connector = new RedisConnector(context);
+    plan = context.plan();
+    connector = new RedisConnector(context);
     dialer = routed.dialer();
     dialect = connector.createLoadDialect();
     tls = ClientTls.of(routed);
@@ -41,6 +48,40 @@ final class RedisWriteClient implements WriteClient {
 
   @Override
   public CompletableFuture<WriteConnection> connect(
+      String node, EventLoop loop, WriteListener listener) {
+    if (plan.settings().database().cluster() == null) {
+      return openConnection(node, loop, listener);
+    }
+    CompletableFuture<WriteConnection> result = new CompletableFuture<>();
+    requestBudget()
+        .thenComposeAsync(
+            share -> {
+              CompletableFuture<WriteConnection> opened = openConnection(node, loop, listener);
+              result.whenComplete((unused, failure) -> opened.cancel(false));
+              return opened.thenAccept(
+                  connection -> result.complete(new BudgetedConnection(connection, share)));
+            },
+            loop)
+        .whenCompleteAsync(
+            (unused, failure) -> {
+              if (failure != null) {
+                result.completeExceptionally(
+                    failure instanceof CompletionException ? failure.getCause() : failure);
+              }
+            },
+            loop);
+    return result;
+  }
+
+  /** Queries the nodes once, unless that fails. */
+  private synchronized CompletableFuture<MemoryBudget> requestBudget() {
+    if (budget == null || budget.isCompletedExceptionally()) {
+      budget = BlockingTasks.callAsync(() -> MemoryBudget.queryWorkerShare(plan, connector));
+    }
+    return budget;
+  }
+
+  private CompletableFuture<WriteConnection> openConnection(
       String node, EventLoop loop, WriteListener listener) {
     return RespWriteConnection.connect(
         (handler, delivery) ->

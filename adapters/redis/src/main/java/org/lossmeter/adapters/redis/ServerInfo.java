@@ -24,6 +24,11 @@ record ServerInfo(Map<String, String> fields) {
     return value;
   }
 
+  /** Returns 0 if the field is absent. */
+  long getNumber(String name) {
+    return Long.parseLong(fields.getOrDefault(name, "0"));
+  }
+
   /** A master that is still loading its data accepts no write. */
   boolean isPrimary() throws IOException {
     return getText("role").equals("master") && getText("loading").equals("0");

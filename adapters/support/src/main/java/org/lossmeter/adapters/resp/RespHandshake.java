@@ -46,7 +46,7 @@ final class RespHandshake {
     } else if (missingStatusCount == 0 && line.matches("\\$[0-9]{1,6}")) {
       missingInfoBytes = Long.parseLong(line.substring(1)) + 2;
     } else {
-      throw new IOException("unexpected handshake reply " + line);
+      throw new IOException("unexpected handshake reply " + RespErrors.removeArguments(line));
     }
     return false;
   }

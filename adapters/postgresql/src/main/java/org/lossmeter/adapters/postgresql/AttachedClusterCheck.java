@@ -1,0 +1,107 @@
+package org.lossmeter.adapters.postgresql;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.lossmeter.adapter.PermanentSetupException;
+import org.lossmeter.adapters.sql.SqlRow;
+import org.lossmeter.adapters.sql.SqlSessionPool;
+import org.lossmeter.common.Durations;
+import org.lossmeter.common.Polling;
+import org.lossmeter.settings.LoadSettings;
+import org.lossmeter.settings.TrialSettings;
+
+/**
+ * Checks on every node of an attached cluster that the load will fit and replicate. Writes nothing.
+ */
+record AttachedClusterCheck(SqlSessionPool pool, List<String> nodes, TrialSettings settings) {
+  /** A standby that receives no WAL for this long is stalled. */
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(10);
+
+  private static final String SYSTEM_ID_QUERY = "SELECT system_identifier FROM pg_control_system()";
+  private static final int READ_CONNECTION_COUNT = 8;
+  private static final int STATUS_CONNECTION_COUNT = 4;
+
+  /** Returns the lowest limit, less the sessions of other applications that count towards it. */
+  private static final String CONNECTION_QUERY =
+      """
+      WITH other AS (SELECT * FROM pg_stat_activity
+        WHERE backend_type = 'client backend' AND application_name NOT LIKE 'lossmeter%')
+      SELECT 'max_connections' AS name, current_setting('max_connections')::int - (SELECT count(*) FROM other)
+        - (SELECT coalesce(sum(setting::int), 0) FROM pg_settings
+          WHERE name LIKE '%reserved_connections' AND current_setting('is_superuser') = 'off') AS free_count
+      UNION ALL SELECT 'the CONNECTION LIMIT of the role',
+        rolconnlimit - (SELECT count(*) FROM other WHERE usename = rolname)
+        FROM pg_roles WHERE rolname = session_user AND rolconnlimit >= 0 AND NOT rolsuper
+      UNION ALL SELECT 'the CONNECTION LIMIT of the database',
+        datconnlimit - (SELECT count(*) FROM other WHERE datname = current_database())
+        FROM pg_database WHERE datname = current_database() AND datconnlimit >= 0
+          AND current_setting('is_superuser') = 'off'
+      ORDER BY free_count LIMIT 1
+      """;
+
+  /**
+   * Each node may become the primary. Behind an endpoint, a pooler decides the load's connections.
+   */
+  void checkConnectionLimits() throws IOException {
+    LoadSettings load = settings.load();
+    int loadCount =
+        settings.database().endpoint() == null ? load.clients() / load.clientsPerConnection() : 0;
+    int requiredCount = Math.max(loadCount, READ_CONNECTION_COUNT) + STATUS_CONNECTION_COUNT;
+    for (String node : nodes) {
+      Map.Entry<String, Long> limit =
+          pool.runQuery(
+              node,
+              PostgresqlObserver.STATUS_TIMEOUT,
+              session -> {
+                SqlRow row = session.queryRow(CONNECTION_QUERY);
+                return Map.entry(row.getText("name"), row.getLong("free_count"));
+              });
+      if (limit.getValue() < requiredCount) {
+        throw new PermanentSetupException(
+            "on %s, %s leaves %d connections, but load.clients and the read need %d"
+                .formatted(node, limit.getKey(), limit.getValue(), requiredCount));
+      }
+    }
+  }
+
+  /**
+   * Returns once every standby has the WAL that {@code primary} has now. A promotion replays it, so
+   * a delayed standby need only have received it.
+   */
+  void awaitStandbys(String primary) throws IOException {
+    long systemId = queryNumber(primary, SYSTEM_ID_QUERY);
+    long targetOffset = queryNumber(primary, "SELECT pg_current_wal_flush_lsn() - '0/0'");
+    for (String node : nodes) {
+      if (node.equals(primary)) {
+        continue;
+      }
+      if (queryNumber(node, SYSTEM_ID_QUERY) != systemId) {
+        throw new PermanentSetupException(
+            "%s has another system identifier than %s, so it is no physical standby; check the cluster's nodes"
+                .formatted(node, primary));
+      }
+      long startOffset = queryReceivedOffset(node);
+      if (!Polling.waitUntil(PROGRESS_TIMEOUT, () -> queryReceivedOffset(node) >= targetOffset)) {
+        String message =
+            "%s did not receive the WAL of %s within %s; check its primary_conninfo and pg_stat_replication"
+                .formatted(node, primary, Durations.format(PROGRESS_TIMEOUT));
+        throw queryReceivedOffset(node) > startOffset
+            ? new IOException(message)
+            : new PermanentSetupException(message);
+      }
+    }
+  }
+
+  private long queryReceivedOffset(String node) throws IOException {
+    return queryNumber(
+        node,
+        "SELECT greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn(), '0/0') - '0/0'");
+  }
+
+  private long queryNumber(String node, String sql) throws IOException {
+    return Long.parseLong(
+        pool.runQuery(node, PostgresqlObserver.STATUS_TIMEOUT, session -> session.queryText(sql)));
+  }
+}

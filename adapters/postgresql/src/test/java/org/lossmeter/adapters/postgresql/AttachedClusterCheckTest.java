@@ -1,0 +1,89 @@
+package org.lossmeter.adapters.postgresql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.lossmeter.adapters.testkit.ServerCluster.NODE_1;
+import static org.lossmeter.adapters.testkit.ServerCluster.TIMEOUT;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.lossmeter.adapter.AdapterContext;
+import org.lossmeter.adapter.DatabaseLogin;
+import org.lossmeter.adapter.RowReader;
+import org.lossmeter.adapters.server.ServerPrograms;
+import org.lossmeter.adapters.sql.SqlSessionPool;
+import org.lossmeter.adapters.testkit.ServerCluster;
+import org.lossmeter.recording.RowSink;
+
+@Tag("extended")
+@Tag("postgresql")
+class AttachedClusterCheckTest {
+  private static final String TABLE_COUNT =
+      "SELECT count(*) FROM pg_tables WHERE tablename = 'lossmeter_0123456789abcdef'";
+
+  @RegisterExtension final ServerCluster cluster = new ServerCluster();
+  private DatabaseLogin login;
+
+  @BeforeEach
+  void startCluster(@TempDir Path directory) throws IOException {
+    cluster.startCluster(directory, "postgresql", "failover.manager=external");
+    login = new DatabaseLogin(PostgresqlConnector.USER, cluster.getContext().plan().token());
+  }
+
+  @Test
+  void refusesAStandbyThatStreamsButReceivesNothing() throws IOException {
+    String sender =
+        queryText("SELECT pid FROM pg_stat_replication WHERE application_name = 'database-3'");
+    ServerPrograms.runProgram(List.of("sh", "-c", "kill -STOP " + sender));
+
+    cluster.assertAttachRefused("database-3 did not receive the WAL of database-1", login);
+  }
+
+  @Test
+  void refusesBeforeItCreatesATable() throws IOException {
+    cluster.assertAttachRefused("max_connections leaves 97 connections", login, "load.clients=100");
+    cluster.assertAttachRefused(
+        "synchronous_commit='on'", login, "load.clients=4", "replication.ack_point=receive");
+
+    assertThat(queryText(TABLE_COUNT)).isEqualTo("0");
+  }
+
+  @Test
+  void readsAnAbsentTableAsEmptyButFailsOnAHiddenOne() throws IOException {
+    AdapterContext context = cluster.createAttachedContext(login);
+    List<String> rows = new ArrayList<>();
+    Supplier<RowSink> sinks =
+        () -> (key, keyOffset, keyLength, value, valueOffset, valueLength) -> rows.add("row");
+
+    try (RowReader reader = new PostgresqlAdapter().createRowReader(context);
+        SqlSessionPool pool = new SqlSessionPool(PostgresqlConnector.forAdministration(context))) {
+      reader.readState(NODE_1, sinks);
+      assertThat(rows).isEmpty();
+      assertThat(reader.readBalances(NODE_1)).isEmpty();
+
+      pool.runUpdate(
+          NODE_1,
+          TIMEOUT,
+          session ->
+              session.executeStatement(
+                  "CREATE SCHEMA hidden; CREATE TABLE hidden.lossmeter_0123456789abcdef ()"));
+      assertThatThrownBy(() -> reader.readState(NODE_1, sinks))
+          .hasMessageContaining("does not exist");
+    }
+  }
+
+  private String queryText(String sql) throws IOException {
+    try (SqlSessionPool pool =
+        new SqlSessionPool(PostgresqlConnector.forAdministration(cluster.getContext()))) {
+      return pool.runQuery(NODE_1, TIMEOUT, session -> session.queryText(sql));
+    }
+  }
+}

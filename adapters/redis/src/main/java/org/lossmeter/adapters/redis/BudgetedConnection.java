@@ -1,0 +1,44 @@
+package org.lossmeter.adapters.redis;
+
+import java.util.Optional;
+import org.lossmeter.adapter.WriteConnection;
+
+/** A load connection that accepts no write once {@code budget} is exhausted. */
+record BudgetedConnection(WriteConnection connection, MemoryBudget budget)
+    implements WriteConnection {
+  @Override
+  public boolean isWritable() {
+    return !budget.isExhausted() && connection.isWritable();
+  }
+
+  @Override
+  public void send(byte[] key, int keyLength, byte[] value, int valueLength) {
+    budget.recordWrite(valueLength);
+    connection.send(key, keyLength, value, valueLength);
+  }
+
+  @Override
+  public void flush() {
+    connection.flush();
+  }
+
+  @Override
+  public long getQueuedWriteCount() {
+    return connection.getQueuedWriteCount();
+  }
+
+  @Override
+  public boolean isStalled() {
+    return connection.isStalled();
+  }
+
+  @Override
+  public Optional<String> findAnsweringNode() {
+    return connection.findAnsweringNode();
+  }
+
+  @Override
+  public void close() {
+    connection.close();
+  }
+}

@@ -1,0 +1,107 @@
+package org.lossmeter.adapters.redis;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.lossmeter.adapter.PermanentSetupException;
+import org.lossmeter.recording.ProbeCodec;
+import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.LoadSettings;
+import org.lossmeter.settings.ProcessPlan;
+import org.lossmeter.settings.Role;
+
+/**
+ * The memory of an attached cluster that the load may use. Beyond {@code maxmemory}, a server
+ * evicts other applications' keys or rejects their writes. Thread-safe.
+ */
+final class MemoryBudget {
+  /** An element's header in a list. */
+  private static final int ELEMENT_OVERHEAD_BYTES = 16;
+
+  /** The key's name, its dictionary entry and its list header. */
+  private static final int KEY_BYTES = 256;
+
+  private static final int CONNECTION_BYTES = 64 << 10;
+
+  private final AtomicLong remainingBytes;
+
+  private MemoryBudget(long bytes) {
+    remainingBytes = new AtomicLong(bytes);
+  }
+
+  /** Throws unless the planned load fits on {@code node}, whose reply to INFO is {@code info}. */
+  static void checkPlannedLoad(String node, ServerInfo info, LoadSettings load) throws IOException {
+    long plannedBytes =
+        (long)
+            (load.computeWriteCount()
+                * estimateStoredBytes(ProbeCodec.HEADER_BYTES + load.computeMeanPayloadBytes()));
+    long availableBytes = computeAvailableBytes(info, load);
+    if (plannedBytes > availableBytes) {
+      String limit = getLimitName(info);
+      throw new PermanentSetupException(
+          "%s has %s=%s and used_memory=%s, but the load and its read need %s bytes; free memory, or lower load.rate, load.duration or load.payload_bytes"
+              .formatted(
+                  node,
+                  limit,
+                  info.getNumber(limit),
+                  info.getNumber("used_memory"),
+                  plannedBytes + computeReservedBytes(info, load)));
+    }
+  }
+
+  /**
+   * Returns one worker's share of the memory that is available on every node that answers. The load
+   * outlasts {@code load.duration} until the fault has settled.
+   */
+  static MemoryBudget queryWorkerShare(AttemptPlan plan, RedisConnector connector)
+      throws IOException {
+    LoadSettings load = plan.settings().load();
+    List<Long> availableBytes = new ArrayList<>();
+    List<IOException> failures = new ArrayList<>();
+    for (ProcessPlan node : plan.getProcesses(Role.DATABASE)) {
+      try {
+        availableBytes.add(computeAvailableBytes(connector.queryInfo(node.name()), load));
+      } catch (IOException e) {
+        failures.add(e);
+      }
+    }
+    if (availableBytes.isEmpty()) {
+      throw failures.get(0);
+    }
+    return new MemoryBudget(Collections.min(availableBytes) / load.workers());
+  }
+
+  boolean isExhausted() {
+    return remainingBytes.get() <= 0;
+  }
+
+  void recordWrite(int valueLength) {
+    remainingBytes.addAndGet(-(long) estimateStoredBytes(valueLength));
+  }
+
+  /** The allocator's size classes waste up to a quarter. */
+  private static double estimateStoredBytes(double valueLength) {
+    return 1.25 * (valueLength + ELEMENT_OVERHEAD_BYTES);
+  }
+
+  private static long computeAvailableBytes(ServerInfo info, LoadSettings load) {
+    long limitBytes = info.getNumber(getLimitName(info));
+    return limitBytes == 0
+        ? Long.MAX_VALUE
+        : limitBytes - info.getNumber("used_memory") - computeReservedBytes(info, load);
+  }
+
+  /** Keys, client buffers and the replication backlog also count towards {@code maxmemory}. */
+  private static long computeReservedBytes(ServerInfo info, LoadSettings load) {
+    return Math.min(load.keys(), load.computeWriteCount()) * KEY_BYTES
+        + (long) load.clients() / load.clientsPerConnection() * CONNECTION_BYTES
+        + RedisRowReader.MAX_BUFFERED_BYTES
+        + Math.max(0, info.getNumber("repl_backlog_size") - info.getNumber("repl_backlog_histlen"));
+  }
+
+  private static String getLimitName(ServerInfo info) {
+    return info.getNumber("maxmemory") > 0 ? "maxmemory" : "total_system_memory";
+  }
+}

@@ -1,0 +1,152 @@
+package org.lossmeter.adapters.redis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+import static org.lossmeter.adapters.testkit.ServerCluster.NODE_1;
+import static org.lossmeter.adapters.testkit.ServerCluster.NODE_2;
+import static org.lossmeter.adapters.testkit.ServerCluster.NODE_3;
+import static org.lossmeter.adapters.testkit.ServerCluster.TIMEOUT;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.assertj.core.util.Throwables;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.adapter.DatabaseLogin;
+import org.lossmeter.adapter.PermanentSetupException;
+import org.lossmeter.adapter.WriteClient;
+import org.lossmeter.adapter.WriteConnection;
+import org.lossmeter.adapters.testkit.RecordingListener;
+import org.lossmeter.adapters.testkit.ServerCluster;
+import org.lossmeter.network.EventLoops;
+import redis.clients.jedis.Jedis;
+import redis.clients.jedis.params.SetParams;
+
+@Tag("extended")
+class RedisAttachTest {
+  private static final String[] SMALL_LOAD = {
+    "load.clients=4", "load.workers=1", "load.rate=10", "load.duration=10s"
+  };
+
+  @RegisterExtension final ServerCluster cluster = new ServerCluster();
+  @TempDir Path directory;
+  private RedisConnector connector;
+  private DatabaseLogin login;
+
+  @BeforeEach
+  void startCluster() throws IOException {
+    cluster.startCluster(directory, "redis", "database.settings.repl-backlog-size=1mb");
+    connector = new RedisConnector(cluster.getContext());
+    login = new DatabaseLogin("default", cluster.getContext().plan().token());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"volatile-lru", "noeviction"})
+  void shouldRefuseALoadThatExceedsTheMemoryOfAReplica(String policy) throws IOException {
+    connector.runQuery(
+        NODE_3,
+        TIMEOUT,
+        jedis -> jedis.configSet(Map.of("maxmemory", "32mb", "maxmemory-policy", policy)));
+
+    cluster.assertAttachRefused(
+        "database-3 has maxmemory=33554432",
+        login,
+        "load.clients=4",
+        "load.rate=3000",
+        "load.duration=10s",
+        "load.payload_bytes=1000");
+
+    assertThat(listAttachedKeys()).isEmpty();
+    cluster.attachCluster(login, SMALL_LOAD);
+    assertThat(listAttachedKeys()).hasSize(1);
+  }
+
+  @Test
+  void shouldStopALoadThatOutlastsItsPlanBeforeAnEviction() throws Exception {
+    connector.runQuery(
+        NODE_1,
+        TIMEOUT,
+        jedis -> jedis.configSet(Map.of("maxmemory", "32mb", "maxmemory-policy", "volatile-lru")));
+    connector.runQuery(
+        NODE_1, TIMEOUT, jedis -> jedis.set("session", "value", SetParams.setParams().ex(3600)));
+    EventLoopGroup loops = EventLoops.createGroup(1, "test-load");
+    EventLoop loop = loops.next();
+    RecordingListener listener = new RecordingListener();
+    byte[] value = new byte[256 << 10];
+
+    try (WriteClient client =
+        new RedisWriteClient(cluster.createAttachedContext(login, SMALL_LOAD))) {
+      WriteConnection connection =
+          loop.submit(() -> client.connect(NODE_1, loop, listener)).get().get();
+      int sentCount = 0;
+      while (sentCount < 160 && loop.submit(connection::isWritable).get()) {
+        loop.submit(
+                () -> {
+                  connection.send(value, 1, value, value.length);
+                  connection.flush();
+                })
+            .get();
+        int expectedCount = ++sentCount;
+        await()
+            .atMost(TIMEOUT)
+            .pollInterval(Duration.ofMillis(1))
+            .until(() -> listener.getCalls().size() == expectedCount);
+      }
+
+      assertThat(connector.queryInfo(NODE_1).getText("evicted_keys")).isEqualTo("0");
+      assertThat(listener.getCalls()).containsOnly("ACKNOWLEDGED").hasSizeGreaterThan(16);
+    } finally {
+      EventLoops.shutDownGroup(loops);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"lrange", "scan", "client|kill"})
+  void shouldRefuseAReplicaThatDeniesACommandOfTheRead(String command) throws IOException {
+    connector.runQuery(NODE_2, TIMEOUT, jedis -> jedis.aclSetUser("default", "-" + command));
+
+    assertThatThrownBy(() -> cluster.attachCluster(login, SMALL_LOAD))
+        .isInstanceOf(PermanentSetupException.class)
+        .hasMessageContainingAll("database-2: NOPERM", command);
+    assertThat(listAttachedKeys()).isEmpty();
+  }
+
+  @Test
+  void shouldNotQuoteThePasswordOfAServerWithoutAuth() throws Exception {
+    cluster.killNode(NODE_1);
+    cluster.startProcess(NODE_1, "--rename-command", "AUTH", "hidden");
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () -> assertThat(cluster.getLogFile(NODE_1)).content().contains("Ready to accept"));
+
+    for (ThrowingCallable call :
+        List.<ThrowingCallable>of(
+            () -> cluster.attachCluster(login),
+            () -> connector.runQuery(NODE_1, TIMEOUT, Jedis::ping),
+            () -> cluster.sendWrite(NODE_1, "value"))) {
+      assertThatThrownBy(call)
+          .hasMessageContaining("unknown command 'AUTH'")
+          .satisfies(
+              error ->
+                  assertThat(Throwables.getStackTrace(error)).doesNotContain(login.password()));
+    }
+  }
+
+  private Set<String> listAttachedKeys() throws IOException {
+    return connector.runQuery(NODE_1, TIMEOUT, jedis -> jedis.keys("lossmeter-0123456789abcdef:*"));
+  }
+}

@@ -1,0 +1,19 @@
+# The load evicted an existing Redis cluster's keys
+
+Found by an independent tester (a model) of the connectors.
+
+**Symptom.** With `maxmemory 32mb` and `volatile-lru`, a trial that wrote 15 MB deleted 7,637 of 20,000 application keys and
+ended with `zero_loss`.
+
+**Cause.** Set-up refused only the policies that evict lossmeter's own keys, and never compared the load with the free memory.
+
+**Fix.** The inspection and each attempt's set-up compare the planned load with the free memory of every node, under every
+policy, because a full `noeviction` server rejects the application's writes. Without `maxmemory`, the limit is the machine's
+memory. The estimate includes the read's 8 MiB of replies and the replication backlog. The load runs on until a fault has
+settled, so each worker also stops at its share of the memory that was free at its start. Set-up also sends the read's commands
+to every node, and reads its first write back from every replica.
+
+**Cost.** The estimate is about a quarter too high, so a load that would only just fit is refused. Memory that another
+application takes during the trial is not seen.
+
+**Test.** `RedisAttachTest`.
