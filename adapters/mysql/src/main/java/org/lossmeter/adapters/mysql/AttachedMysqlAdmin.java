@@ -12,6 +12,7 @@ import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.sql.SqlConnector;
+import org.lossmeter.adapters.sql.SqlRow;
 import org.lossmeter.adapters.sql.SqlSessionPool;
 import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.settings.AttemptPlan;
@@ -37,31 +38,41 @@ final class AttachedMysqlAdmin implements ClusterObserver {
     checks = new ClusterChecks(context, flavor, connector);
   }
 
-  /** Creates the attempt's table, which reaches the replicas by replication. */
+  /**
+   * Checks every node, and then creates the attempt's table, which reaches the replicas by
+   * replication. It always has a primary key, because the account need not be able to read a
+   * channel's {@code REQUIRE_TABLE_PRIMARY_KEY_CHECK}.
+   */
   @Override
   public void initializeCluster() throws IOException {
     String primary = findPrimary();
     String firstLogFiles = probeBinaryLogs();
+    checkNodes(primary);
+    checks.confirmChannels(primary);
     pool.runUpdate(
         primary,
         CREATE_TIMEOUT,
         session -> {
-          boolean keyRequired =
-              !session
-                  .queryRows(
-                      "SHOW VARIABLES WHERE variable_name IN ('sql_require_primary_key', 'innodb_force_primary_key', 'sql_generate_invisible_primary_key') AND value = 'ON'")
-                  .isEmpty();
           session.executeStatement(
-              NodeSchema.formatProbeTable(plan, keyRequired, "COMMENT ?"), firstLogFiles);
+              NodeSchema.formatProbeTable(plan, true, "COMMENT ?"), firstLogFiles);
           session.executeStatement(
               "EXPLAIN " + ProbeTable.forAttempt(plan.attemptId()).formatPrivilegeCheck());
         });
     NodeSchema.prepareWorkload(context, flavor, primary);
   }
 
+  /** Also throws until the attempt's table has reached every replica that has no delay. */
   @Override
   public void confirmReplication(String primary) throws IOException {
     checks.confirmReplication(primary);
+    String table = ProbeTable.forAttempt(plan.attemptId()).name();
+    for (String node : checks.listNodes()) {
+      if (!pool.runQuery(node, STATUS_TIMEOUT, session -> NodeSchema.hasTable(session, table))
+          && checks.queryClusterChannels(node).stream()
+              .allMatch(channel -> "0".equals(channel.values().get("SQL_Delay")))) {
+        throw new IOException(node + " has not applied the creation of the table " + table);
+      }
+    }
   }
 
   @Override
@@ -99,14 +110,30 @@ final class AttachedMysqlAdmin implements ClusterObserver {
   }
 
   /** See {@link BinlogReader#formatFirstFiles}. */
-  String probeBinaryLogs() throws IOException {
+  private String probeBinaryLogs() throws IOException {
     return new MysqlRowReader(context, flavor)
         .createLogReader()
         .formatFirstFiles(checks.listNodes());
   }
 
-  SemiSyncRules queryRules() throws IOException {
-    return checks.queryRules(findPrimary());
+  /** Runs the checks of {@link #initializeCluster} that depend on no passing state. */
+  SemiSyncRules inspectCluster() throws IOException {
+    String primary = findPrimary();
+    probeBinaryLogs();
+    checkNodes(primary);
+    return checks.queryRules(primary);
+  }
+
+  private void checkNodes(String primary) throws IOException {
+    for (String node : checks.listNodes()) {
+      List<SqlRow> channels = node.equals(primary) ? List.of() : checks.queryClusterChannels(node);
+      ServerVariables variables = checks.queryVariables(node);
+      pool.runUpdate(
+          node,
+          CREATE_TIMEOUT,
+          session ->
+              new AttachedNodeCheck(plan, flavor, node, session, variables).checkNode(channels));
+    }
   }
 
   private String findPrimary() throws IOException {

@@ -33,6 +33,7 @@ final class BinlogDecoder {
   private static final int FLAGS_OFFSET = 17;
   private static final int ARTIFICIAL_FLAG = 0x20;
   private static final int CHECKSUM_BYTES = 4;
+  private static final int DATETIME_BYTES = 8;
 
   private static final int QUERY = 2;
   private static final int FORMAT_DESCRIPTION = 15;
@@ -140,15 +141,16 @@ final class BinlogDecoder {
     if (type == WRITE_ROWS_V2) {
       body.read(body.readInteger(2) - 2); // extra data, such as the partition
     }
-    body.readPackedInteger(); // column count
-    // binlog_row_image=MINIMAL omits the third column, shard.
-    int shardBytes = body.readInteger(1) >> 2 & 1;
+    int columnCount = body.readPackedInteger();
+    // binlog_row_image=MINIMAL can omit shard and insert_time, and not every table has the latter.
+    int columnBitmap = body.readInteger(1) & ((1 << columnCount) - 1);
+    int trailingBytes = (columnBitmap >> 2 & 1) + (columnBitmap >> 3 & 1) * DATETIME_BYTES;
     ByteArrayInputStream rows =
         type == MARIADB_COMPRESSED_WRITE_ROWS ? new ByteArrayInputStream(inflateRest(body)) : body;
     while (rows.available() > 0) {
       rows.read(1); // NULL bitmap
       addRow(rows.read(rows.readInteger(2)), rows.read(rows.readInteger(3)));
-      rows.readInteger(shardBytes);
+      rows.readLong(trailingBytes);
     }
   }
 

@@ -22,6 +22,9 @@ import org.lossmeter.recording.RowSink;
 record BinlogReader(AdapterContext context, SqlConnector connector) {
   private static final Duration LIST_TIMEOUT = Duration.ofSeconds(20);
 
+  /** MySQL counts this header in an encrypted file's size, but not in its events' positions. */
+  private static final int ENCRYPTION_HEADER_BYTES = 512;
+
   /** {@code partial} is true if the table may hold rows from before the first of {@code files}. */
   private record Listing(List<BinlogCursor.LogEnd> files, boolean partial) {}
 
@@ -105,7 +108,7 @@ record BinlogReader(AdapterContext context, SqlConnector connector) {
       throws SQLException {
     String firstFiles =
         session.queryText(
-            "SELECT table_comment FROM information_schema.tables WHERE table_schema = ? AND table_name = ?",
+            "SELECT MAX(table_comment) FROM information_schema.tables WHERE table_schema = ? AND table_name = ?",
             NodeSchema.DATABASE,
             ProbeTable.forAttempt(context.plan().attemptId()).name());
     List<BinlogCursor.LogEnd> files = queryFiles(session, "");
@@ -120,9 +123,10 @@ record BinlogReader(AdapterContext context, SqlConnector connector) {
       throws SQLException {
     List<BinlogCursor.LogEnd> files = new ArrayList<>();
     for (SqlRow file : session.queryRows("SHOW BINARY LOGS")) {
+      int headerBytes = "Yes".equals(file.values().get("Encrypted")) ? ENCRYPTION_HEADER_BYTES : 0;
       files.add(
           new BinlogCursor.LogEnd(
-              logIdentity, file.getText("Log_name"), file.getLong("File_size")));
+              logIdentity, file.getText("Log_name"), file.getLong("File_size") - headerBytes));
     }
     return files;
   }

@@ -3,9 +3,11 @@ package org.lossmeter.adapters.mysql;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.lossmeter.adapter.AdapterContext;
@@ -13,7 +15,6 @@ import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.sql.SqlConnector;
 import org.lossmeter.adapters.sql.SqlRow;
-import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.adapters.sql.SqlSessionPool;
 import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.settings.AttemptPlan;
@@ -149,11 +150,7 @@ final class ClusterChecks implements AutoCloseable {
    * replication.
    */
   private SemiSyncRules confirmReplicas(String primary) throws IOException {
-    for (String node : listNodes()) {
-      if (!node.equals(primary)) {
-        pool.runUpdate(node, STATUS_TIMEOUT, session -> confirmReplica(node, session));
-      }
-    }
+    confirmChannels(primary);
     SemiSyncRules rules = queryRules(primary);
     ReplicationSettings expected = plan.settings().replication();
     if (!rules.deriveReplication(expected).equals(expected)) {
@@ -171,14 +168,59 @@ final class ClusterChecks implements AutoCloseable {
     return rules;
   }
 
-  private void confirmReplica(String node, SqlSession session) throws SQLException, IOException {
-    SqlRow status = session.queryRow("SHOW REPLICA STATUS");
-    if (!status.getText(flavor.translateName("Replica_IO_Running")).equals("Yes")
-        || !ReplicationState.isApplying(status, flavor)) {
-      throw new SQLException("not replicating. " + ReplicationState.formatErrors(status));
+  /** Throws unless every node but {@code primary} replicates from the cluster by GTID. */
+  void confirmChannels(String primary) throws IOException {
+    for (String node : listNodes()) {
+      if (!node.equals(primary)) {
+        confirmChannel(node, queryClusterChannels(node));
+      }
     }
-    if (!flavor.usesGtids(status)) {
-      throw new PermanentSetupException(node + " replicates by file position; expected GTIDs");
+  }
+
+  /**
+   * Returns the channels of {@code node} whose source is a node of the cluster, or all of them if
+   * no source's ID shows that.
+   */
+  List<SqlRow> queryClusterChannels(String node) throws IOException {
+    List<SqlRow> channels = pool.runQuery(node, STATUS_TIMEOUT, flavor::queryChannels);
+    if (channels.size() < 2) {
+      return channels;
     }
+    Set<String> serverIds = new HashSet<>();
+    for (String peer : listNodes()) {
+      serverIds.add(
+          pool.runQuery(peer, STATUS_TIMEOUT, session -> session.queryText("SELECT @@server_id")));
+    }
+    String column = flavor.translateName("Source_Server_Id");
+    List<SqlRow> clusterChannels =
+        channels.stream()
+            .filter(channel -> serverIds.contains(channel.values().get(column)))
+            .toList();
+    return clusterChannels.isEmpty() ? channels : clusterChannels;
+  }
+
+  private void confirmChannel(String node, List<SqlRow> channels) throws IOException {
+    String message = node + ": not replicating.";
+    boolean applierFailed = false;
+    try {
+      for (SqlRow channel : channels) {
+        boolean applying = ReplicationState.isApplying(channel, flavor);
+        if (applying && channel.getText(flavor.translateName("Replica_IO_Running")).equals("Yes")) {
+          if (!flavor.usesGtids(channel)) {
+            throw new PermanentSetupException(
+                node + " replicates by file position; expected GTIDs");
+          }
+          return;
+        }
+        message += " " + ReplicationState.formatErrors(channel);
+        applierFailed |= !applying && channel.getLong("Last_SQL_Errno") != 0;
+      }
+    } catch (SQLException e) {
+      throw new IOException(node + ": " + e.getMessage(), e);
+    }
+    // Nothing restarts the failed applier of an attached node.
+    throw applierFailed && isAttached()
+        ? new PermanentSetupException(message)
+        : new IOException(message);
   }
 }

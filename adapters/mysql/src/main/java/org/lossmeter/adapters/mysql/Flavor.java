@@ -23,6 +23,12 @@ interface Flavor {
   /** Returns the table of global status variables. */
   String getStatusTable();
 
+  /** Returns the {@code SHOW REPLICA STATUS} of every replication channel. */
+  List<SqlRow> queryChannels(SqlSession session) throws SQLException;
+
+  /** Returns the binary log's position and filters. */
+  SqlRow queryBinaryLogStatus(SqlSession session) throws SQLException;
+
   /** Returns whether a replica positions itself by GTID, given {@code SHOW REPLICA STATUS}. */
   boolean usesGtids(SqlRow replicaStatus) throws SQLException;
 

@@ -35,6 +35,17 @@ final class MariadbFlavor implements Flavor {
     return "information_schema.global_status";
   }
 
+  /** Without ALL, the server lists only the connection that has no name. */
+  @Override
+  public List<SqlRow> queryChannels(SqlSession session) throws SQLException {
+    return session.queryRows("SHOW ALL REPLICAS STATUS");
+  }
+
+  @Override
+  public SqlRow queryBinaryLogStatus(SqlSession session) throws SQLException {
+    return session.queryRow("SHOW MASTER STATUS");
+  }
+
   @Override
   public boolean usesGtids(SqlRow replicaStatus) throws SQLException {
     return !replicaStatus.getText("Using_Gtid").equals("No");
@@ -76,20 +87,36 @@ final class MariadbFlavor implements Flavor {
     return GtidPosition.parseMariadbList(replicaStatus.getText("Gtid_IO_Pos"));
   }
 
+  /** Without {@code log_slave_updates}, only {@code gtid_slave_pos} follows the applier. */
   @Override
   public long countApplied(SqlSession session) throws SQLException {
-    return queryLoggedOrReplicated(session).countTransactions();
-  }
-
-  /** Without {@code log_slave_updates}, only {@code gtid_slave_pos} follows the applier. */
-  private GtidPosition queryLoggedOrReplicated(SqlSession session) throws SQLException {
     return queryApplied(session)
-        .extendTo(GtidPosition.parseMariadbList(session.queryText("SELECT @@gtid_slave_pos")));
+        .extendTo(GtidPosition.parseMariadbList(session.queryText("SELECT @@gtid_slave_pos")))
+        .countTransactions();
   }
 
+  /**
+   * Sequence numbers prove nothing, because a promoted node's own commits advance the same domain.
+   * The applier must have committed the last received GTIDs themselves, or have reached the
+   * receiver's file position, which it never does if the relay log ends inside a transaction.
+   */
   @Override
   public boolean isRelayLogApplied(SqlSession session, SqlRow replicaStatus) throws SQLException {
-    return parseReceived(replicaStatus).countMissingFrom(queryLoggedOrReplicated(session)) == 0;
+    String receivedFile = replicaStatus.getText("Master_Log_File");
+    if (receivedFile.isEmpty()
+        || (receivedFile.equals(replicaStatus.getText("Relay_Master_Log_File"))
+            && replicaStatus.getLong("Exec_Master_Log_Pos")
+                >= replicaStatus.getLong("Read_Master_Log_Pos"))) {
+      return true;
+    }
+    GtidPosition received = parseReceived(replicaStatus);
+    if (received.lastBySource().isEmpty()) {
+      return replicaStatus.getText("Slave_SQL_Running_State").contains("has read all relay log");
+    }
+    return GtidPosition.parseMariadbList(replicaStatus.getText("Gtid_Slave_Pos"))
+        .lastBySource()
+        .values()
+        .containsAll(received.lastBySource().values());
   }
 
   /**

@@ -6,6 +6,8 @@ import java.util.Set;
 /** The server errors that the administration tells apart. */
 final class MysqlErrors {
   static final int NO_SUCH_THREAD = 1094;
+  static final int TABLE_ACCESS_DENIED = 1142;
+  static final int NO_SUCH_TABLE = 1146;
   static final int MISSING_PRIVILEGE = 1227;
 
   private static final Set<Integer> PERMANENT_CODES =

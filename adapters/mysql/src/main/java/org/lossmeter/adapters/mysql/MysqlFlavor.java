@@ -36,6 +36,17 @@ final class MysqlFlavor implements Flavor {
   }
 
   @Override
+  public List<SqlRow> queryChannels(SqlSession session) throws SQLException {
+    return session.queryRows("SHOW REPLICA STATUS");
+  }
+
+  @Override
+  public SqlRow queryBinaryLogStatus(SqlSession session) throws SQLException {
+    return session.queryRow(
+        hasRenamedLogStatements(session) ? "SHOW BINARY LOG STATUS" : "SHOW MASTER STATUS");
+  }
+
+  @Override
   public boolean usesGtids(SqlRow replicaStatus) throws SQLException {
     return replicaStatus.getText("Auto_Position").equals("1");
   }
@@ -132,8 +143,12 @@ final class MysqlFlavor implements Flavor {
 
   @Override
   public void resetBinaryLog(SqlSession session, String loggedGtids) throws SQLException {
-    boolean renamed = session.queryText("SELECT 0 /*!80200 + 1 */").equals("1");
-    session.executeStatement(renamed ? "RESET BINARY LOGS AND GTIDS" : "RESET MASTER");
+    session.executeStatement(
+        hasRenamedLogStatements(session) ? "RESET BINARY LOGS AND GTIDS" : "RESET MASTER");
     session.executeStatement("SET GLOBAL gtid_purged = ?", loggedGtids);
+  }
+
+  private static boolean hasRenamedLogStatements(SqlSession session) throws SQLException {
+    return session.queryText("SELECT 0 /*!80200 + 1 */").equals("1");
   }
 }

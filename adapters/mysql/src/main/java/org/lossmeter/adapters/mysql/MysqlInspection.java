@@ -74,8 +74,7 @@ final class MysqlInspection {
       throws IOException {
     TrialSettings settings = context.plan().settings();
     try (AttachedMysqlAdmin admin = new AttachedMysqlAdmin(context, flavor)) {
-      SemiSyncRules rules = admin.queryRules();
-      admin.probeBinaryLogs();
+      SemiSyncRules rules = admin.inspectCluster();
       return new ConfigurationInspection(
           rules.deriveReplication(settings.replication()),
           ClusterChecks.describeVariables(rules),

@@ -24,6 +24,7 @@ import org.lossmeter.settings.Role;
 
 /** Reads the probe table by partition and the binary log by file, each in parallel. */
 record MysqlRowReader(AdapterContext context, Flavor flavor) implements RowReader {
+  private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(60);
 
   @Override
   public boolean isLogReadable() {
@@ -32,6 +33,9 @@ record MysqlRowReader(AdapterContext context, Flavor flavor) implements RowReade
 
   @Override
   public void readState(String node, Supplier<RowSink> sinks) throws IOException {
+    if (lacksAttachedTable(node, ProbeTable.forAttempt(context.plan().attemptId()).name())) {
+      return;
+    }
     List<String> partitions =
         IntStream.range(0, NodeSchema.PARTITION_COUNT)
             .mapToObj(index -> "PARTITION (p" + index + ")")
@@ -46,8 +50,10 @@ record MysqlRowReader(AdapterContext context, Flavor flavor) implements RowReade
 
   @Override
   public List<AccountBalance> readBalances(String node) throws IOException {
-    return AccountTable.forAttempt(context.plan().attemptId())
-        .readBalances(createConnector(), node);
+    AccountTable accounts = AccountTable.forAttempt(context.plan().attemptId());
+    return lacksAttachedTable(node, accounts.name())
+        ? List.of()
+        : accounts.readBalances(createConnector(), node);
   }
 
   @Override
@@ -113,6 +119,16 @@ record MysqlRowReader(AdapterContext context, Flavor flavor) implements RowReade
 
   BinlogReader createLogReader() {
     return new BinlogReader(context, createConnector());
+  }
+
+  /** An attached node gets its tables by replication, so a promoted one may have no row at all. */
+  private boolean lacksAttachedTable(String node, String table) throws IOException {
+    if (context.plan().settings().database().cluster() == null) {
+      return false;
+    }
+    try (SqlSessionPool pool = new SqlSessionPool(createConnector())) {
+      return !pool.runQuery(node, LOOKUP_TIMEOUT, session -> NodeSchema.hasTable(session, table));
+    }
   }
 
   private SqlConnector createConnector() {

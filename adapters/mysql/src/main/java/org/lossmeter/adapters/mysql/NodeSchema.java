@@ -1,9 +1,11 @@
 package org.lossmeter.adapters.mysql;
 
 import java.io.IOException;
+import java.sql.SQLException;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapters.sql.AccountTable;
 import org.lossmeter.adapters.sql.ProbeTable;
+import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.adapters.sql.SqlWorkload;
 import org.lossmeter.settings.AttemptPlan;
 
@@ -41,11 +43,22 @@ final class NodeSchema {
   }
 
   /**
-   * A write's identity is the primary key if the server requires one, or with {@code load.retries}.
+   * With {@code load.retries}, a write's identity is the primary key. Otherwise {@code keyRequired}
+   * adds a key with the statement's time, under which a write can still be stored twice.
    */
   static String formatProbeTable(AttemptPlan plan, boolean keyRequired, String tableOptions) {
-    String index =
-        plan.settings().fault().count() > 1 ? ", KEY (" + ProbeTable.VALUE_COLUMN + "(12))" : "";
+    String identity = ProbeTable.VALUE_COLUMN + "(12)";
+    String key = "";
+    if (plan.settings().load().retries() > 0) {
+      key = ", PRIMARY KEY (" + identity + ", shard)";
+    } else if (keyRequired) {
+      key =
+          ", insert_time DATETIME(6) NOT NULL DEFAULT CURRENT_TIMESTAMP(6), PRIMARY KEY ("
+              + identity
+              + ", shard, insert_time)";
+    } else if (plan.settings().fault().count() > 1) {
+      key = ", KEY (" + identity + ")";
+    }
     return """
         CREATE TABLE IF NOT EXISTS %1$s (
           %2$s BLOB NOT NULL,
@@ -58,9 +71,7 @@ final class NodeSchema {
             ProbeTable.KEY_COLUMN,
             ProbeTable.VALUE_COLUMN,
             PARTITION_COUNT,
-            keyRequired || plan.settings().load().retries() > 0
-                ? ", PRIMARY KEY (" + ProbeTable.VALUE_COLUMN + "(12), shard)"
-                : index,
+            key,
             tableOptions);
   }
 
@@ -102,5 +113,18 @@ final class NodeSchema {
         COMMIT;
         """
         .formatted(DATABASE, ADMIN_USER, LOAD_USER, derivePassword(plan));
+  }
+
+  /** Returns false if the server confirms that {@code table} is missing. Needs SELECT on it. */
+  static boolean hasTable(SqlSession session, String table) throws SQLException {
+    try {
+      session.queryRows("SELECT 1 FROM " + table + " WHERE FALSE");
+      return true;
+    } catch (SQLException e) {
+      if (e.getErrorCode() == MysqlErrors.NO_SUCH_TABLE) {
+        return false;
+      }
+      throw e;
+    }
   }
 }

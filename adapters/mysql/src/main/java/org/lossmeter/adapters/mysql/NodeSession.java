@@ -121,7 +121,7 @@ record NodeSession(String node, SqlSession session, Flavor flavor) {
         timeout,
         SQLTimeoutException::new,
         () -> {
-          for (SqlRow channel : session.queryRows("SHOW REPLICA STATUS")) {
+          for (SqlRow channel : flavor.queryChannels(session)) {
             if (ReplicationState.isApplying(channel, flavor)
                 && !flavor.isRelayLogApplied(session, channel)) {
               return false;

@@ -20,10 +20,17 @@ import org.lossmeter.settings.ConfigurationFiles;
 final class OptionFiles {
   private static final Pattern INCLUDE = Pattern.compile("!\\s*include(dir)?\\s+(.+)");
 
-  /** A group that only a server with {@code --defaults-group-suffix} reads. */
-  private static final Pattern INSTANCE_GROUP =
+  /** A group whose name starts with one that a server reads. The rest may be a group suffix. */
+  private static final Pattern SERVER_GROUP =
       Pattern.compile(
-          "(?i)\\[\\s*(?:mysqld|server|mariadbd?)((?:[.@\\d]|(?<=d)[-_](?!safe|multi|\\d))[^\\]\\s]*)\\s*].*");
+          "(?i)\\[\\s*(?:(?:mysqld|mariadbd?)(?:-\\d+\\.\\d+)?|server|client-server|galera|mysql_cluster)([^\\]]*?)\\s*].*");
+
+  /** The groups of that form that belong to the vendors' other programs. */
+  private static final Pattern TOOL_GROUP =
+      Pattern.compile(
+          "(?i)\\[\\s*((mysqld|mariadbd?)[-_](safe|multi)|mysqldump(slow)?|mariadb-(access|admin|backup|binlog|check|client|conv"
+              + "|convert-table-format|dump|dumpslow|find-rows|hotcopy|import|install-db|plugin|secure-installation|setpermission"
+              + "|show|slap|test|tzinfo-to-sql|upgrade))\\s*].*");
 
   private OptionFiles() {}
 
@@ -121,19 +128,23 @@ final class OptionFiles {
   }
 
   private static void checkGroupSuffix(@Nullable String groupSuffix, List<SourceLine> lines) {
+    boolean found = "".equals(groupSuffix);
     for (SourceLine line : lines) {
-      Matcher group = INSTANCE_GROUP.matcher(line.text());
-      if (groupSuffix == null && group.matches()) {
+      Matcher group = SERVER_GROUP.matcher(line.text());
+      if (!group.matches() || group.group(1).isEmpty()) {
+        continue;
+      }
+      if (groupSuffix == null && !TOOL_GROUP.matcher(line.text()).matches()) {
         throw line.createError(
             "a server reads this group only with --defaults-group-suffix; set group_suffix beside server in the local configuration to \"%s\", or to \"\" to skip the group"
                 .formatted(group.group(1)));
       }
+      found |= group.group(1).equalsIgnoreCase(groupSuffix);
     }
-    if (groupSuffix != null
-        && lines.stream().noneMatch(line -> line.text().contains(groupSuffix + "]"))) {
+    if (groupSuffix != null && !found) {
       throw new UsageException(
-          "group_suffix is \"%s\", but no group in the server files ends in it"
-              .formatted(groupSuffix));
+          "group_suffix is \"%s\", but the server files have no group such as [mysqld%s]"
+              .formatted(groupSuffix, groupSuffix));
     }
   }
 }

@@ -55,10 +55,14 @@ final class OptionResolver {
     serverSettings.forEach(resolver::addServerSetting);
     resolver.addRequiredOptions();
     server.validateOptions(resolver.options);
+    ServerVariables variables = server.resolveVariables(resolver.options);
     return new ServerOptions(
         resolver.userOptions,
+        resolver.userOptions.stream()
+            .filter(option -> resolver.isolation.isIgnored(option, variables))
+            .toList(),
         resolver.options,
-        server.resolveVariables(resolver.options),
+        variables,
         resolver.changes);
   }
 
@@ -76,12 +80,15 @@ final class OptionResolver {
 
   private void addFiles(ConfigurationFiles files) {
     List<ServerOption> fileOptions = OptionFiles.readOptions(server, files);
+    List<ServerOption> expanded = fileOptions.stream().map(isolation::expandName).toList();
     for (ClusterPlugin plugin : ClusterPlugin.values()) {
-      refuseClusterPlugin(fileOptions, plugin);
+      refuseClusterPlugin(expanded, plugin);
     }
-    new ReplicationFilters(fileOptions).requireReplicated(files.schema());
+    StartupSql.requireIsolated(expanded);
     isolation.isolateOptions(fileOptions).forEach(this::addUserOption);
     changes.addAll(isolation.listChanges());
+    ReplicationFilters.of(expanded, flavor, server.resolveVariables(options))
+        .requireReplicated(files.schema());
   }
 
   private static void refuseClusterPlugin(List<ServerOption> fileOptions, ClusterPlugin plugin) {
@@ -121,6 +128,9 @@ final class OptionResolver {
     ServerVariables configured = server.resolveVariables(options);
     if (configured.isEnabled("require_secure_transport") && !settings.database().tls()) {
       throw new UsageException("require_secure_transport is ON, so database.tls must be true");
+    }
+    if (configured.isEnabled("innodb_read_only")) {
+      throw new UsageException("innodb_read_only is ON, so the server can store no write");
     }
     Map<String, String> required = new TreeMap<>(flavor.getRequiredOptions());
     // Any node may become the source of the others.

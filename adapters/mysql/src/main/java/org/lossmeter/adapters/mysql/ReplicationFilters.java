@@ -1,30 +1,67 @@
 package org.lossmeter.adapters.mysql;
 
-import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.adapters.sql.SqlRow;
 import org.lossmeter.common.UsageException;
 
 /**
  * The options that keep writes from the replicas. A trial runs without them, because it writes to
  * its own schema, so its verdict holds only for a schema that they replicate completely.
+ *
+ * @param options any options, under their unabbreviated names
+ * @param lowerCaseNames whether {@code lower_case_table_names} is not 0
  */
-record ReplicationFilters(List<ServerOption> options) {
+record ReplicationFilters(List<ServerOption> options, Flavor flavor, boolean lowerCaseNames) {
   static final String NAMES = "(replicate|binlog)_(do|ignore|wild|rewrite)_.*";
+
+  /** The filters that this class evaluates. MariaDB allows a connection's name as a prefix. */
+  private static final Pattern FILTER_NAME =
+      Pattern.compile(
+          "(?:(.*)\\.)?((?:replicate|binlog)_(?:do|ignore)_db|replicate_(?:wild_)?(?:do|ignore)_table|replicate_rewrite_db)");
 
   private static final String SYSTEM_SCHEMA =
       "(mysql|sys|(information|performance)\\\\?_schema)(\\..*)?";
   private static final Pattern WILDCARD_TOKEN = Pattern.compile("\\\\?(.)");
-  private static final Pattern REPLICATION_SQL =
-      Pattern.compile(
-          "(?i)sql_log_bin|rpl_semi_sync|sync_(binlog|relay_log)|innodb_flush_log|replication\\s+filter");
+  private static final Pattern REWRITE_PAIR = Pattern.compile("\\(([^,()]*),([^,()]*)\\)");
+
+  /** {@code channel} is null for a filter of every channel, and {@code type} has no prefix. */
+  private record Filter(ServerOption option, @Nullable String channel, String type, String value) {}
+
+  static ReplicationFilters of(
+      List<ServerOption> options, Flavor flavor, ServerVariables variables) {
+    return new ReplicationFilters(
+        options, flavor, !variables.getText("lower_case_table_names").equals("0"));
+  }
+
+  /** Returns the filters in the status of a running server's binary log or channel. */
+  static ReplicationFilters parseStatus(SqlRow status, Flavor flavor, ServerVariables variables) {
+    List<ServerOption> options = new ArrayList<>();
+    status
+        .values()
+        .forEach(
+            (column, list) -> {
+              for (String value : REWRITE_PAIR.matcher(list).replaceAll("$1->$2").split(",", -1)) {
+                if (!value.isEmpty()) {
+                  options.add(new ServerOption(column, value, ""));
+                }
+              }
+            });
+    return of(options, flavor, variables);
+  }
+
+  static boolean isFilter(String variableName) {
+    return FILTER_NAME.matcher(variableName).matches();
+  }
 
   /**
    * Throws unless {@code options} let every write to {@code schema} reach the replicas.
@@ -32,97 +69,129 @@ record ReplicationFilters(List<ServerOption> options) {
    * @param schema the schema that the user's applications write to; null if not stated
    */
   void requireReplicated(@Nullable String schema) {
-    for (ServerOption option : listOptions("init_(connect|replica|f.*)")) {
-      if (REPLICATION_SQL.matcher(readSql(option)).find()) {
-        throw new UsageException(
-            option + " changes replication, but a trial runs no SQL from the files");
+    if (schema == null) {
+      for (Filter filter : listFilters()) {
+        if (!filter.type().contains("_ignore_") || !filter.value().matches(SYSTEM_SCHEMA)) {
+          throw new UsageException(
+              filter.option()
+                  + " keeps writes from the replicas; set schema beside server in the local configuration to the schema that your applications write to");
+        }
       }
+      return;
     }
-    for (ServerOption filter : listOptions(NAMES)) {
-      boolean ignoresSystemSchema =
-          filter.getVariableName().contains("_ignore_") && getValue(filter).matches(SYSTEM_SCHEMA);
-      if (schema == null && !ignoresSystemSchema) {
-        throw new UsageException(
-            filter
-                + " keeps writes from the replicas; set schema beside server in the local configuration to the schema that your applications write to");
-      }
-    }
-    Optional<ServerOption> exclusion = Optional.ofNullable(schema).flatMap(this::findExclusion);
+    Optional<ServerOption> exclusion = findExclusion(schema, null);
     if (exclusion.isPresent()) {
       throw new UsageException(
           "%s keeps writes to schema %s from the replicas, so every failover loses them%s"
               .formatted(
                   exclusion.get(),
                   schema,
-                  getValue(exclusion.get()).contains(",")
+                  String.valueOf(exclusion.get().value()).contains(",")
                       ? "; the server reads a value with commas as one name"
                       : ""));
     }
   }
 
-  private static String readSql(ServerOption option) {
-    String value = getValue(option);
-    if (!option.getVariableName().startsWith("init_f") || value.isEmpty()) {
-      return value;
-    }
-    try {
-      return Files.readString(Path.of(value), StandardCharsets.ISO_8859_1);
-    } catch (IOException e) {
-      throw new UsageException(
-          option
-              + " may change replication, and its file is not readable here; copy it to that absolute path",
-          e);
-    }
-  }
-
-  private Optional<ServerOption> findExclusion(String schema) {
-    for (String names : List.of("binlog_do_.*", "replicate_do_d.*", "replicate_(wild_d|do_t).*")) {
-      List<ServerOption> inclusions = listOptions(names);
-      if (!inclusions.isEmpty()
-          && inclusions.stream()
-              .noneMatch(filter -> matchesSchema(filter, schema) && matchesAllTables(filter))) {
-        return Optional.of(inclusions.get(0));
+  /**
+   * Returns a filter that excludes {@code table}, or with null any table, of {@code schema}. Files
+   * do not show which channel follows the primary, so every channel counts.
+   */
+  Optional<ServerOption> findExclusion(String schema, @Nullable String table) {
+    String storedSchema = lowerCaseNames ? schema.toLowerCase(Locale.ROOT) : schema;
+    List<Filter> filters = listFilters();
+    for (String types : List.of("binlog_do_db", "replicate_do_db", "replicate_(wild_)?do_table")) {
+      Map<Optional<String>, List<Filter>> inclusionsByChannel =
+          filters.stream()
+              .filter(filter -> filter.type().matches(types))
+              .collect(
+                  Collectors.groupingBy(
+                      filter -> Optional.ofNullable(filter.channel()),
+                      LinkedHashMap::new,
+                      Collectors.toList()));
+      for (List<Filter> inclusions : inclusionsByChannel.values()) {
+        if (inclusions.stream().noneMatch(filter -> includesTable(filter, storedSchema, table))) {
+          return Optional.of(inclusions.get(0).option());
+        }
       }
     }
-    return listOptions("(replicate|binlog)_(wild_)?(ignore|rewrite)_.*").stream()
-        .filter(filter -> matchesSchema(filter, schema))
+    return filters.stream()
+        .filter(filter -> !filter.type().contains("_do_"))
+        .filter(filter -> excludesTable(filter, storedSchema, table))
+        .map(Filter::option)
         .findFirst();
   }
 
-  private static boolean matchesSchema(ServerOption filter, String schema) {
-    String schemaPart = getValue(filter).split("\\.|\\s*->", 2)[0];
-    if (!hasWildcards(filter)) {
-      return schemaPart.equals(schema);
+  private List<Filter> listFilters() {
+    List<Filter> filters = new ArrayList<>();
+    for (ServerOption option : options) {
+      Matcher name = FILTER_NAME.matcher(option.getVariableName());
+      if (!name.matches()) {
+        continue;
+      }
+      String value = Objects.requireNonNullElse(option.value(), "");
+      // MySQL reads the text before the first colon as a channel's name.
+      int colon = isMysql() && name.group(2).startsWith("replicate_") ? value.indexOf(':') : -1;
+      filters.add(
+          new Filter(
+              option,
+              colon < 0 ? name.group(1) : value.substring(0, colon),
+              name.group(2),
+              value.substring(colon + 1)));
     }
-    return schema.matches(
-        WILDCARD_TOKEN
-            .matcher(schemaPart)
-            .results()
-            .map(
-                token ->
-                    switch (token.group()) {
-                      case "%" -> ".*";
-                      case "_" -> ".";
-                      default -> Pattern.quote(token.group(1));
-                    })
-            .collect(Collectors.joining()));
+    return filters;
   }
 
-  private static boolean matchesAllTables(ServerOption filter) {
+  /** MariaDB ignores case in every wildcard, and in no database filter. */
+  private boolean includesTable(Filter filter, String schema, @Nullable String table) {
+    boolean ignoresCase = isMysql() ? lowerCaseNames : hasWildcards(filter);
+    if (filter.type().endsWith("_db")) {
+      return matchesName(filter, filter.value(), schema, ignoresCase);
+    }
+    if (table != null) {
+      return matchesName(filter, filter.value(), schema + "." + table, ignoresCase);
+    }
     return hasWildcards(filter)
-        ? getValue(filter).matches("[^.]*\\.%")
-        : filter.getVariableName().contains("_do_d");
+        && filter.value().matches("[^.]*\\.%")
+        && matchesName(filter, getSchemaPart(filter), schema, ignoresCase);
   }
 
-  private static boolean hasWildcards(ServerOption filter) {
-    return filter.getVariableName().contains("_wild_");
+  private boolean excludesTable(Filter filter, String schema, @Nullable String table) {
+    boolean namesTables = filter.type().endsWith("_table");
+    boolean ignoresCase = lowerCaseNames || (!isMysql() && namesTables);
+    if (namesTables && table != null) {
+      return matchesName(filter, filter.value(), schema + "." + table, ignoresCase);
+    }
+    return matchesName(filter, getSchemaPart(filter), schema, ignoresCase);
   }
 
-  private static String getValue(ServerOption option) {
-    return Objects.requireNonNullElse(option.value(), "");
+  private static String getSchemaPart(Filter filter) {
+    return filter.value().split("\\.|->", 2)[0].strip();
   }
 
-  private List<ServerOption> listOptions(String names) {
-    return options.stream().filter(option -> option.getVariableName().matches(names)).toList();
+  private static boolean matchesName(
+      Filter filter, String pattern, String name, boolean ignoresCase) {
+    String regex =
+        hasWildcards(filter)
+            ? WILDCARD_TOKEN
+                .matcher(pattern)
+                .results()
+                .map(
+                    token ->
+                        switch (token.group()) {
+                          case "%" -> ".*";
+                          case "_" -> ".";
+                          default -> Pattern.quote(token.group(1));
+                        })
+                .collect(Collectors.joining())
+            : Pattern.quote(pattern);
+    return name.matches((ignoresCase ? "(?iu)" : "") + regex);
+  }
+
+  private static boolean hasWildcards(Filter filter) {
+    return filter.type().contains("_wild_");
+  }
+
+  private boolean isMysql() {
+    return flavor instanceof MysqlFlavor;
   }
 }

@@ -18,7 +18,7 @@ record ReplicationState(
     boolean applying,
     String lastError) {
   static ReplicationState queryState(SqlSession session, Flavor flavor) throws SQLException {
-    List<SqlRow> channels = session.queryRows("SHOW REPLICA STATUS");
+    List<SqlRow> channels = flavor.queryChannels(session);
     GtidPosition applied = flavor.queryApplied(session);
     if (channels.isEmpty()) {
       return new ReplicationState(applied, applied, false, false, "");
@@ -28,12 +28,21 @@ record ReplicationState(
         applied.extendTo(flavor.parseReceived(status)),
         applied,
         !status.getText(flavor.translateName("Replica_IO_Running")).equals("No"),
-        isApplying(status, flavor),
+        isAnyApplying(channels, flavor),
         formatErrors(status));
   }
 
   static boolean isApplying(SqlRow status, Flavor flavor) throws SQLException {
     return status.getText(flavor.translateName("Replica_SQL_Running")).equals("Yes");
+  }
+
+  private static boolean isAnyApplying(List<SqlRow> channels, Flavor flavor) throws SQLException {
+    for (SqlRow channel : channels) {
+      if (isApplying(channel, flavor)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   static String formatErrors(SqlRow status) throws SQLException {

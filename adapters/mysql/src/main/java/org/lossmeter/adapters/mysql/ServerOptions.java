@@ -8,11 +8,13 @@ import org.lossmeter.recording.observation.SettingChange;
  * The options of one started server, apart from its addresses and paths.
  *
  * @param userOptions what the server gets from the user's files and {@code database.settings}
- * @param allOptions those and lossmeter's own, in the order of the option file
+ * @param ignoredOptions the {@code loose} ones among them that the server does not know
+ * @param allOptions the user's options and lossmeter's own, in the order of the option file
  * @param variables what the server makes of {@code allOptions}
  */
 record ServerOptions(
     List<ServerOption> userOptions,
+    List<ServerOption> ignoredOptions,
     List<ServerOption> allOptions,
     ServerVariables variables,
     List<SettingChange> changes) {
@@ -23,6 +25,13 @@ record ServerOptions(
 
   ConfigurationObservation describeConfiguration() {
     return new ConfigurationObservation(
-        userOptions.stream().map(ServerOption::formatLine).toList(), changes);
+        userOptions.stream()
+            .map(
+                option ->
+                    ignoredOptions.contains(option)
+                        ? "# ignored by the server: " + option.name()
+                        : option.formatLine())
+            .toList(),
+        changes);
   }
 }

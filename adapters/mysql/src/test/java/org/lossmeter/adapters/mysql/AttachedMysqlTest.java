@@ -68,10 +68,10 @@ class AttachedMysqlTest {
       NodeStatus initialStatus = admin.getStatus(NODE_1);
       assertThatThrownBy(() -> admin.confirmReplication(NODE_1))
           .hasMessageContaining("_timeout is 90000");
-      assertThatThrownBy(() -> sendEqualRows(client, NODE_2, 1))
+      assertThatThrownBy(() -> connectAndSendRows(client, NODE_2, 1))
           .hasMessageContaining("not a primary");
 
-      RecordingListener listener = sendEqualRows(client, NODE_1, 3);
+      RecordingListener listener = connectAndSendRows(client, NODE_1, 3);
       await().atMost(TIMEOUT).until(() -> listener.getCalls().size() == 3);
       admin.prepareFinalRead(NODE_1, TIMEOUT);
       AtomicInteger rowCount = new AtomicInteger();
@@ -83,6 +83,8 @@ class AttachedMysqlTest {
 
       assertThat(listener.getCalls()).containsOnly(ACKNOWLEDGED);
       assertThat(rowCount).hasValue(3);
+      assertThat(MysqlStatements.readLogValues(reader, NODE_1))
+          .containsExactly("row-0", "row-1", "row-0");
       NodeStatus status = admin.getStatus(NODE_1);
       assertThat(status)
           .isEqualTo(
@@ -259,7 +261,7 @@ class AttachedMysqlTest {
         .until(listener::getCalls, List.of("REJECTED", "REJECTED", "closed")::equals);
   }
 
-  private RecordingListener sendEqualRows(WriteClient client, String node, int rowCount)
+  private RecordingListener connectAndSendRows(WriteClient client, String node, int rowCount)
       throws Exception {
     RecordingListener listener = new RecordingListener();
     sendRows(openConnection(client, node, listener), rowCount);
@@ -272,10 +274,11 @@ class AttachedMysqlTest {
   }
 
   private void sendRows(WriteConnection connection, int rowCount) {
-    byte[] bytes = "row".getBytes(UTF_8);
     eventLoops.execute(
         () -> {
           for (int index = 0; index < rowCount; index++) {
+            // One statement never repeats an identity, but the third row repeats the first.
+            byte[] bytes = ("row-" + index % 2).getBytes(UTF_8);
             connection.send(bytes, bytes.length, bytes, bytes.length);
           }
           connection.flush();
@@ -295,8 +298,7 @@ class AttachedMysqlTest {
   }
 
   private DatabaseLogin getLogin() {
-    return new DatabaseLogin(
-        NodeSchema.ADMIN_USER, NodeSchema.derivePassword(cluster.getContext().plan()));
+    return MysqlStatements.getLogin(cluster);
   }
 
   private void executeStatements(String node, String... statements) throws IOException {

@@ -91,6 +91,16 @@ class MysqlInspectionTest {
         "mysql > !include my.cnf > nested",
         "mariadb > binlog-do-db=shop > line 2: binlog-do-db keeps writes from the replicas; set schema",
         "mysql > init_connect=SET sql_log_bin=0 > line 2: init_connect changes replication",
+        "mariadb > [mysqld_3306]|sync_binlog=0 > to \"_3306\"",
+        "mariadb > [mariadb_shop]|sync_binlog=0 > to \"_shop\"",
+        "mysql > [mysqld-3306]|sync_binlog=0 > to \"-3306\"",
+        "mysql > [servera]|sync_binlog=0 > to \"a\"",
+        "mariadb > main.replicate_ignore_db=shop > line 2: main.replicate_ignore_db keeps writes",
+        "mariadb > loose-main.replicate_ignore_d=shop > line 2: main.replicate_ignore_db keeps writes",
+        "mariadb > binlog-ign=shop > line 2: binlog_ignore_db keeps writes",
+        "mariadb > main.slave_parallel_mode=aggressive > line 2: main.slave_parallel_mode applies to a named connection",
+        "mariadb > sync_binlog_file=1 > line 2: sync_binlog_file is refused",
+        "mysql > innodb_read_only > innodb_read_only is ON",
         "mysql > require_secure_transport > database.tls must be true"
       })
   void unusableFileIsRefusedWithoutStartingAServer(
@@ -125,6 +135,50 @@ class MysqlInspectionTest {
     Files.writeString(script, "SET GLOBAL rpl_semi_sync_slave_enabled = OFF;");
     assertThatThrownBy(() -> inspectFile("mariadb", "init-file=" + script))
         .hasMessageContaining("line 2: init-file changes replication");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '>',
+      value = {
+        "mysql > schema: payments > replicate-ignore-db=:payments > every failover loses them",
+        "mysql > schema: payments > lower_case_table_names=1|replicate_wild_ignore_table=PAYMENTS.% > every failover loses them",
+        "mariadb > schema: payments > replicate_wild_ignore_table=PAYMENTS.% > every failover loses them",
+        "mariadb > schema: Shop > lower_case_table_names=1|replicate_do_db=Shop > every failover loses them",
+        "mariadb > group_suffix: \"3306\" > [mysqld_3306]|sync_binlog=0 > no group such as [mysqld3306]"
+      })
+  void fileThatContradictsItsConfigurationIsRefused(
+      String type, String field, String lines, String expectedMessage) throws IOException {
+    writeConfiguration(lines);
+    LocalConfiguration machine =
+        LocalConfiguration.load(
+            Files.writeString(
+                directory.resolve("local.yaml"),
+                "configurations: {team: {server: my.cnf, %s}}".formatted(field)));
+    ServerCluster.resolveSettings(LocalConfiguration.load(null), type);
+
+    assertThatThrownBy(
+            () -> ServerCluster.resolveSettings(machine, type, "database.configuration=team"))
+        .isInstanceOf(UsageException.class)
+        .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void onlyIsolatedLinesAreDroppedAndIgnoredOnesAreMarked() throws IOException {
+    ConfigurationInspection inspection =
+        inspectFile(
+            "mariadb",
+            "debug-no-sync|aria_sync_log_dir=NEVER|hot.key_buffer_size=1M|loose-sync_relay_logs=1|init_connect=SET sql_log_bin=0|init_connect="
+                + "|[mysqld_safe]|nice=0|[mariadb-dump]|quick|[mysqld-5.5]|sync_binlog=0");
+
+    assertThat(inspection.nodes().values())
+        .extracting(ConfigurationObservation::lines)
+        .containsOnly(
+            List.of(
+                "debug-no-sync",
+                "aria_sync_log_dir = NEVER",
+                "hot.key_buffer_size = 1M",
+                "# ignored by the server: loose-sync_relay_logs"));
   }
 
   @Test

@@ -1,6 +1,5 @@
 package org.lossmeter.adapters.mysql;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -15,7 +14,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -215,14 +213,6 @@ class MysqlReplicationTest {
   }
 
   private List<String> readLogValues(String node) throws IOException {
-    List<String> values = new CopyOnWriteArrayList<>();
-    cluster
-        .createRowReader()
-        .readLog(
-            node,
-            () ->
-                (key, keyOffset, keyLength, value, valueOffset, valueLength) ->
-                    values.add(new String(value, valueOffset, valueLength, UTF_8)));
-    return values;
+    return MysqlStatements.readLogValues(cluster.createRowReader(), node);
   }
 }

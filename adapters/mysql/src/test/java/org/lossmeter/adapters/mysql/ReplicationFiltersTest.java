@@ -18,6 +18,7 @@ class ReplicationFiltersTest {
           shop | binlog-do-db=billing binlog-do-db=shop
           shop | replicate_wild_do_table=sh_%.% replicate_do_table=billing.orders
           shop | replicate_wild_ignore_table=shop\\_%.% replicate_ignore_db=shop2
+          shop | replicate_do_db=:shop replicate_ignore_db=main:scratch replicate_ignore_db=SHOP
           """)
   void filtersThatReplicateTheWholeSchemaAreAccepted(String schema, String lines) {
     assertThatCode(() -> parseFilters(lines).requireReplicated(schema)).doesNotThrowAnyException();
@@ -36,6 +37,11 @@ class ReplicationFiltersTest {
           shop | replicate_wild_do_table=shop.order% | every failover loses them
           shop | replicate_wild_ignore_table=%.tmp% | every failover loses them
           shop | replicate_rewrite_db=shop->archive | every failover loses them
+          shop | replicate_ignore_db=:shop | every failover loses them
+          shop | replicate_wild_ignore_table=main:sh%.% | every failover loses them
+          shop | replicate_do_db=shop replicate_do_db=main:billing | every failover loses them
+          shop | main.replicate_ignore_db=shop | main.replicate_ignore_db keeps
+               | main.replicate_ignore_db=shop | set schema
           """)
   void filtersThatMayExcludeWritesAreRefused(String schema, String lines, String expectedMessage) {
     assertThatThrownBy(() -> parseFilters(lines).requireReplicated(schema))
@@ -48,6 +54,8 @@ class ReplicationFiltersTest {
         Stream.of(lines.split(" ", -1))
             .map(line -> line.split("=", 2))
             .map(parts -> new ServerOption(parts[0], parts[1], "my.cnf"))
-            .toList());
+            .toList(),
+        new MysqlFlavor(),
+        /* lowerCaseNames= */ false);
   }
 }

@@ -1,0 +1,178 @@
+package org.lossmeter.adapters.mysql;
+
+import java.math.BigInteger;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import org.lossmeter.adapter.PermanentSetupException;
+import org.lossmeter.adapters.sql.AccountTable;
+import org.lossmeter.adapters.sql.ProbeTable;
+import org.lossmeter.adapters.sql.SqlRow;
+import org.lossmeter.adapters.sql.SqlSession;
+import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.LoadSettings;
+import org.lossmeter.settings.WorkloadType;
+
+/**
+ * Confirms, without a write, that an attached node can hold, replicate and return the probe data. A
+ * statement that a replica cannot apply would stop the replication of all its data.
+ */
+record AttachedNodeCheck(
+    AttemptPlan plan, Flavor flavor, String node, SqlSession session, ServerVariables variables) {
+  /** The controller's and the reader's connections while every client is connected. */
+  private static final int ADMINISTRATIVE_SESSIONS = 4;
+
+  /** A client stops adding rows to a commit at 48 KiB. */
+  private static final int MAX_BATCH_BYTES = 48 << 10;
+
+  private static final int ROW_OVERHEAD_BYTES = 128;
+  private static final int ACCOUNT_BYTES = 32;
+  private static final int MAX_ACCOUNTS_PER_STATEMENT = 5_000;
+
+  /**
+   * Throws a {@link PermanentSetupException} that names the first conflicting setting.
+   *
+   * @param channels those on which the node replicates from the cluster
+   */
+  void checkNode(List<SqlRow> channels) throws SQLException, PermanentSetupException {
+    // Throws without the SELECT privilege.
+    NodeSchema.hasTable(session, ProbeTable.forAttempt(plan.attemptId()).name());
+    checkConnectionLimits();
+    checkSizeLimits();
+    if (flavor instanceof MariadbFlavor
+        && session
+            .queryRows(
+                "SELECT 1 FROM information_schema.plugins WHERE plugin_name = 'partition' AND plugin_status = 'ACTIVE'")
+            .isEmpty()) {
+      throw createRefusal("partition=OFF", "it cannot create the partitioned probe table");
+    }
+    checkFilters(flavor.queryBinaryLogStatus(session));
+    for (SqlRow channel : channels) {
+      checkFilters(channel);
+      if (flavor instanceof MysqlFlavor) {
+        checkApplierAccount(channel.getText("Channel_Name"));
+      }
+    }
+  }
+
+  /** Any node may have to serve every client. Behind an endpoint, a pooler may share sessions. */
+  private void checkConnectionLimits() throws SQLException, PermanentSetupException {
+    LoadSettings load = plan.settings().load();
+    if (plan.settings().database().endpoint() != null) {
+      return;
+    }
+    long ownCount = load.clients() / load.clientsPerConnection() + ADMINISTRATIVE_SESSIONS;
+    long otherCount =
+        session.queryRow("SHOW GLOBAL STATUS LIKE 'Threads_connected'").getLong("Value")
+            - Long.parseLong(
+                session.queryText(
+                    "SELECT COUNT(*) FROM information_schema.processlist WHERE user = SUBSTRING_INDEX(USER(), '@', 1)"));
+    String consequence =
+        "it cannot serve load.clients=%s, which needs %s connections"
+            .formatted(load.clients(), ownCount);
+    requireAtLeast(
+        "max_connections",
+        ownCount + otherCount,
+        consequence + " beside the " + otherCount + " of other accounts");
+    // The session's value includes the account's own limit.
+    long accountLimit = Long.parseLong(session.queryText("SELECT @@max_user_connections"));
+    if (accountLimit > 0 && accountLimit < ownCount) {
+      throw createRefusal("max_user_connections=" + accountLimit, consequence);
+    }
+  }
+
+  private void checkSizeLimits() throws PermanentSetupException {
+    LoadSettings load = plan.settings().load();
+    long rowBytes = load.computeMaxPayloadBytes() + ROW_OVERHEAD_BYTES;
+    // A statement holds its rows in hexadecimal.
+    long commitBytes =
+        2
+            * Math.min(
+                MAX_BATCH_BYTES + rowBytes,
+                Objects.requireNonNullElse(load.writesPerCommit(), 1) * rowBytes);
+    long statementBytes =
+        Math.max(
+            commitBytes, ACCOUNT_BYTES * Math.min(load.accounts(), MAX_ACCOUNTS_PER_STATEMENT));
+    long transactionBytes = Math.max(commitBytes, (long) ACCOUNT_BYTES * load.accounts());
+    for (String name : List.of("max_allowed_packet", "replica_max_allowed_packet")) {
+      requireAtLeast(
+          name, statementBytes, "a statement of " + statementBytes + " bytes would fail");
+    }
+    requireAtLeast(
+        "max_binlog_cache_size",
+        transactionBytes,
+        "a transaction of " + transactionBytes + " bytes would fail");
+  }
+
+  private void requireAtLeast(String name, long minimum, String consequence)
+      throws PermanentSetupException {
+    if (variables.hasVariable(name)
+        && new BigInteger(variables.getText(name)).compareTo(BigInteger.valueOf(minimum)) < 0) {
+      throw createRefusal(
+          variables.getServerName(name) + "=" + variables.getText(name), consequence);
+    }
+  }
+
+  /** {@code status} is that of the binary log or of a channel. */
+  private void checkFilters(SqlRow status) throws PermanentSetupException {
+    List<String> tables = new ArrayList<>(List.of(ProbeTable.forAttempt(plan.attemptId()).name()));
+    if (plan.settings().load().workload() == WorkloadType.TRANSFER) {
+      tables.add(AccountTable.forAttempt(plan.attemptId()).name());
+    }
+    ReplicationFilters filters = ReplicationFilters.parseStatus(status, flavor, variables);
+    for (String table : tables) {
+      Optional<ServerOption> filter = filters.findExclusion(NodeSchema.DATABASE, table);
+      if (filter.isPresent()) {
+        throw createRefusal(
+            filter.get().name() + "=" + filter.get().value(),
+            "the tables of the database " + NodeSchema.DATABASE + " would not replicate");
+      }
+    }
+  }
+
+  /** The documented privileges do not show the applier's account, so an unknown one passes. */
+  private void checkApplierAccount(String channel) throws SQLException, PermanentSetupException {
+    String account;
+    try {
+      account =
+          session.queryText(
+              "SELECT MAX(privilege_checks_user) FROM performance_schema.replication_applier_configuration WHERE channel_name = ?",
+              channel);
+    } catch (SQLException e) {
+      if (e.getErrorCode() == MysqlErrors.TABLE_ACCESS_DENIED) {
+        return;
+      }
+      throw e;
+    }
+    if (account.isEmpty()) {
+      return;
+    }
+    Set<String> missing = new TreeSet<>(List.of("CREATE", "INSERT"));
+    if (plan.settings().load().workload() == WorkloadType.TRANSFER) {
+      missing.addAll(List.of("UPDATE", "DELETE"));
+    }
+    for (SqlRow grant :
+        session.queryRows(
+            "SELECT privilege_type AS name FROM information_schema.user_privileges WHERE grantee = ? UNION"
+                + " SELECT privilege_type FROM information_schema.schema_privileges WHERE grantee = ? AND ? LIKE table_schema",
+            account,
+            account,
+            NodeSchema.DATABASE)) {
+      missing.remove(grant.getText("name"));
+    }
+    if (!missing.isEmpty()) {
+      throw createRefusal(
+          "PRIVILEGE_CHECKS_USER=" + account,
+          "its applier stops unless that account has %s on %s.*; grant them directly, and SELECT on mysql.* to lossmeter's account so that it can see them"
+              .formatted(String.join(", ", missing), NodeSchema.DATABASE));
+    }
+  }
+
+  private PermanentSetupException createRefusal(String setting, String consequence) {
+    return new PermanentSetupException("%s has %s, so %s".formatted(node, setting, consequence));
+  }
+}

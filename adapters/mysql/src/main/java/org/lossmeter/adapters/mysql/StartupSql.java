@@ -1,0 +1,104 @@
+package org.lossmeter.adapters.mysql;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.lossmeter.common.UsageException;
+
+/**
+ * Checks the SQL that a user's server runs when it starts, or when a session or applier does. A
+ * trial runs none of it, so every statement must be of a kind that cannot affect replication.
+ */
+final class StartupSql {
+  private static final List<String> OPTION_NAMES =
+      List.of("init_file", "init_connect", "init_replica");
+
+  /** A quoted text or a comment. The server executes a comment that starts with ! or M!. */
+  private static final Pattern QUOTE_OR_COMMENT =
+      Pattern.compile(
+          "(?s)'(?:\\\\.|[^'\\\\]++)*+'|\"(?:\\\\.|[^\"\\\\]++)*+\"|(`[^`]*+`)|(/\\*(?!M?!).*?\\*/|/\\*M?!\\d*|\\*/|(?:#|--(?=\\s))[^\\n]*+)");
+
+  /** Accounts, instrumentation, cache warm-up, new tables and rows outside the system schema. */
+  private static final Pattern ISOLATED_STATEMENT =
+      Pattern.compile(
+          "(?is)|((create( or replace)?|alter|drop|rename) (user|role)|grant|revoke|flush privileges|set (password|(default )?role)"
+              + "|update performance_schema ?\\. ?setup_\\w+|select|do|cache index|load index"
+              + "|create (database|schema|table)|insert( ignore)? into (?!mysql\\b)\\w+(?= ?\\.))\\b.*");
+
+  /**
+   * An assignment that only affects how one session reads or writes text, times or transactions.
+   */
+  private static final Pattern ISOLATED_ASSIGNMENT =
+      Pattern.compile(
+          "(?is)(names|character set|charset) .*|@\\w+ ?:?=.*|(session |local |@@(session\\.|local\\.)?)?"
+              + "(character_set_\\w+|collation_\\w+|time_zone|lc_\\w+|sql_mode|autocommit|(wait|interactive)_timeout"
+              + "|group_concat_max_len|optimizer_\\w+|(tx|transaction)_isolation) ?:?=.*"
+              + "|session transaction isolation level [\\w ]+");
+
+  private static final Pattern PARENTHESES = Pattern.compile("\\([^()]*\\)");
+
+  private StartupSql() {}
+
+  /** Throws a {@link UsageException} that names the option and the statement's number. */
+  static void requireIsolated(List<ServerOption> options) {
+    for (String name : OPTION_NAMES) {
+      ServerOption.findLast(options, name).ifPresent(StartupSql::checkOption);
+    }
+  }
+
+  private static void checkOption(ServerOption option) {
+    String code =
+        QUOTE_OR_COMMENT
+            .matcher(readSql(option))
+            .replaceAll(
+                match -> {
+                  if (match.group(1) != null) {
+                    return match.group(1).replaceAll("\\W", "");
+                  }
+                  return match.group(2) == null ? "''" : " ";
+                });
+    String[] statements = code.replaceAll("\\s+", " ").split(";", -1);
+    for (int index = 0; index < statements.length; index++) {
+      if (!isIsolated(statements[index].strip())) {
+        throw new UsageException(
+            "%s changes replication or other settings in statement %s, but a trial runs no SQL from the files; put the equivalent options and an empty %s in a second file"
+                .formatted(option, index + 1, option.name()));
+      }
+    }
+  }
+
+  private static boolean isIsolated(String statement) {
+    if (ISOLATED_STATEMENT.matcher(statement).matches()) {
+      return true;
+    }
+    if (!statement.matches("(?is)set\\b.*")) {
+      return false;
+    }
+    String assignments = statement.substring("set".length());
+    while (PARENTHESES.matcher(assignments).find()) {
+      assignments = PARENTHESES.matcher(assignments).replaceAll("");
+    }
+    return Stream.of(assignments.split(",", -1))
+        .allMatch(assignment -> ISOLATED_ASSIGNMENT.matcher(assignment.strip()).matches());
+  }
+
+  private static String readSql(ServerOption option) {
+    String value = Objects.requireNonNullElse(option.value(), "");
+    if (!option.getVariableName().equals("init_file") || value.isEmpty()) {
+      return value;
+    }
+    try {
+      return Files.readString(Path.of(value), StandardCharsets.ISO_8859_1);
+    } catch (IOException e) {
+      throw new UsageException(
+          option
+              + " may change replication, and its file is not readable here; copy it to that absolute path",
+          e);
+    }
+  }
+}

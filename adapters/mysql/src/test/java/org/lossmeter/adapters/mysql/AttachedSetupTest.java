@@ -1,0 +1,218 @@
+package org.lossmeter.adapters.mysql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.lossmeter.adapters.mysql.MysqlStatements.runWithRetries;
+import static org.lossmeter.adapters.testkit.ServerCluster.NODE_1;
+import static org.lossmeter.adapters.testkit.ServerCluster.NODE_2;
+import static org.lossmeter.adapters.testkit.ServerCluster.NODE_3;
+import static org.lossmeter.adapters.testkit.ServerCluster.TIMEOUT;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.adapter.AdapterContext;
+import org.lossmeter.adapter.Adapters;
+import org.lossmeter.adapter.ClusterObserver;
+import org.lossmeter.adapter.DatabaseLogin;
+import org.lossmeter.adapter.RowReader;
+import org.lossmeter.adapters.testkit.ServerCluster;
+import org.lossmeter.common.UsageException;
+
+/** Set-up must leave the replication of an attached cluster's other data running. */
+@Tag("extended")
+class AttachedSetupTest {
+  private static final String TABLE = "lossmeter_0123456789abcdef";
+
+  @RegisterExtension final ServerCluster cluster = new ServerCluster();
+
+  @ParameterizedTest
+  @ValueSource(strings = {"mysql", "mariadb"})
+  void conflictOnOneReplicaIsRefusedBeforeAnyWrite(String type, @TempDir Path directory)
+      throws IOException {
+    cluster.startCluster(directory, type);
+    boolean mysql = type.equals("mysql");
+    String filter =
+        mysql ? "CHANGE REPLICATION FILTER replicate_%s = (%s)" : "SET GLOBAL replicate_%s = %s";
+    String noFilter = mysql ? "" : "''";
+
+    checkRefusal(
+        "database-3 has Replicate_Wild_Ignore_Table=lossmeter.%",
+        filter.formatted("wild_ignore_table", "'lossmeter.%'"),
+        filter.formatted("wild_ignore_table", noFilter));
+    checkRefusal(
+        "database-3 has Replicate_Do_DB=shop",
+        filter.formatted("do_db", "shop"),
+        filter.formatted("do_db", noFilter));
+    checkRefusal(
+        "database-3 has max_binlog_cache_size=4096",
+        "SET GLOBAL max_binlog_cache_size = 4096",
+        "SET GLOBAL max_binlog_cache_size = DEFAULT",
+        "load.payload_bytes=8000");
+    checkRefusal(
+        "database-3 has max_connections=20",
+        "SET GLOBAL max_connections = 20",
+        "SET GLOBAL max_connections = 200",
+        "load.clients=30");
+    if (mysql) {
+      executeStatements(NODE_3, "SET sql_log_bin = 0", "CREATE USER applier");
+      checkRefusal(
+          "database-3 has PRIVILEGE_CHECKS_USER='applier'@'%'",
+          "CHANGE REPLICATION SOURCE TO PRIVILEGE_CHECKS_USER = applier",
+          "CHANGE REPLICATION SOURCE TO PRIVILEGE_CHECKS_USER = NULL");
+    }
+    executeStatements(NODE_3, "STOP REPLICA");
+    assertThatThrownBy(this::attachCluster).hasMessageContaining("database-3: not replicating");
+    assertThat(hasProbeTable(NODE_1)).isFalse();
+
+    executeStatements(NODE_3, filter.formatted("ignore_db", "scratch"), "START REPLICA");
+    runWithRetries(this::attachCluster);
+    assertThat(hasProbeTable(NODE_3)).isTrue();
+  }
+
+  @Test
+  void probeTableReplicatesUnderEveryPrimaryKeyCheck(@TempDir Path directory) throws IOException {
+    cluster.startCluster(directory, "mysql");
+    String change = "CHANGE REPLICATION SOURCE TO REQUIRE_TABLE_PRIMARY_KEY_CHECK = ";
+    executeStatements(NODE_2, "STOP REPLICA", change + "ON", "START REPLICA");
+    executeStatements(NODE_3, "STOP REPLICA", change + "GENERATE", "START REPLICA");
+
+    runWithRetries(this::attachCluster);
+
+    executeStatements(
+        NODE_1, "CREATE TABLE orders (id INT PRIMARY KEY)", "INSERT INTO orders VALUES (7)");
+    for (String replica : List.of(NODE_2, NODE_3)) {
+      runWithRetries(
+          () ->
+              assertThat(MysqlStatements.queryText(cluster, replica, "SELECT id FROM orders"))
+                  .isEqualTo("7"));
+    }
+  }
+
+  @Test
+  void promotedReplicaWithoutTheTableHasNoRows(@TempDir Path directory) throws IOException {
+    cluster.startCluster(directory, "mariadb");
+    executeStatements(
+        NODE_3, "STOP REPLICA", "CHANGE MASTER TO MASTER_DELAY = 3600", "START REPLICA");
+    runWithRetries(this::attachCluster);
+    executeStatements(
+        NODE_1, "INSERT INTO " + TABLE + " (probe_key, probe_value) VALUES ('k', 'v')");
+
+    try (RowReader reader =
+        Adapters.find("mariadb").createRowReader(cluster.createAttachedContext(getLogin()))) {
+      assertThat(countRows(reader, NODE_1)).isOne();
+      assertThat(countRows(reader, NODE_3)).isZero();
+      assertThat(MysqlStatements.readLogValues(reader, NODE_3)).isEmpty();
+    }
+  }
+
+  /** The promoted node's own commits pass the backlog's sequence numbers in the same domain. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "operator"})
+  void readWaitsForTheApplierOfAPromotedNode(String connection, @TempDir Path directory)
+      throws Exception {
+    cluster.startCluster(directory, "mariadb");
+    executeStatements(
+        NODE_2,
+        "STOP REPLICA",
+        "RESET REPLICA ALL",
+        "SET GLOBAL gtid_domain_id = 1",
+        "CHANGE MASTER '%s' TO MASTER_HOST = '127.0.0.1', MASTER_PORT = %s, MASTER_USER = '%s', MASTER_PASSWORD = '%s', MASTER_USE_GTID = slave_pos"
+            .formatted(
+                connection,
+                cluster.getContext().plan().getProcess(NODE_1).address().port(),
+                getLogin().user(),
+                getLogin().password()),
+        "START ALL REPLICAS");
+    runWithRetries(this::attachCluster);
+    ClusterObserver observer = attachCluster();
+    executeStatements(NODE_1, "CREATE TABLE orders (id INT PRIMARY KEY)");
+    awaitReceiver();
+    observer.prepareFinalRead(NODE_2, TIMEOUT);
+
+    MysqlStatements.runQuery(
+        cluster,
+        NODE_2,
+        backup -> {
+          backup.executeStatement("LOCK TABLES orders READ");
+          executeStatements(NODE_1, "INSERT INTO orders VALUES (1)");
+          awaitReceiver();
+          executeStatements(
+              NODE_2,
+              "STOP REPLICA '%s' IO_THREAD".formatted(connection),
+              "DROP TABLE IF EXISTS first_commit",
+              "DROP TABLE IF EXISTS second_commit");
+          assertThatThrownBy(() -> observer.prepareFinalRead(NODE_2, Duration.ofSeconds(2)))
+              .hasMessageContaining("the applier of database-2");
+          return true;
+        });
+
+    observer.prepareFinalRead(NODE_2, TIMEOUT);
+    assertThat(MysqlStatements.queryText(cluster, NODE_2, "SELECT COUNT(*) FROM orders"))
+        .isEqualTo("1");
+  }
+
+  private void awaitReceiver() throws IOException {
+    String committed = MysqlStatements.queryText(cluster, NODE_1, "SELECT @@gtid_binlog_pos");
+    runWithRetries(
+        () ->
+            assertThat(
+                    MysqlStatements.runQuery(
+                            cluster,
+                            NODE_2,
+                            session -> session.queryRow("SHOW ALL REPLICAS STATUS"))
+                        .values())
+                .containsEntry("Gtid_IO_Pos", committed));
+  }
+
+  private void checkRefusal(String expectedMessage, String change, String undo, String... overrides)
+      throws IOException {
+    executeStatements(NODE_3, "STOP REPLICA", change, "START REPLICA");
+    AdapterContext context = cluster.createAttachedContext(getLogin(), overrides);
+
+    cluster.assertAttachRefused(expectedMessage, getLogin(), overrides);
+    assertThatThrownBy(
+            () ->
+                Adapters.inspectConfiguration(
+                    context.plan().settings(), context.localConfiguration()))
+        .isInstanceOf(UsageException.class)
+        .hasMessageContaining(expectedMessage);
+    assertThat(hasProbeTable(NODE_1)).isFalse();
+    executeStatements(NODE_3, "STOP REPLICA", undo, "START REPLICA");
+  }
+
+  private static int countRows(RowReader reader, String node) throws IOException {
+    AtomicInteger rowCount = new AtomicInteger();
+    reader.readState(
+        node,
+        () ->
+            (key, keyOffset, keyLength, value, valueOffset, valueLength) ->
+                rowCount.incrementAndGet());
+    return rowCount.get();
+  }
+
+  private boolean hasProbeTable(String node) throws IOException {
+    return MysqlStatements.runQuery(
+        cluster, node, session -> !session.queryRows("SHOW TABLES LIKE '" + TABLE + "'").isEmpty());
+  }
+
+  private ClusterObserver attachCluster() throws IOException {
+    return cluster.attachCluster(getLogin());
+  }
+
+  private DatabaseLogin getLogin() {
+    return MysqlStatements.getLogin(cluster);
+  }
+
+  private void executeStatements(String node, String... statements) throws IOException {
+    MysqlStatements.executeStatements(cluster, node, statements);
+  }
+}

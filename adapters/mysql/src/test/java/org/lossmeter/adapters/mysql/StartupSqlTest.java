@@ -1,0 +1,50 @@
+package org.lossmeter.adapters.mysql;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.common.UsageException;
+
+class StartupSqlTest {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SET NAMES utf8mb4 COLLATE utf8mb4_bin; SET collation_connection = utf8mb4_bin, autocommit=0",
+        "SET SESSION sql_mode = CONCAT(@@sql_mode, ',ANSI'), @@session.time_zone = '+00:00'",
+        "-- SET GLOBAL sync_binlog = 0;\nALTER USER root IDENTIFIED BY 'a;b'; FLUSH PRIVILEGES;",
+        "UPDATE performance_schema.setup_instruments SET enabled = 'YES'",
+        "INSERT INTO `audit`.`logins` VALUES (CONNECTION_ID(), NOW())"
+      })
+  void statementsThatCannotAffectReplicationAreAccepted(String sql) {
+    assertThatCode(() -> checkSql(sql)).doesNotThrowAnyException();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SET GLOBAL replicate_ignore_db = 'hunter2'",
+        "SET GLOBAL relay_log_purge = 0",
+        "SET SESSION skip_replication = 1",
+        "SET NAMES utf8mb4, GLOBAL slave_exec_mode = IDEMPOTENT",
+        "SET @x = 1, GLOBAL time_zone = 'UTC'",
+        "/*!50700 STOP SLAVE */",
+        "CHANGE MASTER TO MASTER_DELAY = 60",
+        "UNINSTALL SONAME 'semisync_slave'",
+        "CALL admin.configure()",
+        "INSERT INTO mysql.gtid_slave_pos VALUES (0, 1, 1, 1000)"
+      })
+  void anyOtherStatementIsRefusedByItsNumberAlone(String sql) {
+    assertThatThrownBy(() -> checkSql("SET NAMES utf8mb4;\n" + sql))
+        .isInstanceOf(UsageException.class)
+        .hasMessageContaining("my.cnf: init_connect changes")
+        .hasMessageContaining("statement 2")
+        .hasMessageNotContaining("hunter2");
+  }
+
+  private static void checkSql(String sql) {
+    StartupSql.requireIsolated(List.of(new ServerOption("init_connect", sql, "my.cnf")));
+  }
+}

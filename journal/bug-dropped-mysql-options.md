@@ -1,0 +1,25 @@
+# Lines of a my.cnf were dropped, and the trial said `zero_loss`
+
+**Found by** an independent tester (a model) of the MySQL adapter. A reading of the code (by a model) added the last three rows.
+
+| Line | Cause |
+|---|---|
+| `replicate-ignore-db = :payments` | The channel's prefix was taken for a part of the schema's name |
+| `main.replicate_ignore_db = payments` | Every name with a dot was dropped |
+| `[mysqld_3306]`, `[mariadb_shop]` | The pattern of instance groups lacked these forms |
+| `SET GLOBAL replicate_ignore_db` in `init_file` | The list of forbidden words lacked it |
+| `replicate_wild_ignore_table = PAYMENTS.%` | Names were always compared with their case |
+| `binlog-ign = payments`, `debug-no-sync` | Whatever resembled a reserved name was dropped |
+| `[mysqld_3306]` with `group_suffix: "3306"` | Any group that ended in the suffix passed, although the server reads none |
+| `loose-sync_relay_logs = 1` | The report listed as run what the server ignores |
+
+**Cause.** Each check listed what is dangerous, and dropped the rest.
+
+**Fix.** Each now lists what is harmless. `IsolatedOptions` names the options that may be dropped, `StartupSql` the statements,
+and `OptionFiles` the groups of other programs. Any other option runs, or is refused by name. Filters are evaluated under their
+full names, per channel, and with each server's rule for case. On MariaDB 10.11 a wildcard ignored case even with
+`lower_case_table_names=0`; on MySQL 9.6 only with 1. The report marks a line that the server ignores.
+
+**Cost.** Start-up SQL that sets any global variable is now refused. A second file states the option and empties `init_file`.
+
+**Tests.** `MysqlInspectionTest`, `StartupSqlTest`, `ReplicationFiltersTest`.

@@ -1,0 +1,14 @@
+# A false loss while a promoted MariaDB node's applier still ran
+
+**Found by** an independent tester (a model) of the MySQL adapter.
+
+**Symptom.** A hook promoted a replica whose applier waited for a table lock. About 200 writes were reported lost, with equal
+bounds. Seconds later the node held all of them.
+
+**Cause.** The read compared the received sequence numbers with the highest logged ones. In one GTID domain, the new primary's
+own commits passed the backlog's numbers, so the backlog looked empty.
+
+**Fix.** The applier is idle only if `gtid_slave_pos` holds the last received GTIDs themselves, or if it has reached the
+receiver's file position.
+
+**Test.** `AttachedSetupTest.readWaitsForTheApplierOfAPromotedNode`.

@@ -1,0 +1,21 @@
+# Set-up stopped the replication of an existing MySQL cluster
+
+**Found by** an independent tester (a model) of the MySQL adapter.
+
+**Symptom.** With `REQUIRE_TABLE_PRIMARY_KEY_CHECK = ON` or `GENERATE` on a replica's channel, the probe table's `CREATE TABLE`
+stopped the applier. The trial failed after three minutes, and the cluster's other data no longer replicated.
+
+**Cause.** Set-up took the need for a key from the primary's variables, and wrote before it had looked at any replica.
+
+**Fix.** The documented privileges do not show that channel option, so an attached table always has a primary key. It includes
+the statement's time, so a write that is stored twice is still read twice. Before its first write, set-up now confirms every
+replica's channel, and checks on every node the `SELECT` privilege, the filters, the packet, cache and connection limits, and the
+applier's `PRIVILEGE_CHECKS_USER`. A dry run makes the same checks of settings. No hook runs until the table has reached every
+replica without a delay. A promoted node that lacks the table now reads as empty, where its read used to fail.
+
+**Cost.** Eight bytes per row, and an index on the identity.
+
+**Limit.** `PRIVILEGE_CHECKS_USER` is visible only with `SELECT` on `performance_schema`. Without that, an applier that may not
+write to `lossmeter` still stops. Set-up then ends at once with the applier's error.
+
+**Tests.** `AttachedSetupTest`. `AttachedMysqlTest` now repeats its duplicate row in a second statement, as a client would.
