@@ -24,13 +24,13 @@ import org.lossmeter.settings.WorkloadType;
 record AttachedNodeCheck(
     AttemptPlan plan, Flavor flavor, String node, SqlSession session, ServerVariables variables) {
   /** The controller's and the reader's connections while every client is connected. */
-  private static final int ADMINISTRATIVE_SESSIONS = 4;
+  private static final long ADMINISTRATIVE_SESSIONS = 4;
 
   /** A client stops adding rows to a commit at 48 KiB. */
   private static final int MAX_BATCH_BYTES = 48 << 10;
 
-  private static final int ROW_OVERHEAD_BYTES = 128;
-  private static final int ACCOUNT_BYTES = 32;
+  private static final long ROW_OVERHEAD_BYTES = 128;
+  private static final long ACCOUNT_BYTES = 32;
   private static final int MAX_ACCOUNTS_PER_STATEMENT = 5_000;
 
   /**
@@ -97,7 +97,7 @@ record AttachedNodeCheck(
     long statementBytes =
         Math.max(
             commitBytes, ACCOUNT_BYTES * Math.min(load.accounts(), MAX_ACCOUNTS_PER_STATEMENT));
-    long transactionBytes = Math.max(commitBytes, (long) ACCOUNT_BYTES * load.accounts());
+    long transactionBytes = Math.max(commitBytes, ACCOUNT_BYTES * load.accounts());
     for (String name : List.of("max_allowed_packet", "replica_max_allowed_packet")) {
       requireAtLeast(
           name, statementBytes, "a statement of " + statementBytes + " bytes would fail");
