@@ -13,6 +13,8 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.common.BuildInfo;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.control.AgentClient;
@@ -39,6 +41,25 @@ class AccessControlTest extends AgentFixture {
         .hasMessageContaining("version");
     assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(tokenDirectory)))
         .isEqualTo("rwx------");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " \n", "\0\0\0\0"})
+  void refusesTokenFileWithoutSecret(String content) throws IOException {
+    Path file = Files.writeString(directory.resolve("agent.token"), content);
+
+    assertThatThrownBy(() -> Credentials.loadToken(directory))
+        .isInstanceOf(UsageException.class)
+        .hasMessageContaining(file + " holds no token");
+  }
+
+  @Test
+  void keyPairTakesPrecedenceOverTokenInTheSameDirectory() throws IOException {
+    generateCredentials("both");
+    Credentials token = Credentials.loadToken(directory.resolve("both"));
+    startAgent(Credentials.load(directory.resolve("both")), null);
+
+    assertThatThrownBy(() -> getMachine(token)).hasCauseInstanceOf(IOException.class);
   }
 
   @Test

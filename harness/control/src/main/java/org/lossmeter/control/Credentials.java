@@ -6,6 +6,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
@@ -14,6 +15,7 @@ import java.util.UUID;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.DurableFiles;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.process.Certificates;
 import org.lossmeter.rpc.Handshake;
@@ -41,10 +43,11 @@ public record Credentials(
     if (directory == null) {
       return loadToken(Path.of(System.getProperty("user.home"), ".lossmeter"));
     }
-    if (Files.exists(directory.resolve(TOKEN_FILE))) {
+    Path file = directory.resolve(KEY_STORE_FILE);
+    if (Files.notExists(file, LinkOption.NOFOLLOW_LINKS)
+        && Files.exists(directory.resolve(TOKEN_FILE))) {
       return loadToken(directory);
     }
-    Path file = directory.resolve(KEY_STORE_FILE);
     if (!Files.isReadable(file)) {
       throw new UsageException(
           file + " is missing or unreadable. `lossmeter credentials` creates it.");
@@ -98,14 +101,26 @@ public record Credentials(
   private static String readToken(Path directory) throws IOException {
     createPrivateDirectory(directory);
     Path file = directory.resolve(TOKEN_FILE);
+    if (!Files.exists(file)) {
+      createToken(directory, file);
+    }
+    String token = Files.readString(file).strip();
+    // A power cut can leave a file of null bytes.
+    if (token.trim().isEmpty()) {
+      throw new UsageException(file + " holds no token. Delete it, and a new one is generated.");
+    }
+    return token;
+  }
+
+  private static void createToken(Path directory, Path file) throws IOException {
     Path candidate =
         Files.writeString(
             Files.createTempFile(directory, "token", ""), UUID.randomUUID().toString());
     try {
+      DurableFiles.sync(candidate);
+      DurableFiles.syncParent(Files.createLink(file, candidate));
+    } catch (FileAlreadyExistsException createdConcurrently) {
       // A hard link is atomic, so concurrent processes agree on one token.
-      return Files.readString(Files.createLink(file, candidate));
-    } catch (FileAlreadyExistsException e) {
-      return Files.readString(file);
     } finally {
       Files.delete(candidate);
     }
