@@ -60,6 +60,13 @@ public final class AttemptRules {
     return rounds.conclusive() == 0 && rounds.uncovered() == 0 && !isUnresolved(attempt);
   }
 
+  /** Returns whether a valid attempt ended before its fault, and found nothing. */
+  public static boolean isEmptyBeforeFault(AttemptSummary attempt) {
+    return !attempt.evidence().faultBegan()
+        && LossBounds.ZERO.equals(attempt.lossBounds())
+        && isReplaceable(attempt);
+  }
+
   /** Includes the round in which an invalid attempt ended, unless the harness stopped it. */
   static int countUnresolvedRounds(AttemptSummary attempt) {
     AttemptEvidence evidence = attempt.evidence();

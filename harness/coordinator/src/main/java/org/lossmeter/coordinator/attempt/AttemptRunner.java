@@ -24,12 +24,15 @@ import org.lossmeter.coordinator.fleet.Replies;
 import org.lossmeter.coordinator.placement.Placement;
 import org.lossmeter.process.Certificates;
 import org.lossmeter.recording.Invalidity;
+import org.lossmeter.recording.RecordingReader;
 import org.lossmeter.recording.RoundFindings;
+import org.lossmeter.report.AttemptReader;
 import org.lossmeter.report.DataFiles;
 import org.lossmeter.report.TrialAnalyzer;
 import org.lossmeter.report.TrialFiles;
 import org.lossmeter.report.TrialReport;
 import org.lossmeter.result.TrialResult;
+import org.lossmeter.rules.campaign.AttemptRules;
 import org.lossmeter.rules.trial.InvalidityRules;
 import org.lossmeter.settings.AttachedCluster;
 import org.lossmeter.settings.AttemptPlan;
@@ -248,6 +251,9 @@ public final class AttemptRunner {
     try {
       if (fetchRecording()) {
         state.findings.deleteCopies();
+        if (context.cancellation().isCancelled()) {
+          recordInterruptionBeforeFault();
+        }
       } else {
         context.fleet().requireControl();
         // A recording that could not be fetched may hold a loss from before the fault.
@@ -267,6 +273,19 @@ public final class AttemptRunner {
       return result;
     } finally {
       COLLECTION_PERMITS.release();
+    }
+  }
+
+  /**
+   * The controller of a degraded trial can commit between the cancellation and the stop. If that
+   * recording holds no evidence, the result is the same as if the stop had come first.
+   */
+  private void recordInterruptionBeforeFault() throws IOException {
+    if (AttemptRules.isEmptyBeforeFault(AttemptReader.readSummary(directory, directory))) {
+      info.writeInvalidRecording(
+          directory,
+          InvalidityRules.describeInterruption(context.cancellation().getCause()).markBeforeFault(),
+          RecordingReader.read(directory.resolve(TrialFiles.RECORDING)).events());
     }
   }
 

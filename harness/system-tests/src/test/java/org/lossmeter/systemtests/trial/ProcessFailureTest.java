@@ -109,12 +109,33 @@ class ProcessFailureTest {
     }
   }
 
+  /** The controller of a degraded trial commits before the coordinator can stop the attempt. */
+  @Test
+  void terminationBeforeTheFaultIsInvalidEvenIfTheControllerCommitsFirst() throws Exception {
+    try (RunningTrial trial = new RunningTrial(directory, "load.duration=200s", "fault.at=190s")) {
+      ProcessHandle replica = trial.awaitLoad().get("database-2");
+      long coordinatorPid = trial.process.getHandle().pid();
+      Path attemptDirectory =
+          trial.outputDirectory.resolve("data/attempts").toFile().listFiles()[0].toPath();
+      sendSignal("STOP", coordinatorPid);
+      sendSignal("TERM", coordinatorPid);
+      replica.destroyForcibly();
+      trial.process.waitUntil(() -> Files.exists(attemptDirectory.resolve("recording")));
+      sendSignal("CONT", coordinatorPid);
+      trial.awaitResult(4);
+
+      assertThat(readInvalidity(trial).cause()).isEqualTo(Invalidity.Cause.INTERRUPTED);
+      assertThat(readInvalidity(trial).beforeFault()).isTrue();
+      assertThat(trial.outputDirectory.resolve("data")).doesNotExist();
+    }
+  }
+
   private static Invalidity readInvalidity(RunningTrial trial) throws IOException {
     return Json.getMapper()
         .treeToValue(trial.readJson("recording/trial.json").get("invalidity"), Invalidity.class);
   }
 
-  private static void sendSignal(String signal, long pid) throws IOException {
+  static void sendSignal(String signal, long pid) throws IOException {
     Commands.runCommand(List.of("sh", "-c", "kill -s " + signal + " " + pid), Map.of());
   }
 }
