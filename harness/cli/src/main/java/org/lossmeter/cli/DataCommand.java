@@ -12,7 +12,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.agent.AgentServer;
-import org.lossmeter.common.Endpoint;
+import org.lossmeter.agent.attempt.OfflineAttempts;
 import org.lossmeter.common.Numbers;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.control.AgentApi;
@@ -81,8 +81,11 @@ final class DataCommand implements Callable<Integer> {
     if (options.isLocal() == (directory == null)) {
       throw new UsageException("data takes either DIR or --inventory");
     }
+    if (idPrefix != null && idPrefix.isBlank()) {
+      throw new UsageException("--attempt is empty; omit it to select every attempt");
+    }
     if (directory == null) {
-      return visitAgents(options, Path.of(""));
+      return visitAgents(options);
     }
     if (!Files.isDirectory(directory)) {
       throw new UsageException(directory + " is not a directory");
@@ -92,21 +95,39 @@ final class DataCommand implements Callable<Integer> {
       StandardOutput.printText(directory + " holds no kept data.\n");
       return ExitCode.OK;
     }
+    OfflineAttempts attempts = new OfflineAttempts(dataDirectory);
+    if (!prune && !pruneAll) {
+      OutputLock.requireUnlocked(directory);
+      return visitDirectory(attempts);
+    }
     OutputLock lock = OutputLock.acquire(directory);
     try (lock) {
-      return visitAgents(options, dataDirectory);
+      return visitDirectory(attempts);
     }
   }
 
-  private int visitAgents(FleetOptions options, Path dataDirectory) throws IOException {
-    try (Fleet fleet = Fleet.open(options, dataDirectory, spec.commandLine().getErr()::println)) {
+  private int visitDirectory(OfflineAttempts attempts) throws IOException {
+    List<KeptData> selected = attempts.listKeptData().stream().filter(this::isSelected).toList();
+    for (KeptData data : selected) {
+      if (pruneAll) {
+        attempts.deleteAttempt(data.attemptId());
+      } else if (prune) {
+        attempts.deleteData(data.attemptId());
+      }
+    }
+    StandardOutput.printText(formatListing(Map.of("local", selected)));
+    return ExitCode.OK;
+  }
+
+  private int visitAgents(FleetOptions options) throws IOException {
+    try (Fleet fleet = Fleet.open(options, Path.of(""), spec.commandLine().getErr()::println)) {
       if (pruneAll) {
         StoredAttempt.requireInactive(StoredAttempt.listAttempts(fleet).values().stream());
       }
       Replies<List<KeptData>> replies =
           fleet.callAgents(
               fleet.listAgents(), TIMEOUT, (agent, client) -> visitAgent(client.getApi()));
-      StandardOutput.printText(formatListing(replies.values(), options.isLocal()));
+      StandardOutput.printText(formatListing(replies.values()));
       replies.requireAll("the data command");
       return ExitCode.OK;
     }
@@ -144,15 +165,15 @@ final class DataCommand implements Callable<Integer> {
         : api.retainData(generation, attemptId, Set.of());
   }
 
-  private String formatListing(Map<Endpoint, List<KeptData>> dataByAgent, boolean local) {
+  private String formatListing(Map<?, List<KeptData>> dataByAgent) {
     List<List<String>> rows = new ArrayList<>();
     long totalBytes = 0;
-    for (Map.Entry<Endpoint, List<KeptData>> entry : dataByAgent.entrySet()) {
+    for (Map.Entry<?, List<KeptData>> entry : dataByAgent.entrySet()) {
       for (KeptData data : entry.getValue()) {
         totalBytes += data.dataBytes() + (prune && !pruneAll ? 0 : data.otherBytes());
         rows.add(
             List.of(
-                local ? "local" : entry.getKey().toString(),
+                entry.getKey().toString(),
                 data.attemptId(),
                 data.labels().getOrDefault("campaign_started_at", "-"),
                 data.labels().getOrDefault("trial", "-"),

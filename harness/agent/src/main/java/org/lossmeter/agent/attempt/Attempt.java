@@ -64,7 +64,11 @@ public final class Attempt {
    * What survives a restart of the agent. A process or proxy is local if its address is in {@code
    * addresses}.
    */
-  record State(List<Endpoint> addresses, @Nullable AttemptPlan plan, boolean active) {}
+  record State(List<Endpoint> addresses, @Nullable AttemptPlan plan, boolean active) {
+    Map<String, String> getLabels() {
+      return plan == null ? Map.of() : plan.labels();
+    }
+  }
 
   public Attempt(String attemptId, AttemptFiles files, AgentContext context) {
     this.attemptId = attemptId;
@@ -111,11 +115,12 @@ public final class Attempt {
     List<RoundFindings> versions = listRoundFindings(0);
     roundFindingsCount = versions.size();
     addRounds(versions);
-    if (Files.exists(files.getStateFile())) {
-      State saved = Json.fromBytes(Files.readAllBytes(files.getStateFile()), State.class);
-      state =
-          new State(saved.addresses(), saved.plan(), Files.exists(resolveMarker(RUNNING_MARKER)));
-    }
+    State saved = readState(files);
+    state =
+        new State(
+            saved.addresses(),
+            saved.plan(),
+            saved.plan() != null && Files.exists(resolveMarker(RUNNING_MARKER)));
     AttemptPlan plan = state.plan();
     if (plan != null && state.active()) {
       selectNetwork(plan.settings());
@@ -131,6 +136,12 @@ public final class Attempt {
         stopAttempt(false);
       }
     }
+  }
+
+  static State readState(AttemptFiles files) throws IOException {
+    return Files.exists(files.getStateFile())
+        ? Json.fromBytes(Files.readAllBytes(files.getStateFile()), State.class)
+        : new State(List.of(), null, false);
   }
 
   /** Kills the processes but leaves the durable state, so that the next agent resumes them. */
@@ -175,8 +186,7 @@ public final class Attempt {
   }
 
   public KeptData measureFiles() {
-    AttemptPlan plan = state.plan();
-    return files.measureFiles(attemptId, plan == null ? Map.of() : plan.labels());
+    return files.measureFiles(attemptId, state.getLabels());
   }
 
   public synchronized void recordFaultStart() throws IOException {

@@ -12,11 +12,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.lossmeter.agent.AgentOptions;
 import org.lossmeter.agent.attempt.Attempt;
 import org.lossmeter.agent.attempt.AttemptFiles;
+import org.lossmeter.agent.attempt.OfflineAttempts;
 import org.lossmeter.agent.process.ClassArchive;
 import org.lossmeter.agent.process.OrphanWatchdog;
 import org.lossmeter.control.KeptData;
@@ -28,7 +28,6 @@ import org.slf4j.LoggerFactory;
 /** The attempts in an agent's data directory. Thread-safe. */
 public final class AttemptRegistry {
   private static final Logger LOGGER = LoggerFactory.getLogger(AttemptRegistry.class);
-  private static final String ID_PATTERN = "[0-9a-f]{16}";
 
   private final AgentContext context;
   private final Path directory;
@@ -39,19 +38,15 @@ public final class AttemptRegistry {
     this.context =
         new AgentContext(
             options, group, new OrphanWatchdog(options.dataDirectory().resolve("processes")));
-    this.directory = Files.createDirectories(options.dataDirectory().resolve("attempts"));
-    try (Stream<Path> directories = Files.list(directory)) {
-      for (Path attemptDirectory : directories.toList()) {
-        String name = attemptDirectory.getFileName().toString();
-        if (name.matches(ID_PATTERN)) {
-          recoverAttempt(name);
-        }
-      }
+    this.directory =
+        Files.createDirectories(options.dataDirectory().resolve(OfflineAttempts.DIRECTORY_NAME));
+    for (String attemptId : new OfflineAttempts(options.dataDirectory()).listAttemptIds()) {
+      recoverAttempt(attemptId);
     }
   }
 
   synchronized Attempt addAttempt(String attemptId) throws IOException {
-    if (!attemptId.matches(ID_PATTERN) || attempts.containsKey(attemptId)) {
+    if (!attemptId.matches(OfflineAttempts.ID_PATTERN) || attempts.containsKey(attemptId)) {
       throw new IOException(
           "attemptId \"" + attemptId + "\" is in use or is not 16 hexadecimal digits");
     }
@@ -86,7 +81,7 @@ public final class AttemptRegistry {
     stopAttempt(attemptId, false);
     attempts.remove(attemptId);
     // A set-up that failed on a full disk may have left a directory without an entry.
-    if (attemptId.matches(ID_PATTERN)) {
+    if (attemptId.matches(OfflineAttempts.ID_PATTERN)) {
       FileUtils.deleteDirectory(directory.resolve(attemptId).toFile());
     }
   }

@@ -15,7 +15,7 @@ class OrphanWatchdogTest {
     Process process = new ProcessBuilder("sleep", "300").start();
     try (OrphanWatchdog watchdog = new OrphanWatchdog(directory)) {
       watchdog.registerProcess(process.toHandle());
-      Path registration = directory.toFile().listFiles()[0].toPath();
+      Path registration = directory.toFile().listFiles(file -> !file.isHidden())[0].toPath();
       Files.move(registration, Path.of(registration + "0"));
     } finally {
       process.destroy();
