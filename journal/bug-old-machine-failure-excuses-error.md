@@ -1,12 +1,13 @@
-# A machine failure excused an error of a later round
+# The coordinator excused an error with a machine failure of an earlier round
 
-**Found by** a reading of the rules (by a model).
+**Found by:** a reading of the code (by a model).
 
-**How it showed.** An agent restarted, and a later round ended without a primary or in a harness error. The attempt was excused, so a rerun replaced it.
+**Symptom.** After an agent had restarted in round 2, a crash loop or a missed deadline in round 5 got the cause `agent_lost`. A rerun
+then replaced an attempt that had to rule out a yes.
 
-**Cause.** `HarnessFailureRules` took any failure of the attempt as the explanation.
+**Cause.** The agents' fault counters are cumulative, and the coordinator took any count above 0 as evidence.
 
-**Fix.** A failure that the attempt outlasted by a round's read explains nothing that followed, and a ledger majority must fail within one round.
-`disturbed_rounds` lists single earlier rounds in which a machine failed.
+**Fix.** `RecentFaults` dates each counter's last change by round, and only those of the current round excuse an error. A coordinator
+that adopts an attempt dates what it finds to round 1, so it may leave an excusable attempt unresolved.
 
-**Test.** `HarnessFailureRulesTest.failureThatTheAttemptOutlastedExcusesNothing`.
+**Test.** `AttemptPollTest.agentRestartExcusesOnlyAnErrorOrMissedDeadlineOfItsRound`.

@@ -1,5 +1,6 @@
 package org.lossmeter.result;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -14,6 +15,8 @@ import org.lossmeter.recording.LossBounds;
  * @param recoveries conclusive rounds in which the original primary resumed its role
  * @param unresolvedAttempts invalid and inconclusive attempts that may hide a loss
  * @param uncountedFaults attempts whose fault began and that have no counts, replaced or not
+ * @param unboundedAttempts invalid attempts that no rerun replaces; with one, the true loss may
+ *     exceed {@code lossBounds.upper}
  * @param inconclusiveRounds rounds of valid attempts that are no evidence
  * @param unresolvedRounds rounds in which the database may have hidden a loss
  * @param uncoveredRounds rounds whose writes a harness failure left unverified
@@ -32,6 +35,7 @@ public record CampaignTotals(
     int inconclusiveAttempts,
     int unresolvedAttempts,
     int uncountedFaults,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int unboundedAttempts,
     int inconclusiveRounds,
     int unresolvedRounds,
     int uncoveredRounds,
@@ -60,6 +64,7 @@ public record CampaignTotals(
         Lists.countMatches(attempts, attempt -> attempt.verdict() == Verdict.INCONCLUSIVE),
         unresolvedAttempts,
         uncountedFaults,
+        Lists.countMatches(counted, attempt -> attempt.counts() == null),
         tallies.stream().mapToInt(RoundTally::inconclusive).sum(),
         unresolvedRounds,
         tallies.stream().mapToInt(RoundTally::uncovered).sum(),
@@ -78,6 +83,10 @@ public record CampaignTotals(
             .filter(Objects::nonNull)
             .reduce(Counts::add)
             .orElse(null));
+  }
+
+  public boolean hasUpperBound() {
+    return unboundedAttempts == 0;
   }
 
   public int countConclusiveAttempts() {

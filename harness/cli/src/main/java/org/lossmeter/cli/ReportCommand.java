@@ -1,16 +1,23 @@
 package org.lossmeter.cli;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.DurableFiles;
+import org.lossmeter.common.Json;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.report.CampaignFiles;
 import org.lossmeter.report.CampaignPool;
@@ -79,7 +86,9 @@ final class ReportCommand implements Callable<Integer> {
     StandardOutput.printText(format.renderReport(report));
     if (outputDirectory != null) {
       Files.createDirectories(outputDirectory);
-      for (ReportFormat fileFormat : ReportFormat.values()) {
+      // It comes first, because it identifies the other files as a report.
+      ReportFormat.JSON.writeFile(report);
+      for (ReportFormat fileFormat : EnumSet.complementOf(EnumSet.of(ReportFormat.JSON))) {
         fileFormat.writeFile(report);
       }
       System.err.println("Report: " + outputDirectory.resolve(ReportFormat.HTML.getFileName()));
@@ -110,17 +119,39 @@ final class ReportCommand implements Callable<Integer> {
     if (!Files.isDirectory(directory)) {
       throw new UsageException("--output " + directory + " is not a directory");
     }
-    List<Path> reportFiles =
+    Set<String> reportNames =
         Arrays.stream(ReportFormat.values())
-            .map(format -> directory.resolve(format.getFileName()))
-            .toList();
+            .map(ReportFormat::getFileName)
+            .flatMap(name -> Stream.of(name, name + DurableFiles.TEMPORARY_SUFFIX))
+            .collect(Collectors.toSet());
+    boolean hasReport = isReportJson(directory.resolve(ReportFormat.JSON.getFileName()));
     try (Stream<Path> files = Files.list(directory)) {
-      if (!files.allMatch(reportFiles::contains)) {
-        throw new UsageException(
-            "--output "
-                + directory
-                + " holds files other than an earlier report; choose a new directory");
+      for (Path file : files.toList()) {
+        String name = file.getFileName().toString();
+        if (!reportNames.contains(name)
+            || !(hasReport
+                || name.endsWith(DurableFiles.TEMPORARY_SUFFIX)
+                || Files.size(file) == 0)) {
+          throw new UsageException(
+              "--output "
+                  + directory
+                  + " holds files other than an earlier report with its report.json, such as "
+                  + name
+                  + "; choose a new directory");
+        }
       }
+    }
+  }
+
+  private static boolean isReportJson(Path file) throws IOException {
+    if (!Files.isRegularFile(file)) {
+      return false;
+    }
+    try {
+      JsonNode document = Json.getMapper().readTree(file.toFile());
+      return Stream.of("format_version", "campaigns", "trials").allMatch(document::has);
+    } catch (JsonProcessingException notJson) {
+      return false;
     }
   }
 }

@@ -12,6 +12,7 @@ import org.lossmeter.recording.FaultEvidence;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.LoadEvidence;
+import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Outcomes;
@@ -43,6 +44,8 @@ enum SyntheticAttempt {
   SETUP_FAILED,
   INTERRUPTED,
   AGENT_LOST,
+  /** Its first round lost 7 writes, and then a machine failed. */
+  AGENT_LOST_AFTER_LOSS,
   /** Its message, but none of its typed facts, blames the harness. */
   TIMED_OUT,
   FINAL_READ_FAILED,
@@ -127,6 +130,8 @@ enum SyntheticAttempt {
           new Invalidity(Reason.valueOf(name()), "synthetic failure");
       case SETUP_FAILED -> failure.markBeforeFault();
       case INTERRUPTED, AGENT_LOST -> failure.withCause(Invalidity.Cause.valueOf(name()));
+      case AGENT_LOST_AFTER_LOSS ->
+          failure.withCause(Invalidity.Cause.AGENT_LOST).withRoundLoss(new LossBounds(7, 7));
       case TIMED_OUT -> failure;
       default -> null;
     };

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.common.Json;
 import org.lossmeter.report.Verification;
 import org.lossmeter.result.Counts;
@@ -56,6 +57,28 @@ class RecordedCampaignTest {
           .isEqualTo(
               Json.getMapper().treeToValue(published.requiredAt(attempt + "counts"), Counts.class));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"report.md", "report.json"})
+  void reportReplacesOnlyAnEarlierReport(String fileName) throws IOException {
+    Path ownFile = Files.createDirectory(directory.resolve("notes")).resolve(fileName);
+    Files.writeString(ownFile, "{\"author\": \"user\"}");
+
+    runCommand(2, "report", ".", "--output", "notes");
+    assertThat(ownFile).hasContent("{\"author\": \"user\"}");
+
+    Files.delete(ownFile);
+    runCommand(5, "report", ".", "--output", "notes");
+    runCommand(5, "report", ".", "--output", "notes", "--bound", "42%");
+    assertThat(directory.resolve("notes/report.json")).content().contains("\"target_bound\": 0.42");
+  }
+
+  @Test
+  void rerunCommandOutsideACheckoutNamesTheInstalledLauncher() throws IOException {
+    assertThat(runCommand(3, "analyze", LOSS))
+        .contains(" lossmeter trial --set")
+        .doesNotContain("./lossmeter");
   }
 
   @Test

@@ -11,6 +11,9 @@ import java.util.Objects;
 
 /** File writes that survive a power cut. */
 public final class DurableFiles {
+  /** Ends the name under which a file is written. A failed write may leave that file. */
+  public static final String TEMPORARY_SUFFIX = ".tmp";
+
   private DurableFiles() {}
 
   /**
@@ -46,7 +49,7 @@ public final class DurableFiles {
 
   private static void writeAndRename(Path file, StreamedContent content, boolean durable)
       throws IOException {
-    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+    Path temporaryFile = file.resolveSibling(file.getFileName() + TEMPORARY_SUFFIX);
     try (OutputStream output = Files.newOutputStream(temporaryFile)) {
       content.writeTo(output);
     }

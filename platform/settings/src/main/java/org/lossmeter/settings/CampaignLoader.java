@@ -90,9 +90,20 @@ public final class CampaignLoader {
 
   private void addProfile(String name, Value value) {
     Section profile = readSection(value);
-    SettingsLayer settings = sharedSettings.applyLayer(readSettings(profile));
+    SettingsLayer ownSettings = readSettings(profile);
+    // Both of a profile's layers override both shared ones.
     List<SettingsLayer> faults =
-        profile.findValue("faults").map(CampaignLoader::readFaults).orElse(sharedFaults);
+        profile
+            .findValue("faults")
+            .map(CampaignLoader::readFaults)
+            .map(
+                ownFaults ->
+                    ownFaults.stream().map(sharedSettings.applyLayer(ownSettings)::applyLayer))
+            .orElseGet(
+                () ->
+                    sharedFaults.stream()
+                        .map(fault -> sharedSettings.applyLayer(fault).applyLayer(ownSettings)))
+            .toList();
     int repeats = profile.getInt("repeats", sharedRepeats, 1, MAX_TRIALS);
     Optional<Value> expectation =
         profile.findValue("expect").filter(expect -> !expect.isWord("zero-loss"));
@@ -103,9 +114,8 @@ public final class CampaignLoader {
     if (trials.size() + (long) faults.size() * repeats > MAX_TRIALS) {
       throw value.createError("takes the campaign past the limit of " + MAX_TRIALS + " trials");
     }
-    for (SettingsLayer fault : faults) {
-      TrialSettings resolved =
-          TrialReader.readSettings(settings.applyLayer(fault), cores, 0, resolver);
+    for (SettingsLayer settings : faults) {
+      TrialSettings resolved = TrialReader.readSettings(settings, cores, 0, resolver);
       if (resolved.database().calibrationLoss() > 0
           && expectation.isEmpty()
           && profile.findValue("expect").isPresent()

@@ -115,4 +115,24 @@ class CampaignLoaderTest {
   private static CampaignSettings loadCampaign(String text) {
     return CampaignLoader.loadText("campaign.yaml", text, 8);
   }
+
+  @Test
+  void faultSettingsOfAProfileOverrideTheSharedFaults() {
+    CampaignSettings campaign =
+        CampaignLoader.loadText(
+            "campaign.yaml",
+            """
+        faults: [{type: kill-9, count: 3}]
+        settings: {fault.count: 2}
+        profiles:
+          shared:
+          own-setting: {settings: {fault.count: 4}}
+          own-fault: {settings: {fault.count: 4}, faults: [{type: pause, count: 5}]}
+        """,
+            2);
+
+    assertThat(campaign.trials())
+        .extracting(trial -> trial.settings().fault().count())
+        .containsExactly(3, 4, 5);
+  }
 }

@@ -7,13 +7,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.lossmeter.common.Durations;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.control.Phase;
 import org.lossmeter.control.ProcessFailure;
-import org.lossmeter.control.ProcessStatus;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.observation.UnplannedFault;
 import org.lossmeter.rules.trial.HarnessFailureRules;
@@ -91,43 +89,38 @@ public record AttemptPoll(
         .toList();
   }
 
-  Invalidity explainMissedDeadline(Duration timeout) {
+  Invalidity explainMissedDeadline(Duration timeout, List<UnplannedFault> recentFaults) {
     String detail =
         "the attempt missed its deadline of %s in phase %s"
             .formatted(Durations.format(timeout), ProgressText.formatPhase(phase));
-    return createFailureRules(lostAgents)
+    return createFailureRules(lostAgents, recentFaults)
         .attributeError(InvalidityRules.describeMissedDeadline(detail));
   }
 
   /** Adds what the agents report as evidence. One that missed some heartbeats may only be slow. */
-  Invalidity attributeError(Invalidity error) {
-    return createFailureRules(Set.of()).attributeError(error);
+  Invalidity attributeError(Invalidity error, List<UnplannedFault> recentFaults) {
+    return createFailureRules(Set.of(), recentFaults).attributeError(error);
   }
 
   /**
    * After set-up, the controller ends an attempt that has lost a machine. One that no agent runs
    * may only have lost its coordinator.
    */
-  Optional<Invalidity> findFailedMachine() {
+  Optional<Invalidity> findFailedMachine(List<UnplannedFault> recentFaults) {
     return isInSetup() && !listActiveAgents().isEmpty()
-        ? createFailureRules(lostAgents).findFatalFailure()
+        ? createFailureRules(lostAgents, recentFaults).findFatalFailure()
         : Optional.empty();
   }
 
-  private HarnessFailureRules createFailureRules(Set<Endpoint> confirmedLosses) {
+  private HarnessFailureRules createFailureRules(
+      Set<Endpoint> confirmedLosses, List<UnplannedFault> recentFaults) {
     List<UnplannedFault> faults = new ArrayList<>();
     for (ProcessPlan process : plan.processes()) {
       if (confirmedLosses.contains(process.agent())) {
         faults.add(new UnplannedFault(UnplannedFault.Kind.AGENT_LOST, process.name(), ""));
       }
     }
-    for (AttemptStatus status : statuses.values()) {
-      for (ProcessStatus process : status.processes()) {
-        Stream.of(UnplannedFault.Kind.values())
-            .filter(kind -> process.getUnplannedCount(kind) > 0)
-            .forEach(kind -> faults.add(new UnplannedFault(kind, process.name(), "")));
-      }
-    }
+    faults.addAll(recentFaults);
     return HarnessFailureRules.ofRunningAttempt(
         plan.settings().createProcessGraph(), faults, List.of(), plan.settings().mayFailMachines());
   }

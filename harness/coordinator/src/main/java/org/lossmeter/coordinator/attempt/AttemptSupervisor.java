@@ -8,6 +8,7 @@ import org.lossmeter.common.Endpoint;
 import org.lossmeter.control.AttemptProgress;
 import org.lossmeter.coordinator.placement.Placer;
 import org.lossmeter.recording.Invalidity;
+import org.lossmeter.recording.observation.UnplannedFault;
 import org.lossmeter.rules.trial.InvalidityRules;
 import org.lossmeter.settings.AttemptPlan;
 
@@ -19,6 +20,7 @@ public final class AttemptSupervisor {
   private static final Duration CONTROLLER_TIMEOUT = Duration.ofSeconds(15);
 
   private final AttemptDeadline deadline;
+  private final RecentFaults recentFaults = new RecentFaults();
   private AttemptPlan plan;
   private @Nullable Duration controllerMissingSince;
 
@@ -39,15 +41,19 @@ public final class AttemptSupervisor {
    */
   public Optional<Invalidity> findEnd(
       AttemptPoll poll, @Nullable AttemptProgress progress, Duration elapsed, Invalidity stopped) {
+    recentFaults.recordPoll(poll, progress == null ? 0 : progress.round());
+    List<UnplannedFault> faults = recentFaults.listFaults();
     if (progress != null) {
       deadline.recordProgress(progress.sent(), elapsed);
       deadline.recordRound(progress.round(), elapsed);
       if (progress.abort() != null) {
-        return Optional.of(poll.attributeError(progress.abort()));
+        return Optional.of(poll.attributeError(progress.abort(), faults));
       }
     }
     Optional<Invalidity> end =
-        poll.findCompletion().or(poll::findFailedMachine).or(() -> describeFatalFailure(poll));
+        poll.findCompletion()
+            .or(() -> poll.findFailedMachine(faults))
+            .or(() -> describeFatalFailure(poll, faults));
     if (end.isPresent()) {
       return end;
     }
@@ -56,7 +62,7 @@ public final class AttemptSupervisor {
     }
     Duration timeout = deadline.computeTimeout();
     return elapsed.compareTo(timeout) > 0
-        ? Optional.of(poll.explainMissedDeadline(timeout))
+        ? Optional.of(poll.explainMissedDeadline(timeout, faults))
         : Optional.empty();
   }
 
@@ -87,9 +93,10 @@ public final class AttemptSupervisor {
     return controllerMissingSince != null;
   }
 
-  private static Optional<Invalidity> describeFatalFailure(AttemptPoll poll) {
+  private static Optional<Invalidity> describeFatalFailure(
+      AttemptPoll poll, List<UnplannedFault> faults) {
     return poll.findFatalFailure()
         .map(failure -> InvalidityRules.describeHarnessError(failure.description()))
-        .map(poll::attributeError);
+        .map(error -> poll.attributeError(error, faults));
   }
 }

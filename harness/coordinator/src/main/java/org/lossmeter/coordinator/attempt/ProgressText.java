@@ -50,7 +50,7 @@ public final class ProgressText {
     return Optional.of(
         "%s lost in %s of %s%s"
             .formatted(
-                Phrases.formatBounds(RoundFindings.sumLossBounds(affected)),
+                Phrases.formatLoss(affected),
                 Numbers.formatCount(affected.size()),
                 Numbers.formatCount(rounds.size(), "round"),
                 reasons));

@@ -21,7 +21,7 @@ import org.lossmeter.coordinator.fleet.StoredAttempt;
  * @param planDigest see {@link CampaignPlan#computeDigest()}
  */
 public record CampaignIdentity(String campaignId, String startedAt, String planDigest, long seed) {
-  private static final String FILE_NAME = "identity.json";
+  static final String FILE_NAME = "identity.json";
   private static final String ID_LABEL = "campaign_id";
   private static final String STARTED_AT_LABEL = "campaign_started_at";
   private static final String PLAN_LABEL = "campaign_plan";

@@ -10,12 +10,17 @@ import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
+import org.lossmeter.common.DurableFiles;
 import org.lossmeter.common.UsageException;
 
 /** Exclusive use of an output directory. The kernel releases it when the process dies. */
 public final class OutputLock implements Closeable {
   private static final String FILE_NAME = ".lock";
+  private static final Set<String> REMAINS_OF_FAILED_START =
+      Set.of(FILE_NAME, CampaignIdentity.FILE_NAME + DurableFiles.TEMPORARY_SUFFIX);
   private static final long OWNER_OFFSET = 0;
 
   /** Observers probe a second byte, so that they never make {@link #acquire} fail. */
@@ -36,7 +41,7 @@ public final class OutputLock implements Closeable {
     FileChannel channel;
     try {
       if (!Files.isDirectory(directory)) {
-        Files.createDirectories(directory);
+        createDurably(directory.toAbsolutePath());
       }
       channel = FileChannel.open(directory.resolve(FILE_NAME), CREATE, WRITE);
     } catch (FileSystemException e) {
@@ -71,7 +76,7 @@ public final class OutputLock implements Closeable {
   }
 
   /**
-   * Refuses a {@code directory} that holds anything but a lock file.
+   * Refuses a {@code directory} that holds anything but what a failed start leaves.
    *
    * @param advice what the user can do instead
    */
@@ -85,7 +90,7 @@ public final class OutputLock implements Closeable {
     try (Stream<Path> entries = Files.list(directory)) {
       if (entries
           .map(entry -> entry.getFileName().toString())
-          .anyMatch(name -> !name.equals(FILE_NAME))) {
+          .anyMatch(name -> !REMAINS_OF_FAILED_START.contains(name))) {
         throw new UsageException("output directory " + directory + " is not empty; " + advice);
       }
     }
@@ -99,5 +104,17 @@ public final class OutputLock implements Closeable {
   private static UsageException createLockedException(Path directory) {
     return new UsageException(
         "output directory " + directory + " is locked by another running lossmeter process");
+  }
+
+  /** A power cut must not remove the entry of a directory whose files are durable. */
+  private static void createDurably(Path directory) throws IOException {
+    Path parent = Objects.requireNonNull(directory.getParent());
+    if (!Files.isDirectory(parent)) {
+      createDurably(parent);
+    }
+    Files.createDirectories(directory);
+    if (Files.isReadable(parent)) {
+      DurableFiles.sync(parent);
+    }
   }
 }

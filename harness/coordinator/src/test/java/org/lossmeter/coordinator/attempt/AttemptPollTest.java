@@ -7,12 +7,15 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.common.Endpoint;
+import org.lossmeter.control.AttemptProgress;
 import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.control.Phase;
 import org.lossmeter.control.ProcessFailure;
@@ -29,6 +32,7 @@ import org.lossmeter.settings.SettingsLoader;
 /** Each process has an agent of its own. */
 class AttemptPollTest {
   private static final AttemptPlan PLAN = createPlan();
+  private static final Invalidity ERROR = InvalidityRules.describeHarnessError("crash loop");
 
   private final Map<Endpoint, AttemptStatus> statuses = new HashMap<>();
   private final Set<Endpoint> lostAgents = new HashSet<>();
@@ -74,7 +78,8 @@ class AttemptPollTest {
     Stream.of(names.split(" ")).map(AttemptPollTest::getAgent).forEach(lostAgents::add);
     statuses.clear();
 
-    Invalidity invalidity = createPoll(Phase.LOAD).explainMissedDeadline(Duration.ofMinutes(1));
+    Invalidity invalidity =
+        createPoll(Phase.LOAD).explainMissedDeadline(Duration.ofMinutes(1), List.of());
 
     assertThat(invalidity.reason()).isEqualTo(expectedReason);
     assertThat(invalidity.cause()).isEqualTo(expectedCause);
@@ -83,27 +88,11 @@ class AttemptPollTest {
   @ParameterizedTest
   @CsvSource({"controller,DISK_FULL", "ledger-1,"})
   void attributesErrorToFullDiskOfRequiredMachine(String name, Invalidity.Cause expectedCause) {
-    ProcessStatus process =
-        new ProcessStatus(
-            name,
-            PLAN.getProcess(name).role(),
-            1,
-            getAgent(name),
-            "",
-            1,
-            true,
-            true,
-            Map.of(UnplannedFault.Kind.DISK_FULL, 1L),
-            0,
-            0,
-            0);
-    statuses.put(
-        getAgent(name),
-        new AttemptStatus(true, null, List.of(process), null, Set.of(), 0, 0, true, List.of(), 0));
+    setFaultCount(name, UnplannedFault.Kind.DISK_FULL, 1);
     AttemptPoll poll = createPoll(Phase.LOAD);
 
     assertThat(poll.listAgentsWithFullDisk()).containsExactly(getAgent(name));
-    assertThat(poll.attributeError(InvalidityRules.describeHarnessError("crash loop")).cause())
+    assertThat(findEnd(new AttemptSupervisor(PLAN), 1, ERROR, Duration.ZERO).orElseThrow().cause())
         .isEqualTo(expectedCause);
   }
 
@@ -115,6 +104,52 @@ class AttemptPollTest {
     lostAgents.add(getAgent("ledger-1"));
     assertThat(createPoll(Phase.DONE).findCompletion().orElseThrow().cause())
         .isEqualTo(Invalidity.Cause.AGENT_LOST);
+  }
+
+  /** A first poll after round 1 is that of a coordinator that adopted the attempt. */
+  @ParameterizedTest
+  @CsvSource({"1,2,", "1,4,", "1,5,AGENT_LOST", "5,2,"})
+  void agentRestartExcusesOnlyAnErrorOrMissedDeadlineOfItsRound(
+      int firstPolledRound, int restartRound, Invalidity.Cause expectedCause) {
+    AttemptSupervisor supervisor = new AttemptSupervisor(PLAN);
+    for (int round = firstPolledRound; round <= 5; round++) {
+      setFaultCount(
+          "controller", UnplannedFault.Kind.AGENT_RESTARTED, round < restartRound ? 0 : 1);
+      assertThat(findEnd(supervisor, round, null, Duration.ZERO)).isEmpty();
+    }
+
+    assertThat(findEnd(supervisor, 5, ERROR, Duration.ZERO).orElseThrow().cause())
+        .isEqualTo(expectedCause);
+    assertThat(findEnd(supervisor, 5, null, Duration.ofDays(9)).orElseThrow().cause())
+        .isEqualTo(expectedCause);
+  }
+
+  private Optional<Invalidity> findEnd(
+      AttemptSupervisor supervisor, int round, @Nullable Invalidity abort, Duration elapsed) {
+    AttemptProgress progress =
+        new AttemptProgress(Phase.LOAD, 0, 0, 0, 0, "", null, abort, null, round);
+    return supervisor.findEnd(
+        createPoll(Phase.LOAD), progress, elapsed, InvalidityRules.COORDINATOR_EXIT);
+  }
+
+  private void setFaultCount(String name, UnplannedFault.Kind kind, long count) {
+    ProcessStatus process =
+        new ProcessStatus(
+            name,
+            PLAN.getProcess(name).role(),
+            1,
+            getAgent(name),
+            "",
+            1,
+            true,
+            true,
+            Map.of(kind, count),
+            0,
+            0,
+            0);
+    statuses.put(
+        getAgent(name),
+        new AttemptStatus(true, null, List.of(process), null, Set.of(), 0, 0, true, List.of(), 0));
   }
 
   private AttemptPoll createPoll(Phase phase) {

@@ -58,9 +58,13 @@ public final class CsvReport {
         new Column("failovers_with_loss", row -> row.totals().failoversWithLoss()),
         createCountColumn("issued", Counts::issued),
         createCountColumn("acknowledged", Counts::countAcknowledged),
-        createCountColumn("lost", Counts::lost),
+        new Column("lost", row -> row.lossBounds() == null ? null : row.lossBounds().lower()),
         new Column(
-            "loss_upper_bound", row -> row.lossBounds() == null ? null : row.lossBounds().upper()),
+            "loss_upper_bound",
+            row ->
+                row.lossBounds() == null || !row.totals().hasUpperBound()
+                    ? null
+                    : row.lossBounds().upper()),
         createCountColumn("unanswered_absent", Counts::unansweredAbsent),
         createCountColumn("rejected_absent", Counts::rejectedAbsent),
         createCountColumn("uncovered_absent", Counts::uncoveredAbsent),

@@ -7,6 +7,7 @@ import java.util.StringJoiner;
 import javax.xml.stream.XMLOutputFactory;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamWriter;
+import org.lossmeter.recording.LossBounds;
 import org.lossmeter.report.CampaignResult;
 import org.lossmeter.report.view.Phrases;
 import org.lossmeter.report.view.ProfileView;
@@ -144,6 +145,10 @@ public final class JUnitReport {
               + (attempt.lossBounds() == null
                   ? ""
                   : ", " + Phrases.formatBounds(attempt.lossBounds()) + " lost"));
+      LossBounds roundLoss = attempt.evidence().roundLoss();
+      if (roundLoss != null) {
+        text.add("its rounds lost " + Phrases.formatLoss(roundLoss, /* hasUpperBound= */ false));
+      }
       Phrases.describeReasons(attempt.reasons(), attempt.reasonDetails()).forEach(text::add);
     }
     return text.toString();

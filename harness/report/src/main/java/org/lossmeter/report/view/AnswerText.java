@@ -51,7 +51,7 @@ record AnswerText(ProfileView view) {
     return "%s lost %s%s%s"
         .formatted(
             view.formatLabel(),
-            Phrases.formatBounds(view.sumLossBounds(), unit),
+            Phrases.formatLoss(totals, unit),
             totals.countConclusive() == 0 ? "" : " in " + Phrases.describeRounds(totals),
             remarks);
   }
@@ -136,7 +136,7 @@ record AnswerText(ProfileView view) {
     StringJoiner text =
         new StringJoiner(", and ").setEmptyValue("kept acknowledged writes only in its log");
     if (view.sumLossBounds().lower() > 0) {
-      text.add("lost " + Phrases.formatBounds(view.sumLossBounds(), "acknowledged write"));
+      text.add("lost " + Phrases.formatLoss(profile.totals(), "acknowledged write"));
     }
     if (logOnlyCount > 0) {
       text.add(

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.lossmeter.common.Numbers;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Reason;
+import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.result.CalibrationOutcome;
 import org.lossmeter.result.CampaignRow;
 import org.lossmeter.result.CampaignTotals;
@@ -53,13 +54,16 @@ public final class Phrases {
     if (totals.roundLoss() != null) {
       unresolved +=
           "; "
-              + formatBounds(totals.roundLoss())
-              + " of them in finished rounds of invalid attempts";
+              + formatLoss(totals.roundLoss(), /* hasUpperBound= */ false)
+              + " of them in invalid attempts";
     }
     if (totals.lossBounds() == null) {
       return NO_EVIDENCE + unresolved;
     }
-    return formatBounds(totals.lossBounds()) + " lost in " + describeRounds(totals) + unresolved;
+    return formatLoss(totals.lossBounds(), totals.hasUpperBound())
+        + " lost in "
+        + describeRounds(totals)
+        + unresolved;
   }
 
   /**
@@ -77,9 +81,29 @@ public final class Phrases {
         + (bounds.upper() > bounds.lower() ? " to " + Numbers.formatCount(bounds.upper()) : "");
   }
 
-  /** Returns, for example, {@code 1 write} or {@code 3 to 7 writes}. */
-  static String formatBounds(LossBounds bounds, String noun) {
-    return formatBounds(bounds) + " " + noun + (bounds.upper() == 1 ? "" : "s");
+  /** Formats the loss of {@code rounds}. It has no upper bound if one of them is not finished. */
+  public static String formatLoss(List<RoundFindings> rounds) {
+    return formatLoss(
+        RoundFindings.sumLossBounds(rounds), rounds.stream().allMatch(RoundFindings::finished));
+  }
+
+  /** Returns, for example, {@code 1 write}, {@code 3 to 7 writes} or {@code at least 3 writes}. */
+  static String formatLoss(CampaignTotals totals, String noun) {
+    LossBounds bounds = LossBounds.ZERO.add(totals.lossBounds());
+    long lastNumber = totals.hasUpperBound() ? bounds.upper() : bounds.lower();
+    return formatLoss(bounds, totals.hasUpperBound())
+        + (totals.hasUpperBound() || lastNumber > 0 ? " " : " of ")
+        + noun
+        + (lastNumber == 1 ? "" : "s");
+  }
+
+  public static String formatLoss(LossBounds bounds, boolean hasUpperBound) {
+    if (hasUpperBound) {
+      return formatBounds(bounds);
+    }
+    return bounds.lower() == 0
+        ? "an unknown number"
+        : "at least " + Numbers.formatCount(bounds.lower());
   }
 
   static Optional<String> describeUnresolved(CampaignTotals totals) {

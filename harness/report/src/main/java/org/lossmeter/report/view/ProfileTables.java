@@ -51,7 +51,9 @@ final class ProfileTables {
         .addNumbers(
             "Upper bound",
             row ->
-                row.lossBounds() == null ? Table.NO_VALUE : formatCount(row.lossBounds().upper()))
+                row.lossBounds() == null || !row.totals().hasUpperBound()
+                    ? Table.NO_VALUE
+                    : formatCount(row.lossBounds().upper()))
         .addNumbers("Indeterminate", row -> formatCell(row, Counts::indeterminate))
         .addNumbers("Uncovered", row -> formatCell(row, Counts::countUncovered))
         .addNumbers(

@@ -16,6 +16,9 @@ import org.lossmeter.settings.TrialSettings;
 
 /** Builds the shell command that runs a trial again with the same seed. Immutable. */
 final class RerunCommand {
+  /** A distribution's launcher is on PATH. That of a source checkout sets the property. */
+  private static final String LAUNCHER = System.getProperty("lossmeter.launcher", "lossmeter");
+
   private static final Pattern SHELL_SAFE = Pattern.compile("[A-Za-z0-9_.,:=/@%+-]+");
 
   private final TrialSettings settings;
@@ -86,7 +89,7 @@ final class RerunCommand {
   }
 
   String formatCommand(String outputName) {
-    StringJoiner command = new StringJoiner(" ").add("./lossmeter trial");
+    StringJoiner command = new StringJoiner(" ").add(LAUNCHER).add("trial");
     valuesByKey.forEach((key, value) -> command.add("--set").add(quoteArgument(key + "=" + value)));
     if (diagnosis.localConfigurationFile() != null) {
       command.add("--local-config").add(quoteArgument(diagnosis.localConfigurationFile()));

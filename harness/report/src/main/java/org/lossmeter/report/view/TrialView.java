@@ -36,7 +36,9 @@ public record TrialView(TrialResult result) {
       return "The trial has no counts, because none could be trusted."
           + (result.roundLoss() == null
               ? ""
-              : " Its finished rounds lost " + Phrases.formatBounds(result.roundLoss()) + ".");
+              : " Its rounds lost "
+                  + Phrases.formatLoss(result.roundLoss(), /* hasUpperBound= */ false)
+                  + ".");
     }
     LossBounds bounds = Objects.requireNonNull(result.lossBounds());
     return "Lost "
@@ -65,8 +67,7 @@ public record TrialView(TrialResult result) {
       StringJoiner line =
           new StringJoiner("; ")
               .add(
-                  "Round %s lost %s"
-                      .formatted(round.number(), Phrases.formatBounds(round.lossBounds())));
+                  "Round %s lost %s".formatted(round.number(), Phrases.formatLoss(List.of(round))));
       Phrases.describeReasons(round.reasons(), round.reasonDetails()).forEach(line::add);
       lines.add(line.toString());
     }

@@ -110,6 +110,16 @@ class LocalCampaignTest {
   }
 
   @Test
+  void resumesAfterAStartThatCouldNotWriteItsFirstFile() throws Exception {
+    fixture.writeCampaign(1, 0, LOAD + "5s");
+    Files.createFile(Files.createDirectory(directory.resolve("out")).resolve(".lock"));
+    Files.createFile(directory.resolve("out/identity.json.tmp"));
+
+    assertThat(fixture.startCampaign("out", "--resume", "--deadline=1s").awaitExit(5).readStderr())
+        .contains("Starting campaign");
+  }
+
+  @Test
   void refusesOutputDirectoryWithForeignFiles() throws Exception {
     fixture.writeCampaign(1, 0, LOAD + "5s");
     Path file = Files.createDirectories(directory.resolve("out/data")).resolve("notes.txt");
