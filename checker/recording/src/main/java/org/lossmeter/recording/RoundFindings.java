@@ -1,5 +1,9 @@
 package org.lossmeter.recording;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import io.soabase.recordbuilder.core.RecordBuilder;
 import java.util.Collection;
 import java.util.EnumMap;
 import java.util.List;
@@ -15,7 +19,11 @@ import java.util.TreeMap;
  * @param issued the round's writes up to its last read; likewise {@code acknowledged}
  * @param reasonDetails one description for each element of {@code reasons}
  * @param lostWrites the first ranges of the {@code lossBounds.lower} lost writes
+ * @param revision orders the results of the rules on a growing recording; 0 for a finding that no
+ *     later evidence withdraws
+ * @param permanentReasons the {@code reasons} that were merged from versions without a revision
  */
+@RecordBuilder
 public record RoundFindings(
     int number,
     boolean finished,
@@ -26,7 +34,11 @@ public record RoundFindings(
     LossBounds lossBounds,
     List<Reason> reasons,
     List<String> reasonDetails,
-    List<IdentityRange> lostWrites) {
+    List<IdentityRange> lostWrites,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int revision,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Reason> permanentReasons)
+    implements RoundFindingsBuilder.With {
   public RoundFindings {
     Objects.requireNonNull(lossBounds, "lossBounds");
     lostWrites = List.copyOf(lostWrites);
@@ -42,9 +54,36 @@ public record RoundFindings(
     }
   }
 
+  /** Creates findings without a revision. */
+  public RoundFindings(
+      int number,
+      boolean finished,
+      long issued,
+      long acknowledged,
+      long acknowledgedLogOnly,
+      long uncoveredAbsent,
+      LossBounds lossBounds,
+      List<Reason> reasons,
+      List<String> reasonDetails,
+      List<IdentityRange> lostWrites) {
+    this(
+        number,
+        finished,
+        issued,
+        acknowledged,
+        acknowledgedLogOnly,
+        uncoveredAbsent,
+        lossBounds,
+        reasons,
+        reasonDetails,
+        lostWrites,
+        0,
+        List.of());
+  }
+
   /**
-   * Returns one element for each round, in order, with every finding of any of its {@code
-   * versions}.
+   * Returns one element for each round, in order: its highest revision, with every finding of its
+   * {@code versions} that have no revision. A result can be merged again with further versions.
    */
   public static List<RoundFindings> mergeByRound(Collection<RoundFindings> versions) {
     Map<Integer, RoundFindings> byNumber = new TreeMap<>();
@@ -57,25 +96,37 @@ public record RoundFindings(
   }
 
   public RoundFindings omitLostWrites() {
-    return new RoundFindings(
-        number,
-        finished,
-        issued,
-        acknowledged,
-        acknowledgedLogOnly,
-        uncoveredAbsent,
-        lossBounds,
-        reasons,
-        reasonDetails,
-        List.of());
+    return withLostWrites(List.of());
   }
 
   public boolean hasFinding() {
     return lossBounds.upper() > 0 || !reasons.isEmpty();
   }
 
-  /** A successor controller may read the round again, after a lost write has come back. */
   private RoundFindings mergeWith(RoundFindings other) {
+    if (other.revision < revision) {
+      return other.mergeWith(this);
+    }
+    return (revision == 0 || revision == other.revision ? this : selectPermanentReasons())
+        .mergeMaximum(other);
+  }
+
+  private List<Reason> listPermanentReasons() {
+    return revision == 0 ? reasons : permanentReasons;
+  }
+
+  /** Returns what remains of this version once a higher revision replaces it. */
+  private RoundFindings selectPermanentReasons() {
+    List<String> details =
+        permanentReasons.stream()
+            .map(reason -> reasonDetails.get(reasons.indexOf(reason)))
+            .toList();
+    return new RoundFindings(
+        number, finished, 0, 0, 0, 0, LossBounds.ZERO, permanentReasons, details, List.of());
+  }
+
+  /** {@code other} has the same revision or a higher one. */
+  private RoundFindings mergeMaximum(RoundFindings other) {
     Map<Reason, String> details = new EnumMap<>(Reason.class);
     for (RoundFindings version : List.of(this, other)) {
       for (int index = 0; index < version.reasons.size(); index++) {
@@ -97,6 +148,14 @@ public record RoundFindings(
         lossBounds.mergeMaximum(other.lossBounds),
         List.copyOf(details.keySet()),
         List.copyOf(details.values()),
-        other.lossBounds.lower() > lossBounds.lower() ? other.lostWrites : lostWrites);
+        other.lossBounds.lower() > lossBounds.lower() ? other.lostWrites : lostWrites,
+        other.revision,
+        details.keySet().stream()
+            .filter(reason -> other.revision > 0)
+            .filter(
+                reason ->
+                    listPermanentReasons().contains(reason)
+                        || other.permanentReasons.contains(reason))
+            .toList());
   }
 }

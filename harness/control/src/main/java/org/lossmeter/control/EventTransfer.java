@@ -13,11 +13,14 @@ import org.lossmeter.process.Uptime;
 public record EventTransfer(AgentApi api, String attemptId) {
   /** Returns the events of the agent's processes, with times relative to this call. */
   public CompletableFuture<List<Event>> readEvents() {
-    CompletableFuture<Uptime> origin = api.readUptime();
+    return api.readUptime().thenCompose(this::readEvents);
+  }
+
+  /** Returns the events of the agent's processes, with times that count from {@code origin}. */
+  public CompletableFuture<List<Event>> readEvents(Uptime origin) {
     return api.listFiles(attemptId, FileArea.LOGS)
         .thenCompose(this::concatenateEventFiles)
-        .thenCombineAsync(
-            origin, (content, uptime) -> EventLog.parseEvents(content.toString(UTF_8), uptime));
+        .thenApplyAsync(content -> EventLog.parseEvents(content.toString(UTF_8), origin));
   }
 
   /** Each event starts with a line feed, so the files need no separator. */

@@ -108,6 +108,7 @@ final class LoadPhase {
           }
           context.monitor().startPolling(setup.statuses(), takeover, loadStart.hasWorkerPosition());
           context.processWatch().startRecording();
+          context.events().startSamplingClocks();
         };
     metrics.markLoadStart();
     return loadStart

@@ -27,7 +27,6 @@ import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.rules.trial.HarnessFailureRules;
 import org.lossmeter.rules.trial.ManagerFailureRule;
 import org.lossmeter.settings.AttemptPlan;
-import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.TrialSettings;
 
 /**
@@ -93,8 +92,7 @@ final class RecordingPhase {
         rounds.stream()
             .flatMap(round -> round.reads().stream())
             .collect(Collectors.toMap(RoundRead::getName, RoundRead::rows));
-    CompletableFuture<List<Event>> events =
-        context.agents().readEvents(context.clock().getMillis());
+    CompletableFuture<List<Event>> events = context.events().readAllEvents();
     return context
         .processWatch()
         .awaitRepliesOrLosses()
@@ -145,9 +143,7 @@ final class RecordingPhase {
                 settings.fault().type(),
                 settings.seed(),
                 Json.getMapper().valueToTree(settings),
-                plan.processes().stream()
-                    .collect(
-                        Collectors.toMap(ProcessPlan::name, process -> process.agent().toString())),
+                context.describePlacement(),
                 null,
                 seal,
                 null,

@@ -1,7 +1,10 @@
 package org.lossmeter.controller;
 
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.lossmeter.controller.agents.AgentGroup;
+import org.lossmeter.controller.agents.EventCollector;
 import org.lossmeter.controller.agents.ProcessWatch;
 import org.lossmeter.controller.agents.ProgressReporter;
 import org.lossmeter.controller.async.LoadClock;
@@ -13,6 +16,7 @@ import org.lossmeter.controller.port.ClusterPort;
 import org.lossmeter.controller.port.ControllerPorts;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.FailoverSettings;
+import org.lossmeter.settings.ProcessPlan;
 
 /** The components that every phase of an attempt shares. */
 public record TrialContext(
@@ -22,6 +26,7 @@ public record TrialContext(
     ControllerLog log,
     AgentGroup agents,
     ProcessWatch processWatch,
+    EventCollector events,
     WorkerGroup workers,
     ClusterPort cluster,
     RoleMonitor monitor,
@@ -41,11 +46,18 @@ public record TrialContext(
         log,
         agents,
         new ProcessWatch(plan, agents, timers, clock, log),
+        new EventCollector(agents, timers, clock, log),
         workers,
         ports.cluster(),
         new RoleMonitor(plan, ports.cluster(), timers, clock, log),
         new ProgressReporter(
             ports.progress(), () -> workers.getHistory().createSample(clock.getMillis())));
+  }
+
+  /** Returns the agent of each process. */
+  public Map<String, String> describePlacement() {
+    return plan.processes().stream()
+        .collect(Collectors.toMap(ProcessPlan::name, process -> process.agent().toString()));
   }
 
   public FailoverSettings getFailoverSettings() {

@@ -60,6 +60,7 @@ public final class StreamReplay implements CommittedWrites {
     return outcomes;
   }
 
+  @Override
   public Markers buildMarkers() {
     requireConsistency();
     Markers markers = new Markers();

@@ -11,10 +11,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.lossmeter.common.Endpoint;
-import org.lossmeter.common.Event;
-import org.lossmeter.common.EventKinds;
 import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.async.Timers;
@@ -63,12 +60,21 @@ public final class AgentGroup {
     return processes.stream().map(this::getHost).distinct().toList();
   }
 
+  /** Returns the agents that host more than ledger nodes. */
+  public List<AgentPort> listRequiredAgents() {
+    return getHosts(listNonLedgerProcesses());
+  }
+
   public List<AgentPort> getAll() {
     return List.copyOf(agents.values());
   }
 
   public CompletableFuture<AttemptStatus> readLocalStatus() {
     return timers.awaitReply(getLocalAgent().getAttempt(), REPLY_TIMEOUT);
+  }
+
+  List<String> listProcesses(Role role) {
+    return listNames(process -> process.role() == role);
   }
 
   public List<String> listNonLedgerProcesses() {
@@ -82,7 +88,7 @@ public final class AgentGroup {
   /** Like {@link #callAgents}, for every agent. Those that host only ledger nodes are optional. */
   public <T> CompletableFuture<Map<AgentPort, CompletableFuture<T>>> callAll(
       Function<AgentPort, CompletableFuture<T>> request) {
-    return callAgents(getHosts(listNonLedgerProcesses()), getAll(), REPLY_TIMEOUT, request);
+    return callAgents(listRequiredAgents(), getAll(), REPLY_TIMEOUT, request);
   }
 
   /**
@@ -126,36 +132,8 @@ public final class AgentGroup {
 
   /** Has every reachable agent kill its workers and release their unsent reservations. */
   public CompletableFuture<?> finishWorkers() {
-    List<String> workers = plan.getProcesses(Role.WORKER).stream().map(ProcessPlan::name).toList();
-    return timers.collectConfirmations(getHosts(workers), REPLY_TIMEOUT, AgentPort::finishWorkers);
-  }
-
-  /** Returns the events of every agent that replies, on the clock that reads {@code nowMillis}. */
-  public CompletableFuture<List<Event>> readEvents(long nowMillis) {
-    return callAll(AgentPort::readEvents)
-        .thenApply(
-            replies ->
-                Stream.concat(
-                        Futures.streamSuccessful(replies.values())
-                            .flatMap(List::stream)
-                            .map(event -> event.shiftMillis(nowMillis)),
-                        plan.getProcesses(Role.WORKER).stream()
-                            .filter(
-                                worker ->
-                                    Futures.streamSuccessful(
-                                            getHosts(List.of(worker.name())).stream()
-                                                .map(replies::get)
-                                                .toList())
-                                        .findAny()
-                                        .isEmpty())
-                            .map(
-                                worker ->
-                                    new Event(
-                                        Role.CONTROLLER.formatName(1),
-                                        EventKinds.EVENTS_MISSING,
-                                        worker.name(),
-                                        Map.of())))
-                    .toList());
+    return timers.collectConfirmations(
+        getHosts(listProcesses(Role.WORKER)), REPLY_TIMEOUT, AgentPort::finishWorkers);
   }
 
   private CompletableFuture<?> awaitOptionalReply(AgentPort agent, CompletableFuture<?> reply) {

@@ -232,6 +232,16 @@ public final class FaultRun {
         .thenCompose(Futures::collectResults);
   }
 
+  /** Updates the effects that {@link #listStepsSoFar} returns, and never fails. */
+  public CompletableFuture<Void> fetchEffects() {
+    return Futures.awaitAll(steps.stream().filter(StepRun::wasInjected).map(StepRun::fetchEffects));
+  }
+
+  /** Like {@link #collectObservations}, while steps may still run. */
+  public List<StepObservation> listStepsSoFar() {
+    return steps.stream().filter(StepRun::hasBegun).map(StepRun::describeProgress).toList();
+  }
+
   private CompletableFuture<Void> runStep(StepRun step) {
     if (step.getStep().unless() != null && lastWaitSawPromotion) {
       step.skipStep();

@@ -29,7 +29,18 @@ public final class HarnessFaults {
    * controller.
    */
   private record ScheduledFault(
-      String idPrefix, long dueMillis, boolean affectsFailover, CompletableFuture<Report> report) {}
+      String idPrefix,
+      long dueMillis,
+      boolean affectsFailover,
+      FaultRun run,
+      CompletableFuture<Report> report) {
+    List<StepObservation> listStepsSoFar() {
+      return Futures.streamSuccessful(List.of(report))
+          .map(Report::steps)
+          .findAny()
+          .orElseGet(run::listStepsSoFar);
+    }
+  }
 
   public HarnessFaults(TrialContext context) {
     this.context = context;
@@ -74,6 +85,7 @@ public final class HarnessFaults {
               idPrefix,
               offset == null ? 0 : originMillis + offset.toMillis(),
               affectsFailover(fault, primary),
+              run,
               report));
     }
   }
@@ -91,6 +103,11 @@ public final class HarnessFaults {
   /** Waits for the last step of every fault, and returns all steps. */
   public CompletableFuture<List<StepObservation>> awaitSteps() {
     return collectSteps(faults.stream());
+  }
+
+  /** Like {@link #awaitSteps}, without waiting. */
+  public List<StepObservation> listStepsSoFar() {
+    return faults.stream().flatMap(fault -> fault.listStepsSoFar().stream()).toList();
   }
 
   /**

@@ -37,6 +37,7 @@ final class StepRun {
   private String detail = "the controller was replaced during the step";
   private long startMillis;
   private @Nullable Long endMillis;
+  private List<StepEffect> knownEffects = List.of();
   private CompletableFuture<Void> expiry = Futures.createCompleted();
 
   StepRun(
@@ -224,6 +225,18 @@ final class StepRun {
   /** Call it after the effect has ended, because some effects are measured at their end. */
   CompletableFuture<StepObservation> collectObservation() {
     return operations.listEffects().thenApply(this::createObservation);
+  }
+
+  /** Fetches the effects so far for {@link #describeProgress}. A failure keeps the known ones. */
+  CompletableFuture<?> fetchEffects() {
+    return operations
+        .listEffects()
+        .thenAccept(effects -> knownEffects = effects)
+        .exceptionally(failure -> null);
+  }
+
+  StepObservation describeProgress() {
+    return createObservation(knownEffects);
   }
 
   private CompletableFuture<?> saveState(String suffix) {

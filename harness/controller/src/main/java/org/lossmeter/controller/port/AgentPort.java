@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import org.lossmeter.common.Event;
 import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.control.BoundStep;
+import org.lossmeter.process.Uptime;
 import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.recording.observation.StepEffect;
@@ -36,5 +37,8 @@ public interface AgentPort {
 
   CompletableFuture<Void> finishWorkers();
 
-  CompletableFuture<List<Event>> readEvents();
+  CompletableFuture<Uptime> readUptime();
+
+  /** Returns the events of the machine, with times that count from {@code origin}. */
+  CompletableFuture<List<Event>> readEvents(Uptime origin);
 }

@@ -70,6 +70,18 @@ final class FaultStage {
     return run.hasBegun();
   }
 
+  CompletableFuture<Void> fetchEffects() {
+    return run.fetchEffects();
+  }
+
+  /** Describes the round while {@link #runStage} has no result. */
+  RoundReport describeProgress() {
+    RoundObservation observation =
+        new RoundObservation(
+            run.listStepsSoFar(), false, null, counters.start(), counters.end(), null, null, null);
+    return new RoundReport(observation, false, List.of(), List.of());
+  }
+
   /**
    * Returns whether the fault may still depose the current primary or bring back a deposed one. A
    * trial with one round has no cursor and must read every row, so it does that only for further

@@ -2,7 +2,6 @@ package org.lossmeter.controller.round;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -11,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.RowReader;
 import org.lossmeter.controller.TrialContext;
 import org.lossmeter.controller.async.Futures;
-import org.lossmeter.controller.log.LogKey;
+import org.lossmeter.controller.log.LogSequence;
 import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.ReadObservation;
 import org.lossmeter.rules.trial.Tenure;
@@ -25,24 +24,29 @@ final class IntermediateReads {
   private static final Duration RETRY_DELAY_INCREMENT = Duration.ofMillis(100);
 
   private final TrialContext context;
-  private final RoundPlan round;
+
   private final RoundReader reader;
-  private final List<RoundRead> reads = new ArrayList<>();
+  private final Runnable decisionListener;
+  private final LogSequence<RoundRead> readLog;
+  private final List<RoundRead> decidedReads;
   private CompletableFuture<?> lastDecision = Futures.createCompleted();
   private @Nullable Tenure lastTenure;
   private long faultMillis;
   private boolean stopped;
 
-  /** Adopts the reads of earlier controllers. */
-  IntermediateReads(TrialContext context, RoundPlan round, RoundReader reader) {
+  /** Adopts the reads of earlier controllers. {@code decisionListener} runs after each new one. */
+  IntermediateReads(
+      TrialContext context, RoundPlan round, RoundReader reader, Runnable decisionListener) {
     this.context = context;
-    this.round = round;
+
     this.reader = reader;
-    for (Optional<RoundRead> read = context.log().findRecovered(getNextKey());
-        read.isPresent();
-        read = context.log().findRecovered(getNextKey())) {
-      reads.add(read.get());
-    }
+    this.decisionListener = decisionListener;
+    this.readLog = new LogSequence<>(context.log(), round.getIdPrefix() + "read/", RoundRead.class);
+    this.decidedReads = readLog.recoverValues();
+  }
+
+  List<RoundRead> listDecidedReads() {
+    return List.copyOf(decidedReads);
   }
 
   /**
@@ -67,7 +71,7 @@ final class IntermediateReads {
   /** Abandons the unfinished reads, and returns the others once they are decided. */
   CompletableFuture<List<RoundRead>> stopWatching() {
     stopped = true;
-    return lastDecision.thenApply(unused -> List.copyOf(reads));
+    return lastDecision.thenApply(unused -> listDecidedReads());
   }
 
   private Optional<Tenure> findLatestTenure() {
@@ -152,20 +156,19 @@ final class IntermediateReads {
     return served;
   }
 
-  /** An ack after the next promotion may be that of the node's next tenure. */
+  /**
+   * An ack after the next promotion may be that of the node's next tenure. The roles are decided
+   * first, because a successor discards a read whose tenure it does not know.
+   */
   private void saveRead(Tenure tenure, RoundRead read) {
     if (!findLatestTenure().equals(Optional.of(tenure))) {
       return;
     }
-    LogKey<RoundRead> key = getNextKey();
-    reads.add(read);
     lastDecision =
-        CompletableFuture.allOf(lastDecision, reader.publishLoss(read))
-            .thenCompose(unused -> context.log().decideValue(key, read));
+        CompletableFuture.allOf(lastDecision, context.monitor().saveObservations())
+            .thenCompose(unused -> readLog.appendValue(read))
+            .thenRun(() -> decidedReads.add(read))
+            .thenRun(decisionListener);
     context.timers().superviseTask(lastDecision);
-  }
-
-  private LogKey<RoundRead> getNextKey() {
-    return round.createKey("read/" + reads.size(), RoundRead.class);
   }
 }

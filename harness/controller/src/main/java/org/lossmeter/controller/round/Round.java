@@ -6,8 +6,10 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.controller.TrialContext;
+import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.cluster.SettleCondition;
 import org.lossmeter.controller.fault.HarnessFaults;
+import org.lossmeter.controller.log.LogKey;
 import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.RoundObservation;
@@ -27,13 +29,40 @@ public final class Round {
   private final IntermediateReads intermediateReads;
   private @Nullable PromotionCounters promotionCounters;
 
-  /** Adopts what earlier controllers decided for the round. */
-  Round(TrialContext context, RoundPlan plan, HarnessFaults harnessFaults, RoundReader reader) {
+  /** Null until the effects have ended. */
+  private @Nullable RoundReport faultReport;
+
+  /**
+   * Adopts what earlier controllers decided for the round. {@code readListener} runs when the
+   * ledger has decided an intermediate read.
+   */
+  Round(
+      TrialContext context,
+      RoundPlan plan,
+      HarnessFaults harnessFaults,
+      RoundReader reader,
+      Runnable readListener) {
     this.context = context;
     this.plan = plan;
     this.harnessFaults = harnessFaults;
     this.faultStage = new FaultStage(context, plan, harnessFaults, this::watchPromotions);
-    this.intermediateReads = new IntermediateReads(context, plan, reader);
+    this.intermediateReads = new IntermediateReads(context, plan, reader, readListener);
+    this.faultReport = context.log().findRecovered(getEndKey()).orElse(null);
+  }
+
+  /** Returns the steps and the decided reads so far. */
+  RoundReport describeProgress() {
+    return Objects.requireNonNullElseGet(faultReport, faultStage::describeProgress)
+        .withIntermediateReads(intermediateReads.listDecidedReads());
+  }
+
+  /** Updates the steps' effects for {@link #describeProgress}. */
+  CompletableFuture<Void> fetchEffects() {
+    return faultReport == null ? faultStage.fetchEffects() : Futures.createCompleted();
+  }
+
+  private LogKey<RoundReport> getEndKey() {
+    return plan.createKey("end", RoundReport.class);
   }
 
   /** Returns the condition that must hold before the primary of {@code round} is read. */
@@ -60,11 +89,10 @@ public final class Round {
   CompletableFuture<RoundReport> runFault(long steadyMillis, long dueMillis) {
     return context
         .log()
-        .computeOnce(
-            plan.createKey("end", RoundReport.class),
-            () -> faultStage.runStage(steadyMillis, dueMillis))
+        .computeOnce(getEndKey(), () -> faultStage.runStage(steadyMillis, dueMillis))
         .thenApply(
             report -> {
+              faultReport = report;
               harnessFaults.signalReferenceStep();
               report
                   .observation()
@@ -107,6 +135,7 @@ public final class Round {
 
   private CompletableFuture<RoundReport> awaitServingPrimary(
       RoundReport report, PromotionCounters counters) {
+    faultReport = report;
     SettleCondition condition = createSettleCondition(context, report.observation());
     return condition
         .awaitSettled()

@@ -1,12 +1,19 @@
 package org.lossmeter.controller.round;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import java.util.List;
 import java.util.Objects;
 import org.lossmeter.controller.port.StoredRows;
+import org.lossmeter.load.Checkpoint;
 import org.lossmeter.recording.observation.ReadObservation;
 
-/** A read under load, whose rows are committed in the ledger. */
-public record RoundRead(ReadObservation observation, StoredRows rows) {
+/**
+ * A read under load, whose rows are committed in the ledger.
+ *
+ * @param checkpoints the workers' stream positions up to which its writes have their outcomes
+ */
+public record RoundRead(
+    ReadObservation observation, StoredRows rows, List<Checkpoint> checkpoints) {
   @JsonIgnore
   public String getName() {
     return Objects.requireNonNull(observation.name());

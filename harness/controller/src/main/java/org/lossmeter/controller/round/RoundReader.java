@@ -2,7 +2,6 @@ package org.lossmeter.controller.round;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -19,7 +18,6 @@ import org.lossmeter.controller.port.StoredRows;
 import org.lossmeter.load.Checkpoint;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.observation.ReadObservation;
-import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.recording.observation.RoundsFailure;
 import org.lossmeter.rules.trial.EarlyEndRules;
 import org.lossmeter.rules.trial.VerifiedRows;
@@ -35,7 +33,6 @@ final class RoundReader {
   private final TrialContext context;
   private final RecordingPort recording;
   private final RoundChecks checks;
-  private final List<RoundRead> intermediateReads = new ArrayList<>();
 
   /**
    * Precedes the marker of the last finished round's read. A successor controller has none, and
@@ -51,7 +48,6 @@ final class RoundReader {
    */
   private boolean cursorStale;
 
-  private List<Checkpoint> latestCheckpoints = List.of();
   private int lastReadIndex;
 
   /** The number of scans that had their checkpoints, and so went on to the database. */
@@ -75,6 +71,7 @@ final class RoundReader {
       @Nullable Long olderRowCount,
       boolean complete,
       StoredRows rows,
+      List<Checkpoint> checkpoints,
       String nextCursor) {
     RoundRead createRead(ReadObservation interval) {
       return new RoundRead(
@@ -85,14 +82,15 @@ final class RoundReader {
               name,
               since,
               olderRowCount),
-          rows);
+          rows,
+          checkpoints);
     }
   }
 
-  RoundReader(TrialContext context, RecordingPort recording) {
+  RoundReader(TrialContext context, LedgerEvidence evidence) {
     this.context = context;
-    this.recording = recording;
-    this.checks = new RoundChecks(context, recording);
+    this.recording = evidence.recording();
+    this.checks = new RoundChecks(evidence);
   }
 
   /** Reads the primary that ends a round, and fails if there is no single one. */
@@ -134,7 +132,6 @@ final class RoundReader {
   /** Makes later reads start where the read of {@code report} ended. */
   void finishRound(RoundReport report) {
     checks.finishRound(report);
-    intermediateReads.clear();
   }
 
   /** Returns the cursor from which the last finished round was read. */
@@ -155,17 +152,18 @@ final class RoundReader {
         .thenCompose(unused -> context.workers().takeCheckpoints(name))
         .thenCompose(
             checkpoints -> {
-              latestCheckpoints = checkpoints;
               startedScanCount++;
               CompletableFuture<NewRows> firstRead = recording.readNewRows(request);
               return checks
-                  .loadVerifiedRows(checkpoints)
+                  .loadVerifiedRows()
                   .thenCompose(
                       verified ->
                           firstRead
                               .thenCompose(read -> completeRead(node, name, verified, read))
                               .thenCompose(
-                                  read -> storeScan(name, since, verified, read, nextCursor)));
+                                  read ->
+                                      storeScan(
+                                          name, since, verified, read, checkpoints, nextCursor)));
             });
   }
 
@@ -177,22 +175,13 @@ final class RoundReader {
         : CompletableFuture.completedFuture(read);
   }
 
-  /** Leaves what the read of an intermediate primary found with the agents. */
-  CompletableFuture<?> publishLoss(RoundRead read) {
-    intermediateReads.add(read);
-    RoundObservation round =
-        RoundObservation.NONE.withIntermediateReads(
-            intermediateReads.stream().map(RoundRead::observation).toList());
-    return checks.publishFindings(round, intermediateReads, latestCheckpoints);
-  }
-
-  /** Leaves what the reads of a round found with the agents. */
-  CompletableFuture<?> publishFindings(RoundReport report) {
-    return checks.publishFindings(report.observation(), report.reads(), latestCheckpoints);
-  }
-
   private CompletableFuture<Scan> storeScan(
-      String name, @Nullable String since, VerifiedRows verified, NewRows read, String nextCursor) {
+      String name,
+      @Nullable String since,
+      VerifiedRows verified,
+      NewRows read,
+      List<Checkpoint> checkpoints,
+      String nextCursor) {
     long skippedCount = read.skippedRowCount();
     return recording
         .runComputation(() -> verified.omitOlderRows(read.rows(), skippedCount))
@@ -206,6 +195,7 @@ final class RoundReader {
                     since == null ? null : olderRowCount,
                     skippedCount == 0,
                     stored,
+                    checkpoints,
                     nextCursor));
   }
 

@@ -31,10 +31,18 @@ public record RoundReport(
             .promotion(promotion)
             .end(null)
             .read(null)
-            .intermediateReads(intermediateReads.stream().map(RoundRead::observation).toList())
             .draw(Json.getMapper().valueToTree(draw))
             .build();
-    return new RoundReport(settled, degraded, unplannedFaults, intermediateReads);
+    return withObservation(settled).withIntermediateReads(intermediateReads);
+  }
+
+  RoundReport withIntermediateReads(List<RoundRead> intermediateReads) {
+    return new RoundReport(
+        observation.withIntermediateReads(
+            intermediateReads.stream().map(RoundRead::observation).toList()),
+        degraded,
+        unplannedFaults,
+        intermediateReads);
   }
 
   RoundReport withRead(LoadObservation end, RoundRead read) {

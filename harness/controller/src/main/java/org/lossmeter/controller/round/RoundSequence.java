@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Failures;
 import org.lossmeter.controller.TrialContext;
+import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.fault.HarnessFaults;
 import org.lossmeter.controller.log.LogKey;
 import org.lossmeter.controller.port.RecordingPort;
@@ -34,7 +35,11 @@ public final class RoundSequence {
   private final HarnessFaults harnessFaults;
   private final RoundReader reader;
   private final RestoreLog restoreLog;
+  private final FindingsPublisher findings;
   private final Round firstRound;
+
+  /** The round after the finished ones; null until it starts. */
+  private @Nullable Round currentRound;
 
   /** The rounds that have their own read. */
   private final List<RoundReport> finishedRounds = new ArrayList<>();
@@ -71,7 +76,10 @@ public final class RoundSequence {
       TrialContext context, RecordingPort recording, String primary, HarnessFaults harnessFaults) {
     this.context = context;
     this.harnessFaults = harnessFaults;
-    this.reader = new RoundReader(context, recording);
+    LedgerEvidence evidence =
+        new LedgerEvidence(recording, context.plan().settings().load().clients());
+    this.reader = new RoundReader(context, evidence);
+    this.findings = new FindingsPublisher(context, evidence, harnessFaults, this::listRoundsSoFar);
     this.restoreLog = new RestoreLog(context);
     this.firstRound = createRound(1, primary);
     restored = new ClusterRestore.Result(primary, 0, 0);
@@ -102,11 +110,23 @@ public final class RoundSequence {
   }
 
   public List<RoundReport> listRounds(End end) {
+    return listRoundsUntil(end.unreadRound());
+  }
+
+  /** An unfinished round always follows, so that no finished one is judged as the trial's last. */
+  private List<RoundReport> listRoundsSoFar() {
+    return listRoundsUntil(
+        currentRound == null
+            ? new RoundReport(RoundObservation.NONE, false, List.of(), List.of())
+            : currentRound.describeProgress());
+  }
+
+  private List<RoundReport> listRoundsUntil(@Nullable RoundReport unreadRound) {
     List<RoundReport> rounds = new ArrayList<>();
     for (RoundReport round : finishedRounds) {
       rounds.add(round.withRestore(restoreLog.listObservations(rounds.size() + 1)));
     }
-    return Stream.concat(rounds.stream(), Stream.ofNullable(end.unreadRound())).toList();
+    return Stream.concat(rounds.stream(), Stream.ofNullable(unreadRound)).toList();
   }
 
   /**
@@ -117,13 +137,44 @@ public final class RoundSequence {
    */
   public CompletableFuture<End> runRounds(
       RoundSchedule schedule, long originMillis, Supplier<CompletableFuture<?>> loadEnd) {
+    CompletableFuture<End> rounds = runRemainingRounds(schedule, originMillis, loadEnd);
+    if (currentRound != null) {
+      // A predecessor may have decided a read without publishing its findings.
+      publishInBackground();
+    }
+    return rounds.thenCompose(end -> correctUnreadRound(end).thenApply(unused -> end));
+  }
+
+  /** The steps and roles after an intermediate read can decide whether it counts. */
+  private CompletableFuture<?> correctUnreadRound(End end) {
+    return end.unreadRound() == null || end.unreadRound().reads().isEmpty()
+        ? Futures.createCompleted()
+        : publishFindings();
+  }
+
+  private void publishInBackground() {
+    context.timers().superviseTask(publishFindings());
+  }
+
+  private CompletableFuture<?> publishFindings() {
+    if (listRoundsSoFar().get(0).reads().isEmpty()) {
+      return Futures.createCompleted();
+    }
+    return findings.publishFindings(
+        currentRound == null ? Futures.createCompleted() : currentRound.fetchEffects());
+  }
+
+  private CompletableFuture<End> runRemainingRounds(
+      RoundSchedule schedule, long originMillis, Supplier<CompletableFuture<?>> loadEnd) {
     ClusterRestore.Result start = restored;
     CompletableFuture<Optional<End>> stage =
-        start == null ? restoreCluster() : runRound(start, schedule, originMillis, loadEnd);
+        start == null
+            ? publishFindings().thenCompose(unused -> restoreCluster())
+            : runRound(start, schedule, originMillis, loadEnd);
     return stage.thenCompose(
         end ->
             end.map(CompletableFuture::completedFuture)
-                .orElseGet(() -> runRounds(schedule, originMillis, loadEnd)));
+                .orElseGet(() -> runRemainingRounds(schedule, originMillis, loadEnd)));
   }
 
   private CompletableFuture<Optional<End>> runRound(
@@ -137,6 +188,7 @@ public final class RoundSequence {
     context.progress().setRound(number, count);
     context.progress().setActivity("writing to " + start.primary());
     Round round = number == 1 ? firstRound : createRound(number, start.primary());
+    currentRound = round;
     long earliestMillis =
         number == 1 ? 0 : start.millis() + schedule.computeSteadyTime().toMillis();
     long dueMillis =
@@ -216,7 +268,6 @@ public final class RoundSequence {
             .workers()
             .observeLoad()
             .thenCompose(end -> addRead(report, end))
-            .thenCompose(result -> reader.publishFindings(result).thenApply(unused -> result))
             .thenCompose(result -> saveObservations(result).thenApply(unused -> result));
     return decideOrEnd(
         read,
@@ -324,6 +375,7 @@ public final class RoundSequence {
     unread = RoundObservation.NONE;
     reader.finishRound(report);
     restored = null;
+    currentRound = null;
   }
 
   private Round createRound(int number, String primary) {
@@ -331,7 +383,8 @@ public final class RoundSequence {
         context,
         RoundPlan.create(context.plan().settings(), number, primary),
         harnessFaults,
-        reader);
+        reader,
+        this::publishInBackground);
   }
 
   private LogKey<RoundReport> getResultKey() {

@@ -9,6 +9,7 @@ import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.control.BoundStep;
 import org.lossmeter.control.EventTransfer;
 import org.lossmeter.controller.port.AgentPort;
+import org.lossmeter.process.Uptime;
 import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.recording.observation.StepEffect;
@@ -85,7 +86,12 @@ final class RemoteAgent implements AgentPort {
   }
 
   @Override
-  public CompletableFuture<List<Event>> readEvents() {
-    return new EventTransfer(agent, attemptId).readEvents();
+  public CompletableFuture<Uptime> readUptime() {
+    return agent.readUptime();
+  }
+
+  @Override
+  public CompletableFuture<List<Event>> readEvents(Uptime origin) {
+    return new EventTransfer(agent, attemptId).readEvents(origin);
   }
 }

@@ -49,15 +49,18 @@ final class RowStream implements LedgerWriter.Listener {
     this.writerFactory = () -> LedgerWriter.open(plan, dialer, loop, name, this);
   }
 
-  /** Loads the rows that any controller stored. Blocks. */
-  static ReadRows loadRows(LedgerSession ledger, StoredRows stored) throws IOException {
+  /** Fetches the encoded rows that any controller stored. Blocks. */
+  static byte[] fetchRows(LedgerSession ledger, StoredRows stored) {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     ledger
         .readCommitted(stored.stream(), stored.firstIndex(), stored.endIndex(), bytes::writeBytes)
         .join();
+    return bytes.toByteArray();
+  }
+
+  static ReadRows decodeRows(StoredRows stored, byte[] encoded) throws IOException {
     try (InputStream input =
-        new BufferedInputStream(
-            new GZIPInputStream(new ByteArrayInputStream(bytes.toByteArray())))) {
+        new BufferedInputStream(new GZIPInputStream(new ByteArrayInputStream(encoded)))) {
       ReadRows rows =
           new ReadRows(
               RowScan.readFrom(input), RowScan.readFrom(input), RowScan.readFrom(input).valid());

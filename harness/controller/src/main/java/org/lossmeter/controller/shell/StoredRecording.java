@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -59,6 +60,10 @@ final class StoredRecording implements RecordingPort {
   private final LedgerSession ledger;
   private final Path stagingDirectory;
   private final RowStream rowStream;
+
+  /** Each publication of findings needs the rows of every read. They are compressed. */
+  private final Map<StoredRows, byte[]> encodedRows = new ConcurrentHashMap<>();
+
   private StreamFollower streamFollower;
   private CompletableFuture<StreamReplay> latestReplay =
       CompletableFuture.completedFuture(new StreamReplay());
@@ -126,7 +131,7 @@ final class StoredRecording implements RecordingPort {
 
   @Override
   public CompletableFuture<ReadRows> loadRows(StoredRows stored) {
-    return BlockingTasks.callAsync(() -> RowStream.loadRows(ledger, stored));
+    return BlockingTasks.callAsync(() -> decodeRows(stored));
   }
 
   @Override
@@ -156,7 +161,7 @@ final class StoredRecording implements RecordingPort {
                       trial, events, sealed.buildOutcomes(), sealed.buildMarkers());
           Map<String, ReadRows> rowsByRead = new TreeMap<>();
           for (Map.Entry<String, StoredRows> stored : reads.entrySet()) {
-            rowsByRead.put(stored.getKey(), RowStream.loadRows(ledger, stored.getValue()));
+            rowsByRead.put(stored.getKey(), decodeRows(stored.getValue()));
           }
           String checksums =
               RecordingWriter.writeFiles(recording.withReads(rowsByRead), stagingDirectory);
@@ -178,6 +183,15 @@ final class StoredRecording implements RecordingPort {
                         .getApi()
                         .commitRecording(plan.attemptId(), checksums)
                         .orTimeout(COMMIT_TIMEOUT_SECONDS, TimeUnit.SECONDS)));
+  }
+
+  private ReadRows decodeRows(StoredRows stored) throws IOException {
+    byte[] encoded = encodedRows.get(stored);
+    if (encoded == null) {
+      encoded = RowStream.fetchRows(ledger, stored);
+      encodedRows.put(stored, encoded);
+    }
+    return RowStream.decodeRows(stored, encoded);
   }
 
   private IdentitySet readPlantedWrites() throws IOException {

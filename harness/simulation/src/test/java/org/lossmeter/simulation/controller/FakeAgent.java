@@ -16,6 +16,7 @@ import org.lossmeter.control.BoundStep;
 import org.lossmeter.control.ProcessStatus;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.port.AgentPort;
+import org.lossmeter.process.Uptime;
 import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.recording.observation.StepEffect;
@@ -42,8 +43,8 @@ final class FakeAgent implements AgentPort {
   boolean reachable = true;
   boolean faultBegan;
 
-  /** The result of every request while the agent is not {@link #reachable}. */
-  IOException failure = new IOException("the connection was reset");
+  /** The result of every request while the agent is not {@link #reachable}; null for no reply. */
+  @Nullable IOException failure = new IOException("the connection was reset");
 
   boolean active = true;
 
@@ -64,7 +65,15 @@ final class FakeAgent implements AgentPort {
   /** Requests for this action never arrive. */
   @Nullable Action droppedAction;
 
+  /** The simulator's time at which the machine's uptime was 0. */
+  long bootMillis = -1_000_000;
+
+  /** Delays the arrival of each request for the uptime or the events. */
+  long eventDelayMillis;
+
+  boolean eventsReadable = true;
   @Nullable AttemptProgress progress;
+  private final List<Event> events = new ArrayList<>();
   private final AttemptPlan plan;
   private final Simulator simulator;
   private final FakeCluster cluster;
@@ -111,19 +120,20 @@ final class FakeAgent implements AgentPort {
     if (bound.step().action() == droppedAction) {
       return new CompletableFuture<>();
     }
-    return handleRequest(
-        () -> {
-          steps.add(bound);
-          if (bound.step().action() == Action.RESTART) {
-            restartListener.run();
-          }
-          appliedMillis.put(bound.step().name(), simulator.getNowMillis());
-          if (bound.step().parameters() instanceof ProcessActions.SendSignal send
-              && send.signal() == Signal.KILL) {
-            bound.targets().forEach(cluster::removeNode);
-            killListener.run();
-          }
-        });
+    return handleRequest(() -> recordStep(bound));
+  }
+
+  private void recordStep(BoundStep bound) {
+    steps.add(bound);
+    if (bound.step().action() == Action.RESTART) {
+      restartListener.run();
+    }
+    appliedMillis.put(bound.step().name(), simulator.getNowMillis());
+    if (bound.step().parameters() instanceof ProcessActions.SendSignal send
+        && send.signal() == Signal.KILL) {
+      bound.targets().forEach(cluster::removeNode);
+      killListener.run();
+    }
   }
 
   @Override
@@ -188,8 +198,34 @@ final class FakeAgent implements AgentPort {
   }
 
   @Override
-  public CompletableFuture<List<Event>> readEvents() {
-    return handleRequest(() -> {}).thenApply(unused -> List.of());
+  public CompletableFuture<Uptime> readUptime() {
+    return handleDelayedRequest().thenApply(unused -> new Uptime("boot", getUptimeMillis()));
+  }
+
+  @Override
+  public CompletableFuture<List<Event>> readEvents(Uptime origin) {
+    return handleDelayedRequest()
+        .thenCompose(
+            unused ->
+                eventsReadable
+                    ? CompletableFuture.completedFuture(
+                        events.stream().map(event -> event.shiftMillis(-origin.millis())).toList())
+                    : CompletableFuture.failedFuture(
+                        new IOException("the event log is unreadable")));
+  }
+
+  void recordEvent(Event event) {
+    events.add(event.withMillis(getUptimeMillis()));
+  }
+
+  private long getUptimeMillis() {
+    return simulator.getNowMillis() - bootMillis;
+  }
+
+  private CompletableFuture<Void> handleDelayedRequest() {
+    return simulator
+        .awaitDelay(eventDelayMillis * Simulator.MILLISECOND)
+        .thenCompose(unused -> handleRequest(() -> {}));
   }
 
   private ProcessStatus createStatus(ProcessPlan process) {
@@ -212,8 +248,9 @@ final class FakeAgent implements AgentPort {
   }
 
   private CompletableFuture<Void> handleRequest(Runnable action) {
-    return reachable
-        ? Futures.createCompleted().thenRun(action)
-        : CompletableFuture.failedFuture(failure);
+    if (reachable) {
+      return Futures.createCompleted().thenRun(action);
+    }
+    return failure == null ? new CompletableFuture<>() : CompletableFuture.failedFuture(failure);
   }
 }

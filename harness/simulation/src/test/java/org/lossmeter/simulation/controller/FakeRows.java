@@ -8,6 +8,7 @@ import org.lossmeter.controller.port.ReadRequest;
 import org.lossmeter.load.CommittedWrites;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Marker;
+import org.lossmeter.recording.Markers;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Outcomes;
 import org.lossmeter.recording.ReadRows;
@@ -19,6 +20,11 @@ final class FakeRows implements CommittedWrites {
 
   /** The writes that the primary lacks. */
   IdentitySet absent = new IdentitySet();
+
+  /** How many of the first writes {@code database-1} acknowledged. */
+  int firstNodeAckCount;
+
+  int readsPerPrimary = 1;
 
   private final int clientCount;
   private final List<String> readNames = new ArrayList<>();
@@ -55,17 +61,25 @@ final class FakeRows implements CommittedWrites {
         .toList();
   }
 
+  @Override
+  public Markers buildMarkers() {
+    return Markers.of(readNames.stream().flatMap(name -> listMarkers(name).stream()).toList());
+  }
+
   /** The nodes take turns, from {@code database-2} on. */
   @Override
   public Outcomes selectOutcomes(IdentitySet selection) {
     Outcomes outcomes = new Outcomes();
+    if (firstNodeAckCount > 0) {
+      outcomes.add(1, 1, firstNodeAckCount, Outcome.ACKNOWLEDGED, "database-1");
+    }
     for (long number = 1; number <= readNames.size(); number++) {
       outcomes.add(
           1,
-          (number - 1) * WRITES_PER_READ + 1,
+          Math.max(firstNodeAckCount, (number - 1) * WRITES_PER_READ) + 1,
           number * WRITES_PER_READ,
           Outcome.ACKNOWLEDGED,
-          "database-" + (number % 3 + 1));
+          "database-" + (((number - 1) / readsPerPrimary + 1) % 3 + 1));
     }
     return outcomes.selectWrites(selection);
   }

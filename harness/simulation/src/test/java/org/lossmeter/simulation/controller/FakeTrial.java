@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -49,6 +50,8 @@ import org.lossmeter.simulation.trial.SimulatedLedger;
  * settling 5 s, and the deadline is 30 s.
  */
 final class FakeTrial implements RecordingPort, ProgressPort {
+  static final String KILL = "{name: fault, action: signal, signal: kill, target: primary}";
+
   final Simulator simulator = new Simulator(0);
   final SimulatedLedger ledger = new SimulatedLedger(simulator, Duration.ofSeconds(2));
   final FakeCluster cluster = new FakeCluster();
@@ -64,6 +67,7 @@ final class FakeTrial implements RecordingPort, ProgressPort {
   final List<ReadRows> storedRows = new ArrayList<>();
   Map<String, StoredRows> stagedReads = Map.of();
   final CompletableFuture<Void> stopRequest = new CompletableFuture<>();
+  List<Event> stagedEvents = List.of();
   boolean streamsReplayed;
   boolean rowsIncluded;
   private final AttemptPlan plan;
@@ -112,6 +116,24 @@ final class FakeTrial implements RecordingPort, ProgressPort {
     worker = new FakeWorker(simulator, cluster, settings.load());
     rows = new FakeRows(settings.load().clients());
     agent = new FakeAgent(plan, simulator, cluster);
+  }
+
+  /** Each round kills the primary. */
+  static FakeTrial ofRounds(int roundCount, String... overrides) {
+    Stream<String> rounds = Stream.of("fault.count=" + roundCount, "fault.steps=" + List.of(KILL));
+    return new FakeTrial(Stream.concat(rounds, Stream.of(overrides)).toArray(String[]::new));
+  }
+
+  /** Makes each kill promote the next node after 3 s, and returns this trial. */
+  FakeTrial electAfterEachKill() {
+    AtomicLong term = new AtomicLong(1);
+    agent.killListener =
+        () ->
+            electAt(
+                simulator.getNowMillis() + 3_000,
+                "database-" + (term.get() % 3 + 1),
+                term.incrementAndGet());
+    return this;
   }
 
   void runAt(long millis, Runnable action) {
@@ -217,6 +239,7 @@ final class FakeTrial implements RecordingPort, ProgressPort {
   @Override
   public CompletableFuture<String> stageRecording(
       TrialRecord trial, List<Event> events, boolean includeRows, Map<String, StoredRows> reads) {
+    stagedEvents = events;
     stagedReads = reads;
     stagedRecord = trial;
     rowsIncluded = includeRows;

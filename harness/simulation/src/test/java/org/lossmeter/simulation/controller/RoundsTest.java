@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -149,7 +147,7 @@ class RoundsTest {
     assertThat(trial.getObservations().rounds())
         .extracting(round -> round.read().olderRowCount())
         .containsExactly(null, 100L, 180L, 280L, null);
-    assertThat(trial.agent.roundFindings)
+    assertThat(RoundFindings.mergeByRound(trial.agent.roundFindings))
         .extracting(round -> round.lossBounds().lower())
         .containsExactly(0L, 0L, 20L, 0L);
     assertThat(trial.storedRows).extracting(rows -> rows.state().rowCount()).containsOnly(100L);
@@ -223,24 +221,8 @@ class RoundsTest {
     assertThat(round.read().node()).isEqualTo("database-1");
   }
 
-  /** Each kill promotes the next node after 3 s. */
   private static FakeTrial createTrial(int roundCount, String... overrides) {
-    FakeTrial trial =
-        new FakeTrial(
-            Stream.concat(
-                    Stream.of(
-                        "fault.count=" + roundCount,
-                        "fault.steps=[{name: fault, action: signal, signal: kill, target: primary}]"),
-                    Stream.of(overrides))
-                .toArray(String[]::new));
-    AtomicLong term = new AtomicLong(1);
-    trial.agent.killListener =
-        () ->
-            trial.electAt(
-                trial.simulator.getNowMillis() + 3_000,
-                "database-" + (term.get() % 3 + 1),
-                term.incrementAndGet());
-    return trial;
+    return FakeTrial.ofRounds(roundCount, overrides).electAfterEachKill();
   }
 
   private static long countDecisionBytes(FakeTrial trial) {

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /** Virtual time, the event queue, and the run's only source of randomness. */
@@ -62,6 +63,12 @@ public final class Simulator {
 
   public void scheduleTask(long delayNanos, Runnable task) {
     queue.add(new ScheduledTask(nowNanos + delayNanos, scheduledCount++, task));
+  }
+
+  public CompletableFuture<Void> awaitDelay(long delayNanos) {
+    CompletableFuture<Void> elapsed = new CompletableFuture<>();
+    scheduleTask(delayNanos, () -> elapsed.complete(null));
+    return elapsed;
   }
 
   public void runNextEvent() {

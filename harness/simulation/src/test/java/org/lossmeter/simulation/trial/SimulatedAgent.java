@@ -16,6 +16,7 @@ import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.port.AgentPort;
 import org.lossmeter.controller.port.ProgressPort;
 import org.lossmeter.ledger.MajorityLostException;
+import org.lossmeter.process.Uptime;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.observation.RestoreObservation;
@@ -182,10 +183,15 @@ final class SimulatedAgent implements AgentPort, ProgressPort {
   }
 
   @Override
-  public CompletableFuture<List<Event>> readEvents() {
-    long nowMillis = environment.getSimulator().getNowMillis();
+  public CompletableFuture<Uptime> readUptime() {
     return CompletableFuture.completedFuture(
-        events.stream().map(event -> event.shiftMillis(-nowMillis)).toList());
+        new Uptime("boot", environment.getSimulator().getNowMillis()));
+  }
+
+  @Override
+  public CompletableFuture<List<Event>> readEvents(Uptime origin) {
+    return CompletableFuture.completedFuture(
+        events.stream().map(event -> event.shiftMillis(-origin.millis())).toList());
   }
 
   @Override

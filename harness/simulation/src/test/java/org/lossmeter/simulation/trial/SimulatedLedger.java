@@ -154,7 +154,9 @@ public final class SimulatedLedger implements LedgerPort, Host {
 
   @Override
   public CompletableFuture<byte[]> decideValue(String key, byte[] proposal) {
-    return CompletableFuture.completedFuture(decisions.computeIfAbsent(key, unused -> proposal));
+    return CompletableFuture.supplyAsync(
+        () -> decisions.computeIfAbsent(key, unused -> proposal),
+        majority.isRunnable() ? Runnable::run : majority::runTask);
   }
 
   @Override

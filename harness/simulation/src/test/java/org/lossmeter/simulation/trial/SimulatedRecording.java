@@ -125,6 +125,11 @@ final class SimulatedRecording implements RecordingPort, CommittedWrites {
   }
 
   @Override
+  public Markers buildMarkers() {
+    return Markers.of(environment.ledger().listMarkers());
+  }
+
+  @Override
   public Outcomes selectOutcomes(IdentitySet selection) {
     return environment.ledger().replayOutcomes().selectWrites(selection);
   }

@@ -53,6 +53,17 @@ enum TrialInvariant {
   LEDGER_MINORITY_CHANGES_NO_VERDICT,
   /** A failure is no unplanned fault of the rounds that ended before it. */
   FAILURE_KEEPS_EARLIER_VERDICTS,
+  /** The published rounds list no write twice. */
+  FINDINGS_COUNT_A_WRITE_ONCE,
+  /** A new primary lacked each write that any published version lists, and no revision drops it. */
+  FINDINGS_LIST_ONLY_TRUE_LOSS,
+  /** The published upper bound of a finished round covers its {@link RoundLoss}. */
+  FINDINGS_COVER_TRUE_LOSS,
+  /**
+   * A published round has the lost writes of the result, and the counts, bounds and reasons that
+   * the recording gives without its final read. Only the last round can lose more.
+   */
+  FINDINGS_AGREE_WITH_RESULT,
   /** Writing a recording to files and reading it back changes no round's result. */
   STORED_RECORDING_GIVES_SAME_ROUNDS;
 

@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.common.Event;
 import org.lossmeter.recording.Recording;
+import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.observation.Observations;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.result.Verdict;
@@ -119,12 +120,20 @@ final class TrialSimulation {
         .checkResult(result, recording, ends, mutation::alterVerdict);
     new SampleChecker(scenario, failures, losses, result, this::repeatWithoutMachineFailures)
         .checkSample();
+    new FindingsChecker(truth, losses, listPublishedFindings()).checkFindings(recording, result);
     return new Summary(
         recording,
         result,
         failures.getMachineFailures(),
         failures.countUnexcusedRounds(losses),
         simulator.getEventCount());
+  }
+
+  private List<RoundFindings> listPublishedFindings() {
+    return environment.machines().values().stream()
+        .flatMap(machine -> machine.getAgent().roundFindings.stream())
+        .distinct()
+        .toList();
   }
 
   private TrialResult repeatWithoutMachineFailures() {

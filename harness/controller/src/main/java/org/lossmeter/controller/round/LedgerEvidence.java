@@ -1,0 +1,43 @@
+package org.lossmeter.controller.round;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.lossmeter.controller.async.Futures;
+import org.lossmeter.controller.port.RecordingPort;
+import org.lossmeter.load.CommittedWrites;
+import org.lossmeter.recording.IdentitySet;
+import org.lossmeter.recording.Marker;
+import org.lossmeter.recording.ReadRows;
+import org.lossmeter.rules.trial.Cuts;
+
+/** Loads the committed outcomes and rows that belong to reads under load. */
+record LedgerEvidence(RecordingPort recording, int slotCount) {
+  /**
+   * Applies {@code computation} to the writes up to the checkpoints of the last of {@code reads},
+   * and to the rows of each of them.
+   */
+  <T> CompletableFuture<T> computeFromReads(
+      List<RoundRead> reads, BiFunction<CommittedWrites, List<ReadRows>, T> computation) {
+    List<ReadRows> rows = new ArrayList<>();
+    return recording
+        .replayCommitted(reads.get(reads.size() - 1).checkpoints())
+        .thenCombine(
+            Futures.runInOrder(
+                reads, read -> recording.loadRows(read.rows()).thenAccept(rows::add)),
+            (writes, unused) -> recording.runComputation(() -> computation.apply(writes, rows)))
+        .thenCompose(Function.identity());
+  }
+
+  IdentitySet findCut(CommittedWrites writes, RoundRead read) {
+    return Cuts.findCut(
+            writes.listMarkers(read.getName()).stream()
+                .collect(Collectors.toMap(Marker::clientId, Function.identity())),
+            slotCount)
+        .orElseThrow(
+            () -> new IllegalStateException("the ledger lacks a marker of " + read.getName()));
+  }
+}

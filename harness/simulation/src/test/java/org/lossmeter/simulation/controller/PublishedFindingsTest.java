@@ -1,0 +1,153 @@
+package org.lossmeter.simulation.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.lossmeter.common.Event;
+import org.lossmeter.common.EventKinds;
+import org.lossmeter.controller.port.ReadRequest;
+import org.lossmeter.recording.IdentitySet;
+import org.lossmeter.recording.LossBounds;
+import org.lossmeter.recording.Reason;
+import org.lossmeter.recording.RoundFindings;
+import org.lossmeter.simulation.kernel.Simulator;
+
+/** Each kill promotes the next node after 3 s, the first at 13 s. The log is not linear. */
+class PublishedFindingsTest {
+  private final FakeTrial trial = FakeTrial.ofRounds(3).electAfterEachKill();
+
+  PublishedFindingsTest() {
+    trial.cluster.linearLog = null;
+    trial.cluster.setPrimary("database-1", 1, "first");
+    trial.rows.readsPerPrimary = 2;
+  }
+
+  @Test
+  void writeThatTwoIntermediatePrimariesLackCountsOnce() {
+    trial.readListener =
+        () -> {
+          boolean intermediate = countReads() % 2 == 1;
+          trial.rows.absent = new IdentitySet();
+          if (intermediate) {
+            trial.rows.absent.add(1, 11, 30);
+          }
+        };
+    trial.runToRecording();
+
+    assertThat(listRounds())
+        .extracting(round -> round.lossBounds().lower())
+        .containsExactly(20L, 0L, 0L);
+  }
+
+  @Test
+  void unreadPrimaryMayHaveLackedTheAcksOfEarlierRounds() {
+    trial.rows.readsPerPrimary = 3;
+    Runnable election = trial.agent.killListener;
+    trial.agent.killListener =
+        () -> {
+          election.run();
+          if (trial.storedRows.size() == 2) {
+            trial.runAt(trial.simulator.getNowMillis() + 2_000, () -> recordAckRun("database-2"));
+          }
+        };
+    trial.agent.restoreListener =
+        () -> {
+          if (trial.storedRows.size() == 4) {
+            loseLedger();
+          }
+        };
+    trial.runToAbort();
+
+    RoundFindings second = listRounds().get(1);
+    assertThat(second.reasons()).contains(Reason.UNREAD_PRIMARY);
+    assertThat(second.acknowledged()).isEqualTo(200);
+    assertThat(second.lossBounds()).isEqualTo(new LossBounds(0, 400));
+  }
+
+  @Test
+  void deposedPrimaryLosesNoWriteOfItsPausedSuccessor() {
+    trial.agent.killListener = () -> {};
+    trial.runAt(10_500, () -> trial.cluster.setPrimary("database-1", 1, "first"));
+    trial.runAt(13_000, () -> trial.cluster.setPrimary("database-2", 2, "first"));
+    trial.runAt(15_000, () -> trial.cluster.silentNodes.add("database-2"));
+    trial.runAt(19_000, () -> trial.cluster.silentNodes.clear());
+    trial.runAt(20_000, () -> trial.cluster.setReplica("database-1", 2, "database-2"));
+    trial.readListener =
+        () -> {
+          trial.rows.absent = new IdentitySet();
+          if (trial.readNodes.get(trial.readNodes.size() - 1).equals("database-1")) {
+            trial.rows.absent.add(1, 101, 150);
+          }
+        };
+    trial.runToRecording();
+
+    assertThat(trial.readNodes).startsWith("database-2", "database-1");
+    assertThat(listRounds().get(0).finished()).isTrue();
+    assertThat(listRounds()).allMatch(round -> round.lostWrites().isEmpty());
+  }
+
+  @Test
+  void lossIsPublishedOnlyOnceASuccessorWouldKnowItsRead() {
+    trial.rows.absent.add(1, 11, 30);
+    trial.runAt(13_500, () -> trial.ledger.getProcess().pause(1_500 * Simulator.MILLISECOND));
+    List<RoundFindings> beforeDecision = new ArrayList<>();
+    List<RoundFindings> afterDecision = new ArrayList<>();
+    trial.runAt(14_900, () -> beforeDecision.addAll(listRounds()));
+    trial.runAt(15_100, () -> afterDecision.addAll(listRounds()));
+    trial.runToRecording();
+
+    assertThat(beforeDecision).isEmpty();
+    assertThat(afterDecision)
+        .extracting(RoundFindings::lossBounds)
+        .containsExactly(new LossBounds(20, 20));
+  }
+
+  @Test
+  void successorPublishesTheLossThatItsPredecessorDecided() {
+    trial.rows.absent.add(1, 11, 30);
+    trial.runAt(13_500, () -> trial.agent.reachable = false);
+    trial.runAt(
+        14_500,
+        () -> {
+          assertThat(trial.agent.roundFindings).isEmpty();
+          trial.agent.reachable = true;
+          trial.startController();
+        });
+    trial.runAt(14_600, this::loseLedger);
+    trial.runToAbort();
+
+    assertThat(listRounds()).extracting(round -> round.lossBounds().lower()).containsExactly(20L);
+  }
+
+  @Test
+  void slowEventsDelayAKnownLossByOneSecond() {
+    trial.rows.absent.add(1, 11, 30);
+    trial.runAt(13_500, () -> trial.agent.eventDelayMillis = 8_000);
+    trial.runAt(15_300, this::loseLedger);
+    trial.runToAbort();
+
+    assertThat(listRounds()).extracting(round -> round.lossBounds().lower()).containsExactly(20L);
+  }
+
+  private void recordAckRun(String node) {
+    Map<String, String> details = Map.of(EventKinds.NEW_CONNECTION, "true");
+    trial.agent.recordEvent(new Event("worker-1", EventKinds.ACKS_STARTED, node, details));
+    trial.agent.recordEvent(new Event("worker-1", EventKinds.ACKS_STOPPED, node, Map.of()));
+  }
+
+  private void loseLedger() {
+    trial.ledger.awaitMajorityLoss().complete("two nodes are dead");
+  }
+
+  /** A complete read may repeat a read under the same name. */
+  private long countReads() {
+    return trial.readRequests.stream().map(ReadRequest::name).distinct().count();
+  }
+
+  private List<RoundFindings> listRounds() {
+    return RoundFindings.mergeByRound(trial.agent.roundFindings);
+  }
+}

@@ -1,0 +1,105 @@
+package org.lossmeter.simulation.trial;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.lossmeter.recording.IdentitySet;
+import org.lossmeter.recording.Recording;
+import org.lossmeter.recording.RoundFindings;
+import org.lossmeter.recording.RowScan;
+import org.lossmeter.result.TrialResult;
+import org.lossmeter.result.Verdict;
+import org.lossmeter.result.WriteClass;
+import org.lossmeter.rules.trial.Classification;
+import org.lossmeter.rules.trial.InvalidityRules;
+import org.lossmeter.rules.trial.Reconciler;
+import org.lossmeter.rules.trial.Rounds;
+
+/**
+ * Checks the findings that the controllers published against the true loss and the final result. An
+ * attempt can end after any publication, so each version must hold by itself.
+ */
+final class FindingsChecker {
+  private final GroundTruth truth;
+  private final List<RoundLoss> losses;
+  private final List<RoundFindings> versions;
+  private final List<RoundFindings> rounds;
+
+  /** {@code versions} are those that reached any agent. */
+  FindingsChecker(GroundTruth truth, List<RoundLoss> losses, List<RoundFindings> versions) {
+    this.truth = truth;
+    this.losses = losses;
+    this.versions = versions;
+    this.rounds = RoundFindings.mergeByRound(versions);
+  }
+
+  void checkFindings(Recording recording, TrialResult result) {
+    IdentitySet lost = collectLostWrites(rounds);
+    TrialInvariant.FINDINGS_COUNT_A_WRITE_ONCE.check(
+        RoundFindings.sumLossBounds(rounds).lower() == lost.getCardinality(), rounds);
+    IdentitySet withdrawn = collectLostWrites(versions).subtract(lost);
+    TrialInvariant.FINDINGS_LIST_ONLY_TRUE_LOSS.check(
+        withdrawn.isEmpty(), "a revision withdrew " + withdrawn);
+    IdentitySet invented = lost.subtract(findLackedWrites());
+    TrialInvariant.FINDINGS_LIST_ONLY_TRUE_LOSS.check(invented.isEmpty(), invented);
+    rounds.stream().filter(round -> round.revision() > 0).forEach(this::checkUpperBound);
+    if (result.verdict() != Verdict.INVALID) {
+      checkAgreement(recording, result);
+    }
+  }
+
+  /** The last of {@code losses} also has the writes after its round's read. */
+  private void checkUpperBound(RoundFindings round) {
+    if (round.finished() && round.number() < losses.size()) {
+      RoundLoss loss = losses.get(round.number() - 1);
+      TrialInvariant.FINDINGS_COVER_TRUE_LOSS.check(
+          loss.writeIds().size() <= round.lossBounds().upper(), loss + " in " + round);
+    }
+  }
+
+  private void checkAgreement(Recording recording, TrialResult result) {
+    Rounds recorded = new Rounds(recording);
+    List<IdentitySet> lostByRound =
+        recorded.splitByRound(new Classification(recorded).getIdentities(WriteClass.LOST));
+    // The final read is further evidence, which can refute a proof from a linear log.
+    List<RoundFindings> withoutFinalRead =
+        Reconciler.listRoundFindings(
+            recording
+                .withTrial(recording.trial().withInvalidity(InvalidityRules.describeFailedRead("")))
+                .withState(RowScan.empty())
+                .withLog(RowScan.empty()));
+    for (RoundFindings round : rounds) {
+      IdentitySet expectedLost = lostByRound.get(round.number() - 1);
+      IdentitySet lost = collectLostWrites(List.of(round));
+      boolean last = round.number() == result.rounds().size();
+      TrialInvariant.FINDINGS_AGREE_WITH_RESULT.check(
+          last ? lost.subtract(expectedLost).isEmpty() : lost.equals(expectedLost),
+          round + " instead of " + expectedLost);
+      if (!last) {
+        RoundFindings expected = withoutFinalRead.get(round.number() - 1);
+        TrialInvariant.FINDINGS_AGREE_WITH_RESULT.check(
+            listConclusions(round).equals(listConclusions(expected)),
+            round + " instead of " + expected);
+      }
+    }
+  }
+
+  private static List<Object> listConclusions(RoundFindings round) {
+    return List.of(round.issued(), round.acknowledged(), round.lossBounds(), round.reasons());
+  }
+
+  /** Returns the acks that a primary lacked while it served clients, or at the end of a round. */
+  private IdentitySet findLackedWrites() {
+    Set<Integer> writeIds = new HashSet<>(truth.getMissingAtReads());
+    losses.forEach(loss -> writeIds.addAll(loss.writeIds()));
+    return Identities.createScan(writeIds).valid();
+  }
+
+  private static IdentitySet collectLostWrites(List<RoundFindings> findings) {
+    IdentitySet lost = new IdentitySet();
+    findings.stream()
+        .flatMap(round -> round.lostWrites().stream())
+        .forEach(range -> lost.add(range.clientId(), range.firstSequence(), range.lastSequence()));
+    return lost;
+  }
+}
