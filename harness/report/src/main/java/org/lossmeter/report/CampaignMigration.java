@@ -66,7 +66,12 @@ final class CampaignMigration {
       AttemptSummary current =
           AttemptReader.readSummary(
               campaignDirectory, campaignDirectory.resolve(entry.directory()));
-      attempts.add(matchesRecording(entry, current) ? current : entry);
+      boolean intact =
+          matchesRecording(entry, current)
+              || (!format1
+                  && hasSameRecording(entry, current)
+                  && matchesPublishedResult(entry, campaignDirectory.resolve(entry.directory())));
+      attempts.add(intact ? current : entry);
     }
     return trial.withAttempts(attempts);
   }
@@ -197,12 +202,29 @@ final class CampaignMigration {
 
   private boolean matchesRecording(AttemptSummary entry, AttemptSummary current) {
     Counts counts = current.counts();
-    return Objects.equals(entry.recordingDigest(), current.recordingDigest())
+    return hasSameRecording(entry, current)
         && (entry.verdict() == Verdict.LOSS) == (current.verdict() == Verdict.LOSS)
-        && Objects.equals(entry.calibration(), current.calibration())
         && Objects.equals(
             entry.counts(),
             counts == null || !format1 ? counts : Format1Migration.computePublishedCounts(counts));
+  }
+
+  private static boolean hasSameRecording(AttemptSummary entry, AttemptSummary current) {
+    return Objects.equals(entry.recordingDigest(), current.recordingDigest())
+        && Objects.equals(entry.calibration(), current.calibration());
+  }
+
+  /** A corrected rule can change the counts. Verification compares the published result with them. */
+  private static boolean matchesPublishedResult(AttemptSummary entry, Path attemptDirectory) {
+    try {
+      JsonNode result =
+          Json.getMapper().readTree(attemptDirectory.resolve(TrialFiles.RESULT).toFile());
+      return result.path("verdict").asText().equals(entry.verdict().getLabel())
+          && Objects.equals(
+              entry.counts(), Json.getMapper().treeToValue(result.get("counts"), Counts.class));
+    } catch (IOException missingOrMalformed) {
+      return false;
+    }
   }
 
   private static TrialSummary retainConclusive(TrialSummary trial) {

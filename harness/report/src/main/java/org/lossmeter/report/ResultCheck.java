@@ -39,9 +39,9 @@ record ResultCheck(Optional<String> problem, Optional<String> correction) {
             resultFile, RecordingReader.read(recordingDirectory), result)) {
       return ofIntact(describeFormat1Correction(result.counts()));
     }
-    Optional<Format2Result> published =
-        trial.formatVersion() == 2
-            ? Format2Result.readIfIntact(resultFile, recordingDirectory, result)
+    Optional<EarlierResult> published =
+        !trial.hasFormat1() && trial.formatVersion() < TrialRecord.FORMAT_VERSION
+            ? EarlierResult.readIfIntact(resultFile, recordingDirectory, result)
             : Optional.empty();
     return published
         .map(document -> ofIntact(document.describeCorrection()))

@@ -42,7 +42,7 @@ class CampaignMigrationTest {
     for (String field : List.of("counts", "calibration", "round_loss")) {
       assertThat(current.findValues(field)).isNotEmpty().isEqualTo(published.findValues(field));
     }
-    assertThat(migrated.formatVersion()).isEqualTo(3);
+    assertThat(migrated.formatVersion()).isEqualTo(CampaignResult.FORMAT_VERSION);
     assertThat(verification.problems()).isEmpty();
     assertThat(verification.corrections())
         .anyMatch(text -> text.endsWith("the verdict is zero_loss (published: inconclusive)"));

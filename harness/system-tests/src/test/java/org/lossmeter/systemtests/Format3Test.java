@@ -1,0 +1,91 @@
+package org.lossmeter.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.common.Json;
+import org.lossmeter.report.CampaignFiles;
+import org.lossmeter.report.Verification;
+
+/** Opens what the release of format 3 recorded. The fixtures must never be regenerated. */
+class Format3Test {
+  private static final Path CAMPAIGN =
+      Path.of("src/test/resources/format-3-campaign").toAbsolutePath();
+
+  /** Each of these shows a rule that was wrong in that release. */
+  private static final Path CORRECTED =
+      Path.of("src/test/resources/format-3-corrected").toAbsolutePath();
+
+  @TempDir Path directory;
+
+  @Test
+  void campaignVerifiesAndKeepsItsCounts() throws IOException {
+    JsonNode published =
+        Json.getMapper().readTree(CAMPAIGN.resolve(CampaignFiles.CAMPAIGN_JSON).toFile());
+    JsonNode current = Json.fromBytes(Json.toBytes(CampaignFiles.read(CAMPAIGN)), JsonNode.class);
+
+    assertThat(runCommand(0, "verify", CAMPAIGN)).startsWith("Verified 4 recordings");
+    for (String field : List.of("counts", "calibration", "loss_bounds")) {
+      assertThat(current.findValues(field)).isNotEmpty().isEqualTo(published.findValues(field));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"deposed-primary-read", "repeated-findings", "stopped-clients", "unplanned-loss"})
+  void resultOfACorrectedRuleVerifies(String fixture) throws IOException {
+    assertThat(runCommand(0, "verify", CORRECTED.resolve(fixture)))
+        .startsWith("Verified 1 recording");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "deposed-primary-read||verdict|\"zero_loss\"",
+        "deposed-primary-read||rounds|[]",
+        "deposed-primary-read|/counts|lost|0",
+        "deposed-primary-read|/loss_bounds|lower|0",
+        "deposed-primary-read|/loss_bounds|upper|1000000",
+        "deposed-primary-read|/rounds/0|verdict|\"zero_loss\"",
+        "deposed-primary-read|/loss_windows/0|lost|0",
+        "deposed-primary-read|/clients/0|client_id|9",
+        "repeated-findings||verdict|\"zero_loss\"",
+        "repeated-findings||reasons|[\"no_primary\"]",
+        "repeated-findings|/round_loss|lower|0",
+        "stopped-clients||loss_bounds|null",
+        "stopped-clients|/trial|seed|2"
+      })
+  void verifyDetectsAnAlteredResult(String fixture, String pointer, String property, String json)
+      throws IOException {
+    PathUtils.copyDirectory(CORRECTED.resolve(fixture), directory);
+    Path file = directory.resolve("result.json");
+    JsonNode result = Json.getMapper().readTree(file.toFile());
+    ((ObjectNode) result.at(Objects.toString(pointer, "")))
+        .set(property, Json.getMapper().readTree(json));
+    Files.write(file, Json.toIndentedBytes(result));
+
+    assertThat(Verification.verifyTrial(directory).problems())
+        .singleElement()
+        .asString()
+        .contains("result.json differs");
+  }
+
+  private String runCommand(int expectedExitCode, String command, Path fixture) throws IOException {
+    return new LossmeterProcess(directory, command, fixture.toString())
+        .awaitExit(expectedExitCode)
+        .readStdout();
+  }
+}
