@@ -223,6 +223,12 @@
       </dependency>
       <dependency>
         <groupId>org.lossmeter</groupId>
+        <artifactId>lossmeter-common</artifactId>
+        <version>${project.version}</version>
+        <type>test-jar</type>
+      </dependency>
+      <dependency>
+        <groupId>org.lossmeter</groupId>
         <artifactId>lossmeter-network</artifactId>
         <version>${project.version}</version>
         <type>test-jar</type>

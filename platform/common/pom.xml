@@ -59,6 +59,20 @@
           </execution>
         </executions>
       </plugin>
+      <!-- Other modules' tests use KnownIssue. Maven resolves this jar even with maven.test.skip. -->
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
+            <configuration>
+              <skip>false</skip>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
     </plugins>
   </build>
 </project>

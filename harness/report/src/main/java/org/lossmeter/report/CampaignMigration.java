@@ -214,7 +214,9 @@ final class CampaignMigration {
         && Objects.equals(entry.calibration(), current.calibration());
   }
 
-  /** A corrected rule can change the counts. Verification compares the published result with them. */
+  /**
+   * A corrected rule can change the counts. Verification compares the published result with them.
+   */
   private static boolean matchesPublishedResult(AttemptSummary entry, Path attemptDirectory) {
     try {
       JsonNode result =

@@ -1,11 +1,8 @@
 package org.lossmeter.report;
 
-import org.lossmeter.recording.observation.Observations;
-import org.lossmeter.recording.TrialRecord;
-import com.fasterxml.jackson.databind.node.IntNode;
-import java.util.Objects;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.IntNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -14,6 +11,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -21,7 +19,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.lossmeter.common.Json;
 import org.lossmeter.recording.Reason;
+import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.file.Manifest;
+import org.lossmeter.recording.observation.Observations;
 import org.lossmeter.result.Counts;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.result.Verdict;
@@ -169,7 +169,9 @@ final class EarlierResult {
     return before.issued() == after.issued()
         && before.countAcknowledged() == after.countAcknowledged()
         && before.countUncovered() == after.countUncovered()
-        && published.path("clients").findValues("client_id")
+        && published
+            .path("clients")
+            .findValues("client_id")
             .equals(current.path("clients").findValues("client_id"));
   }
 
