@@ -11,33 +11,55 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.ConfigurationInspection;
+import org.lossmeter.adapters.configuration.DirectReplication;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.TrialSettings;
 
 /** Determines how the servers that a trial starts will replicate, and refuses what cannot run. */
 record ConfigurationInspector(
-    TrialSettings settings, ServerProgram server, List<NodeConfiguration> nodes) {
+    TrialSettings settings,
+    LocalConfiguration machine,
+    ServerProgram server,
+    List<NodeConfiguration> nodes) {
+  /** A hot standby does not start with a lower value than its primary's. */
+  private static final List<String> SHARED_LIMITS =
+      List.of(
+          "max_connections",
+          "max_locks_per_transaction",
+          "max_prepared_transactions",
+          "max_wal_senders",
+          "max_worker_processes");
+
+  private static final String PRELOADED_LIBRARIES = "shared_preload_libraries";
+  private static final Pattern REPLICATION_LIBRARY =
+      Pattern.compile("(?i)\\b(citus|bdr|pgactive|spock)\\b");
+
   static ConfigurationInspection inspectFiles(TrialSettings settings, LocalConfiguration machine)
       throws IOException {
     return new ConfigurationInspector(
             settings,
+            machine,
             ServerProgram.findProgram(machine),
             NodeConfiguration.resolveNodes(settings, machine))
         .inspectNodes();
   }
 
-  private ConfigurationInspection inspectNodes() {
+  private ConfigurationInspection inspectNodes() throws IOException {
     nodes.stream()
         .map(NodeConfiguration::listAppliedParameters)
         .distinct()
         .forEach(server::checkParameters);
     List<ServerConfiguration> servers = nodes.stream().map(this::predictConfiguration).toList();
     nodes.forEach(this::checkNode);
+    checkUpstreams();
+    checkAccessRules();
     ServerConfiguration weakest = Collections.min(servers, ServerConfiguration.DURABILITY_ORDER);
     NodeConfiguration weakestNode = nodes.get(servers.indexOf(weakest));
     boolean uniform =
@@ -93,29 +115,118 @@ record ConfigurationInspector(
   }
 
   private void checkNode(NodeConfiguration node) {
+    Matcher library = REPLICATION_LIBRARY.matcher(node.user.getValue(PRELOADED_LIBRARIES));
+    if (library.find()) {
+      throw new UsageException(
+          "%s: %s has %s, which distributes writes itself and is not supported"
+              .formatted(
+                  node.user.findParameter(PRELOADED_LIBRARIES).orElseThrow().location(),
+                  PRELOADED_LIBRARIES,
+                  library.group()));
+    }
     if (node.user.evaluateValue("wal_level", server).equals("minimal")) {
       throw new UsageException(
           formatParameterOrigin(node, "wal_level") + ", which allows no standby");
     }
-    if (Integer.parseInt(node.user.evaluateValue("max_wal_senders", server)) < nodes.size() - 1) {
+    // Patroni copies the last standby through two connections.
+    int senderCount = PatroniTool.isSelected(settings) ? nodes.size() : nodes.size() - 1;
+    if (node.user.evaluateNumber("max_wal_senders", server) < senderCount) {
       throw new UsageException(
-          "%s, but the trial has %d standbys"
-              .formatted(formatParameterOrigin(node, "max_wal_senders"), nodes.size() - 1));
+          "%s, but the trial's standbys need %d"
+              .formatted(formatParameterOrigin(node, "max_wal_senders"), senderCount));
     }
-    PatroniFile patroni = node.user.patroni();
+    if (node.user.patroni() != null) {
+      checkPatroniFile(node, node.user.patroni());
+    }
+    PatroniSettings patroni = predictPatroniSettings();
     if (patroni == null) {
-      return;
+      checkStandbyParameters(node);
+    } else {
+      checkAlteredParameters(node, patroni);
     }
-    String source = patroni.content().at("/tags/replicatefrom").asText("");
-    if (!source.isEmpty()
-        && nodes.stream()
-            .anyMatch(
-                other -> source.equals(other.name) || source.equals(other.user.getStandbyName()))) {
+  }
+
+  /** Patroni writes its own {@code primary_conninfo}. */
+  private void checkUpstreams() {
+    if (!PatroniTool.isSelected(settings)) {
+      DirectReplication.refuseCascade(
+          "primary_conninfo", nodes.stream().map(node -> node.user.getUpstream()).toList());
+    }
+  }
+
+  /** Every node may become the primary, so each must admit all others. */
+  private void checkAccessRules() throws IOException {
+    for (NodeConfiguration primary : nodes) {
+      AccessRules rules =
+          AccessRules.findRules(primary.user, machine.findFiles(settings, primary.name).server())
+              .orElse(null);
+      for (NodeConfiguration standby : nodes) {
+        if (rules != null
+            && !standby.equals(primary)
+            && !rules.mayAdmitStandby(standby.user.getReplicationRole())) {
+          throw new UsageException(
+              "%s: no host rule for the database replication admits the role of %s, so it cannot replicate from %s"
+                  .formatted(rules.location(), standby.name, primary.name));
+        }
+      }
+    }
+  }
+
+  /**
+   * Patroni would promote the standbys that it lists as synchronous, whichever the server awaits.
+   */
+  private static void checkAlteredParameters(NodeConfiguration node, PatroniSettings patroni) {
+    node.user
+        .findParameter(STANDBY_NAMES)
+        .filter(
+            parameter ->
+                patroni.isSynchronous() && node.user.alteredParameters().contains(parameter))
+        .ifPresent(
+            parameter -> {
+              throw new UsageException(
+                  parameter.formatOrigin()
+                      + ", which overrides Patroni's synchronous_mode; run ALTER SYSTEM RESET for it");
+            });
+  }
+
+  /** Refuses what a trial would repair by replacing it. Patroni replaces these values itself. */
+  private void checkStandbyParameters(NodeConfiguration node) {
+    for (Parameter parameter : node.user.serverParameters()) {
+      if (parameter.name().matches("recovery_target(_lsn|_name|_time|_xid)?")
+          && !parameter.value().isEmpty()) {
+        throw new UsageException(
+            "%s: %s stops a standby's replay, and its promotion discards the later commits that it confirmed"
+                .formatted(parameter.location(), parameter.name()));
+      }
+    }
+    for (String name : SHARED_LIMITS) {
+      int value = node.user.evaluateNumber(name, server);
+      if (value < nodes.get(0).user.evaluateNumber(name, server)) {
+        throw new UsageException(
+            "%s, but %s has only %d, so it does not start as a hot standby"
+                .formatted(formatParameterOrigin(nodes.get(0), name), node.name, value));
+      }
+    }
+  }
+
+  private void checkPatroniFile(NodeConfiguration node, PatroniFile patroni) {
+    if (patroni.enabledTags().contains("replicatefrom")) {
       throw new UsageException(
-          patroni.getLocation("/tags/replicatefrom") + ": cascading replication is not supported");
+          patroni.getLocation("/tags/replicatefrom")
+              + ": cascading replication is not supported; if no member has that name, remove the tag");
     }
     if (patroni.content().hasNonNull("citus")) {
       throw new UsageException(patroni.getLocation("/citus") + ": Citus is not supported");
+    }
+    patroni.refuseUnknownKeys();
+    for (String pointer : List.of("/tags/nostream", PatroniFile.DYNAMIC_SECTION + "/pause")) {
+      if (PatroniSettings.isTrue(patroni.content().at(pointer))) {
+        throw new UsageException(
+            patroni.getLocation(pointer)
+                + ": "
+                + pointer
+                + " is not supported, because every standby must start streaming");
+      }
     }
     if (node.equals(nodes.get(0))) {
       if (hasTag(node, "nofailover")) {

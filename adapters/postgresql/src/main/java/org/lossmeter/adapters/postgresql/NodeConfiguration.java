@@ -5,6 +5,7 @@ import static org.lossmeter.adapters.postgresql.ServerParameters.SYNCHRONOUS_COM
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,7 +59,8 @@ final class NodeConfiguration {
       requested.keySet().removeAll(user.parameters().keySet());
     }
     requireSupervision();
-    requireCapacity();
+    requireCapacity(cluster);
+    requireRetainedWal(cluster);
     translateStandbyNames(cluster);
   }
 
@@ -76,9 +78,26 @@ final class NodeConfiguration {
   List<Parameter> listAppliedParameters() {
     return user.serverParameters().stream()
         .filter(
-            parameter ->
-                !PostgresqlFormat.INSTANCE.isOverridden(parameter.name(), parameter.value()))
+            parameter -> !PostgresqlFormat.INSTANCE.isIsolated(parameter.name(), parameter.value()))
         .toList();
+  }
+
+  /** Returns the user's parameters that nothing overrides, including those in Patroni's files. */
+  List<Parameter> listEffectiveParameters() {
+    return user.parameters().values().stream()
+        .filter(
+            parameter -> !required.containsKey(parameter.name()) && !isReplacedByPatroni(parameter))
+        .filter(
+            parameter -> !PostgresqlFormat.INSTANCE.isIsolated(parameter.name(), parameter.value()))
+        .toList();
+  }
+
+  /** Returns the lines that the server must read after Patroni's parameters. */
+  String formatAlteredFile() {
+    return listEffectiveParameters().stream()
+        .filter(user.alteredParameters()::contains)
+        .map(parameter -> ServerParameters.formatLine(parameter.name(), parameter.value()))
+        .collect(Collectors.joining());
   }
 
   /** Returns the content of postgresql.conf, without the node's identity. */
@@ -96,6 +115,12 @@ final class NodeConfiguration {
   /** Returns the values that take precedence over those in Patroni's files. */
   Map<String, String> listOverridingValues() {
     Map<String, String> values = new LinkedHashMap<>();
+    if (user.patroni() == null) {
+      // Otherwise Patroni's defaults would replace these lines of the server's files.
+      listAppliedParameters().stream()
+          .filter(parameter -> PatroniConfiguration.isClusterParameter(parameter.name()))
+          .forEach(parameter -> values.put(parameter.name(), parameter.value()));
+    }
     UserConfiguration.listOverrides(settings)
         .forEach(parameter -> values.put(parameter.name(), parameter.value()));
     values.putAll(required);
@@ -125,6 +150,7 @@ final class NodeConfiguration {
     List<String> lines = new ArrayList<>();
     List<SettingChange> changes = new ArrayList<>();
     List<Parameter> applied = listAppliedParameters();
+    List<Parameter> effective = listEffectiveParameters();
     required.forEach(
         (parameter, value) ->
             changes.add(SettingChange.createRequired(parameter, user.getValue(parameter), value)));
@@ -132,10 +158,10 @@ final class NodeConfiguration {
       if (required.containsKey(parameter.name())) {
         continue;
       }
-      if (applied.contains(parameter)) {
-        lines.add(ServerParameters.formatLine(parameter.name(), parameter.value()).strip());
-      } else {
+      if (!applied.contains(parameter)) {
         changes.add(SettingChange.createIsolation(parameter.name()));
+      } else if (effective.contains(parameter)) {
+        lines.add(ServerParameters.formatLine(parameter.name(), parameter.value()).strip());
       }
     }
     if (!listTimingOptions().isEmpty()) {
@@ -144,7 +170,7 @@ final class NodeConfiguration {
               .strip());
     }
     if (user.patroni() != null) {
-      ConfigurationObservation patroni = user.patroni().describeConfiguration(settings);
+      ConfigurationObservation patroni = user.patroni().describeConfiguration(settings, effective);
       lines.addAll(patroni.lines());
       changes.addAll(patroni.changes());
     }
@@ -171,40 +197,89 @@ final class NodeConfiguration {
     requireMinimum("min_dynamic_shared_memory", 16, "MB");
   }
 
-  private void requireCapacity() {
+  private void requireCapacity(Map<String, UserConfiguration> cluster) {
     // A backend that waits for a standby outlives its client's timeout and reconnect.
+    int connectionCount =
+        4 * settings.load().clients() / settings.load().clientsPerConnection()
+            + SPARE_CONNECTION_COUNT;
+    // The nodes keep their differences, because a standby with a lower value stops its replay.
+    int lowestCount =
+        cluster.values().stream()
+            .mapToInt(node -> node.evaluateNumber("max_connections", server))
+            .min()
+            .orElseThrow();
     requireMinimum(
         "max_connections",
-        4 * settings.load().clients() / settings.load().clientsPerConnection()
-            + SPARE_CONNECTION_COUNT,
+        connectionCount + user.evaluateNumber("max_connections", server) - lowestCount,
         "");
-    // All standbys are copied at once, each through two connections and a slot.
-    int standbyCount = settings.database().nodes() - 1;
-    requireMinimum("max_wal_senders", 2 * standbyCount, "");
-    requireMinimum("max_replication_slots", standbyCount, "");
-    // Retained WAL substitutes for the user's slots and archive, which a trial does not have.
-    if (settings.database().configuration() == null
-        || !user.getValue("primary_slot_name").isEmpty()
-        || !user.getValue("restore_command").isEmpty()) {
-      requireMinimum("wal_keep_size", RETAINED_WAL_MEGABYTES, "MB");
-    }
+    // All standbys are copied at once, each through a slot.
+    requireMinimum("max_replication_slots", cluster.size() - 1, "");
     // pg_rewind needs it, and Patroni always sets it. A node that disables it is copied instead.
     if (settings.fault().count() > 1
         && !PatroniTool.isSelected(settings)
         && user.findParameter("wal_log_hints").isEmpty()) {
       requireValue("wal_log_hints", "on");
     }
+    if (PatroniTool.isSelected(settings) && user.findParameter("wal_log_hints").isPresent()) {
+      requireValue("wal_log_hints", "on");
+    }
+  }
+
+  /** Retained WAL substitutes for the user's slots and archive, and must not exceed them. */
+  private void requireRetainedWal(Map<String, UserConfiguration> cluster) {
+    boolean hasUserRetention =
+        settings.database().configuration() != null
+            || user.findParameter("wal_keep_size").isPresent();
+    int megabytes = RETAINED_WAL_MEGABYTES;
+    for (Map.Entry<String, UserConfiguration> standby : cluster.entrySet()) {
+      if (hasUserRetention && !standby.getKey().equals(name)) {
+        megabytes = Math.min(megabytes, computeRetainedMegabytes(standby.getValue()));
+      }
+    }
+    requireMinimum("wal_keep_size", megabytes, "MB");
+  }
+
+  private int computeRetainedMegabytes(UserConfiguration standby) {
+    if (!standby.getValue("restore_command").isEmpty()
+        && !user.evaluateValue("archive_mode", server).equals("off")) {
+      return RETAINED_WAL_MEGABYTES;
+    }
+    // Patroni creates its own slots.
+    if (PatroniTool.isSelected(settings) || standby.getValue("primary_slot_name").isEmpty()) {
+      return 0;
+    }
+    int slotLimit = user.evaluateNumber("max_slot_wal_keep_size", server);
+    return slotLimit < 0 ? RETAINED_WAL_MEGABYTES : slotLimit;
   }
 
   private void translateStandbyNames(Map<String, UserConfiguration> cluster) {
+    Parameter parameter = user.findParameter(STANDBY_NAMES).orElse(null);
+    if (parameter == null || isReplacedByPatroni(parameter)) {
+      return;
+    }
+    server.evaluateParameter(parameter);
     Map<String, String> userNames = new LinkedHashMap<>();
     cluster.forEach((node, configuration) -> userNames.put(node, configuration.getStandbyName()));
-    user.findParameter(STANDBY_NAMES).ifPresent(server::evaluateParameter);
+    if (PatroniTool.isSelected(settings)) {
+      // Members' names are unique, so a shared file does not say which member has its name.
+      List<String> allNames = List.copyOf(userNames.values());
+      userNames.replaceAll(
+          (node, userName) -> Collections.frequency(allNames, userName) > 1 ? "" : userName);
+    }
+    LogReceivers.refusePossibleReceivers(parameter, userNames, cluster.values());
     StandbyNames names = getStandbyNames();
     StandbyNames translated = names.translateNames(name, userNames);
     if (!translated.equals(names)) {
       required.put(STANDBY_NAMES, translated.formatValue());
     }
+  }
+
+  /** Synchronous mode discards the standby names in Patroni's own file. */
+  private boolean isReplacedByPatroni(Parameter parameter) {
+    return parameter.name().equals(STANDBY_NAMES)
+        && user.patroni() != null
+        && new PatroniSettings(user.patroni().dynamic()).isSynchronous()
+        && !user.serverParameters().contains(parameter);
   }
 
   private void requireValue(String parameter, String value) {
@@ -215,7 +290,7 @@ final class NodeConfiguration {
 
   /** {@code unit} is the parameter's base unit. */
   private void requireMinimum(String parameter, int minimum, String unit) {
-    if (Long.parseLong(user.evaluateValue(parameter, server)) < minimum) {
+    if (user.evaluateNumber(parameter, server) < minimum) {
       required.put(parameter, minimum + unit);
     }
   }

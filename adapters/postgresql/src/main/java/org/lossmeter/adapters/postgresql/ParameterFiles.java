@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.agrona.IoUtil;
 import org.lossmeter.adapters.server.ServerPrograms;
 import org.lossmeter.common.Json;
@@ -24,6 +25,8 @@ import org.lossmeter.common.UsageException;
  */
 record ParameterFiles(ServerProgram server, Path directory) {
   private static final String CONFIGURATION_FILE = "data/postgresql.conf";
+  private static final Pattern SKIPPED_INCLUDE =
+      Pattern.compile("skipping missing configuration file \"(.*/)");
   private static final String SCRIPT =
       """
       COPY (SELECT 'include ''../user.conf''') TO PROGRAM 'cat >postgresql.conf'
@@ -75,18 +78,19 @@ record ParameterFiles(ServerProgram server, Path directory) {
     }
     Files.writeString(directory.resolve(CONFIGURATION_FILE), "");
     Files.writeString(directory.resolve("user.conf"), ServerParameters.formatLine("include", file));
-    runProgram(
-        "sh",
-        "-c",
-        "exec \"$@\" <script.sql",
-        "sh",
-        server.path().toString(),
-        "--single",
-        "-F",
-        "-D",
-        "data",
-        "--exit_on_error=on",
-        "postgres");
+    String log =
+        runProgram(
+            "sh",
+            "-c",
+            "exec \"$@\" <script.sql",
+            "sh",
+            server.path().toString(),
+            "--single",
+            "-F",
+            "-D",
+            "data",
+            "--exit_on_error=on",
+            "postgres");
     byte[] entries =
         HexFormat.of().parseHex(Files.readString(directory.resolve("entries.hex")).strip());
     List<Parameter> parameters = new ArrayList<>();
@@ -105,16 +109,27 @@ record ParameterFiles(ServerProgram server, Path directory) {
       }
       parameters.add(new Parameter(name, entry.path("setting").asText(""), location));
     }
+    // The server skips such an include, but here it means that the user's files are incomplete.
+    SKIPPED_INCLUDE
+        .matcher(log)
+        .results()
+        .map(include -> include.group(1))
+        .filter(parent -> !Files.isDirectory(Path.of(parent)))
+        .forEach(
+            parent ->
+                errors.add(
+                    "%s: the included directory %s does not exist; copy it here, or create it if it is empty"
+                        .formatted(file, parent)));
     UsageException.throwIfAny(errors);
     return parameters;
   }
 
-  private void runProgram(String... arguments) throws IOException {
+  private String runProgram(String... arguments) throws IOException {
     List<String> command = new ArrayList<>(List.of("env", "--chdir=" + directory, "LC_ALL=C"));
     if (Files.getAttribute(directory, "unix:uid").equals(0)) {
       command.addAll(ROOT_PREFIX);
     }
     command.addAll(List.of(arguments));
-    ServerPrograms.runProgram(command);
+    return ServerPrograms.runProgram(command);
   }
 }

@@ -29,6 +29,18 @@ final class PatroniConfiguration {
 
   private PatroniConfiguration() {}
 
+  static boolean isClusterParameter(String name) {
+    return CLUSTER_PARAMETER.matcher(name).matches();
+  }
+
+  /**
+   * Returns whether Patroni passes the parameter on the command line, which overrides every file.
+   */
+  static boolean isCommandLineOption(String name) {
+    return (isClusterParameter(name) && !name.equals("wal_keep_size"))
+        || name.matches("hot_standby|wal_log_hints");
+  }
+
   static ObjectNode createConfiguration(
       ProcessConfiguration node,
       NodeConfiguration configuration,
@@ -40,14 +52,14 @@ final class PatroniConfiguration {
     if (file == null) {
       dynamic.setAll(createDynamicSection(node.plan().settings(), configuration.user));
     } else {
-      file.flattenContent().forEach((pointer, value) -> copyIfApplied(root, pointer, value));
+      file.flattenContent().forEach((pointer, value) -> copyIfApplied(file, root, pointer, value));
       file.listReplacedTimeouts(node.plan().settings()).forEach(dynamic::put);
     }
     configuration
         .listOverridingValues()
         .forEach(
             (name, value) ->
-                (CLUSTER_PARAMETER.matcher(name).matches() ? dynamic : root)
+                (isClusterParameter(name) ? dynamic : root)
                     .withObject(PatroniFile.PARAMETER_SECTION)
                     .put(name, value));
     root.withObject("/postgresql")
@@ -61,8 +73,9 @@ final class PatroniConfiguration {
     return root;
   }
 
-  private static void copyIfApplied(ObjectNode root, String pointer, JsonNode value) {
-    if (PatroniFile.isApplied(pointer, value)) {
+  private static void copyIfApplied(
+      PatroniFile file, ObjectNode root, String pointer, JsonNode value) {
+    if (file.isApplied(pointer, value)) {
       JsonPointer path = JsonPointer.compile(pointer);
       root.withObject(path.head()).set(path.last().getMatchingProperty(), value);
     }

@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapters.server.ServerPrograms;
 import org.lossmeter.common.Json;
@@ -49,18 +50,34 @@ record PatroniFile(
   static final String PARAMETER_SECTION = "/postgresql/parameters";
 
   private static final String SERVER_SECTION = "(/bootstrap/dcs)?/postgresql";
-  private static final Pattern PARAMETER_KEY =
-      Pattern.compile(SERVER_SECTION + "/parameters/([\\w-]+)");
+  private static final Pattern PARAMETER_KEY = Pattern.compile(SERVER_SECTION + "/parameters/(.+)");
   private static final Pattern OPEN_SECTION =
       Pattern.compile(
           "|/tags|/bootstrap(/dcs)?|" + SERVER_SECTION + "(/parameters|/recovery_conf)?");
 
-  /** Patroni ignores the other keys, or they set an address, a path, an account or a command. */
   private static final Pattern APPLIED_KEY =
       Pattern.compile(
           "/tags/(no(failover|loadbalance|stream|sync)|clonefrom|(failover|sync)_priority)|/bootstrap/dcs/[\\w-]+|"
               + SERVER_SECTION
               + "/(use_pg_rewind|use_slots|remove_data_directory_on_\\w+|pg_ctl_timeout|recovery_conf/recovery_min_apply_delay)");
+
+  /**
+   * The only keys that a trial may drop. They set an address, a path, an account, a command or a
+   * label, or name the slot of a consumer outside the cluster.
+   */
+  private static final Pattern ISOLATED_KEY =
+      Pattern.compile(
+          "/(namespace|log|restapi|ctl|etcd3?|consul|zookeeper|exhibitor|kubernetes|raft|citus)|/tags/.*"
+              + "|.*/(scope|name|watchdog|standby_cluster|(ignore_)?slots|method|initdb|users|post_(init|bootstrap)"
+              + "|listen|(connect|proxy)_address|(bin|config|data)_dir|bin_name|custom_conf|pgpass|database|pg_(hba|ident)"
+              + "|authentication|superuser|replication|(pg_)?rewind|krbsrvname|use_unix_socket(_repl)?"
+              + "|callbacks|pre_promote|before_stop|create_replica_methods?|basebackup)"
+              + "|.*/recovery_conf/(primary_.*|recovery_target.*|.*_command|.*trigger_file)");
+
+  /** A number, a duration or a switch, none of which can be a command or a secret. */
+  private static final Pattern PLAIN_VALUE =
+      Pattern.compile(
+          "(?i)(-?[\\d.]+ ?[a-z]{0,3})?|null|true|false|on|off|yes|no|quorum|local|remote_(write|apply)");
 
   /** Matches the first line of a script, and the shell wrapper that pip writes for a long path. */
   private static final Pattern INTERPRETER =
@@ -88,14 +105,35 @@ record PatroniFile(
     }
   }
 
-  /** Returns whether the key at {@code pointer} stays inside the trial. */
-  static boolean isApplied(String pointer, JsonNode value) {
+  /** Returns whether the trial's Patroni gets the key at {@code pointer}. */
+  boolean isApplied(String pointer, JsonNode value) {
+    if (isIsolated(pointer, value) || !value.isValueNode()) {
+      return false;
+    }
     Matcher parameter = PARAMETER_KEY.matcher(pointer);
-    boolean isParameter = parameter.matches();
-    return value.isValueNode()
-        && (isParameter || APPLIED_KEY.matcher(pointer).matches())
-        && !PostgresqlFormat.INSTANCE.isOverridden(
-            (isParameter ? parameter.group(2) : pointer).toLowerCase(Locale.ROOT), value.asText());
+    if (!parameter.matches()) {
+      return PLAIN_VALUE.matcher(value.asText()).matches();
+    }
+    // Patroni logs the value of a parameter that it discards.
+    String key = pointer.substring(pointer.indexOf(PARAMETER_SECTION));
+    return parameters.keySet().stream().anyMatch(parameter.group(2)::equalsIgnoreCase)
+        || Stream.of(key, DYNAMIC_SECTION + key)
+            .allMatch(other -> PLAIN_VALUE.matcher(content.at(other).asText()).matches());
+  }
+
+  /** Throws for a key that can be neither dropped nor passed to Patroni. */
+  void refuseUnknownKeys() {
+    flattenContent()
+        .forEach(
+            (pointer, value) -> {
+              if (!isIsolated(pointer, value)
+                  && !isApplied(pointer, value)
+                  && !PARAMETER_KEY.matcher(pointer).matches()) {
+                throw new UsageException(
+                    "%s: %s is not a known key with a number or a switch, so it can neither run nor be dropped; if Patroni ignores it, remove it"
+                        .formatted(getLocation(pointer), formatKey(pointer)));
+              }
+            });
   }
 
   /** Returns the values by JSON pointer. A section of which no key is applied is one value. */
@@ -105,16 +143,18 @@ record PatroniFile(
     return values;
   }
 
-  ConfigurationObservation describeConfiguration(TrialSettings settings) {
+  /** Lists a parameter as a line only if it is among the node's {@code effective} ones. */
+  ConfigurationObservation describeConfiguration(
+      TrialSettings settings, List<Parameter> effective) {
     List<String> lines = new ArrayList<>();
     List<SettingChange> changes = new ArrayList<>();
     flattenContent()
         .forEach(
             (pointer, value) -> {
-              if (isApplied(pointer, value)) {
-                lines.add(pointer.substring(1).replace('/', '.') + ": " + value);
-              } else {
+              if (isIsolated(pointer, value)) {
                 changes.add(SettingChange.createIsolation(PatroniTool.PATRONI + pointer));
+              } else if (isEffective(pointer, value, settings, effective)) {
+                lines.add(formatKey(pointer) + ": " + value);
               }
             });
     listReplacedTimeouts(settings)
@@ -168,6 +208,47 @@ record PatroniFile(
         ? "Patroni's files do not set bootstrap.dcs." + PatroniSettings.SYNCHRONOUS_MODE
         : "%s: %s is %s"
             .formatted(getLocation(pointer), PatroniSettings.SYNCHRONOUS_MODE, content.at(pointer));
+  }
+
+  private boolean isEffective(
+      String pointer, JsonNode value, TrialSettings settings, List<Parameter> effective) {
+    Matcher key = PARAMETER_KEY.matcher(pointer);
+    if (key.matches()) {
+      return listParameters().stream()
+          .filter(effective::contains)
+          .anyMatch(
+              parameter ->
+                  parameter.name().equalsIgnoreCase(key.group(2))
+                      && parameter.value().equalsIgnoreCase(value.asText()));
+    }
+    boolean replaced =
+        listReplacedTimeouts(settings).keySet().stream()
+            .anyMatch(name -> pointer.equals(DYNAMIC_SECTION + "/" + name));
+    return APPLIED_KEY.matcher(pointer).matches()
+        && !replaced
+        && !(pointer.startsWith(DYNAMIC_SECTION) && isDynamicSectionDiscarded());
+  }
+
+  /** A section with a {@code command} is a method of creating a cluster or a replica. */
+  private boolean isIsolated(String pointer, JsonNode value) {
+    Matcher parameter = PARAMETER_KEY.matcher(pointer);
+    if (parameter.matches()) {
+      return PostgresqlFormat.INSTANCE.isIsolated(
+          parameter.group(2).toLowerCase(Locale.ROOT), value.asText());
+    }
+    if (pointer.startsWith("/tags/") && APPLIED_KEY.matcher(pointer).matches()) {
+      return false;
+    }
+    String key = pointer.substring(pointer.lastIndexOf('/') + 1);
+    return ISOLATED_KEY.matcher(pointer).matches()
+        || value.has("command")
+        || content.findValues("create_replica_methods").stream()
+            .flatMap(JsonNode::valueStream)
+            .anyMatch(method -> method.asText().equals(key));
+  }
+
+  private static String formatKey(String pointer) {
+    return pointer.substring(1).replace('/', '.');
   }
 
   private static void addValues(Map<String, JsonNode> values, String pointer, JsonNode value) {

@@ -21,6 +21,7 @@ final class PatroniObserver extends PostgresqlClusterAdmin {
   /** Patroni assigns the roles. */
   @Override
   public void initializeCluster() throws IOException {
+    parameterCheck.confirmParameters(nodes);
     workload.prepareDatabase(connector, nodes.get(0));
   }
 

@@ -112,7 +112,8 @@ record PatroniSettings(JsonNode dynamic) {
   }
 
   boolean isSynchronous() {
-    return isEnabled(SYNCHRONOUS_MODE);
+    return isEnabled(SYNCHRONOUS_MODE)
+        || dynamic.path(SYNCHRONOUS_MODE).asText().equalsIgnoreCase("quorum");
   }
 
   /** Applies to synchronous mode. Without an eligible standby, strict mode waits for any one. */
@@ -145,8 +146,11 @@ record PatroniSettings(JsonNode dynamic) {
         .asLong(name.equals("ttl") ? DEFAULT_TTL_SECONDS : DEFAULT_LOOP_SECONDS);
   }
 
+  static boolean isTrue(JsonNode value) {
+    return Set.of("true", "on", "yes", "1").contains(value.asText().toLowerCase(Locale.ROOT));
+  }
+
   private boolean isEnabled(String name) {
-    return Set.of("true", "on", "yes", "1", "quorum")
-        .contains(dynamic.path(name).asText().toLowerCase(Locale.ROOT));
+    return isTrue(dynamic.path(name));
   }
 }

@@ -1,6 +1,7 @@
 package org.lossmeter.adapters.postgresql;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,6 +32,7 @@ final class PatroniSetup {
   static final int ETCD_CLIENT_PORT = 2379;
 
   private static final int ETCD_PEER_PORT = 2380;
+  private static final String ALTERED_FILE = "altered.conf";
   private static final String ROUTER_FILE = "haproxy.cfg";
   private static final int HEALTH_CHECKS_PER_TTL = 10;
 
@@ -58,6 +60,19 @@ final class PatroniSetup {
             .writeValueAsString(
                 PatroniConfiguration.createConfiguration(
                     node, configuration, directory, serverProgram)));
+    directory.writeFile(ALTERED_FILE, configuration.formatAlteredFile());
+  }
+
+  /**
+   * Gives the node's own values of ALTER SYSTEM precedence over Patroni's parameters. They are
+   * outside the data directory, so a copy or a rewind transfers only the include.
+   */
+  static void includeAlteredFile(ServerDirectory directory) throws IOException {
+    Path file = directory.resolveLocalPath(PostgresqlSetup.PARAMETER_FILE);
+    String include = ServerParameters.formatLine("include", "../" + ALTERED_FILE);
+    if (Files.exists(file) && !Files.readString(file).contains(include)) {
+      directory.writeFile(PostgresqlSetup.PARAMETER_FILE, include + Files.readString(file));
+    }
   }
 
   static List<String> createPatroniCommand(LocalConfiguration machine, String argument) {

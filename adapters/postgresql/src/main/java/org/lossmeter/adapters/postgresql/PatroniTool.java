@@ -95,6 +95,13 @@ final class PatroniTool implements FailoverTool {
             || version.contains("patroni 3.0."),
         "a failover.detection_timeout of at least %ss with %s"
             .formatted(MIN_ENFORCED_TTL_SECONDS, version.strip()));
+    requireSetting(
+        !version.matches("(?s).*patroni [1-3]\\..*")
+            || !PatroniSettings.selectOverrides(settings)
+                .path(PatroniSettings.SYNCHRONOUS_MODE)
+                .asText()
+                .equalsIgnoreCase("quorum"),
+        "Patroni 4 for synchronous_mode: quorum; " + version.strip() + " would run it async");
   }
 
   /** The first node registers the cluster in etcd before it opens its port, so it is the leader. */

@@ -26,16 +26,20 @@ class PostgresqlClusterAdmin extends PostgresqlObserver implements ClusterAdmin 
   private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(10);
   private static final String PRIMARY_CONNINFO = "primary_conninfo";
 
+  final ParameterCheck parameterCheck;
+
   private interface RoleChange {
     void applyTo(ServerSession server) throws SQLException, IOException;
   }
 
   PostgresqlClusterAdmin(AdapterContext context) {
     super(context);
+    parameterCheck = new ParameterCheck(pool, plan.settings(), context.localConfiguration());
   }
 
   @Override
   public void initializeCluster() throws IOException {
+    parameterCheck.confirmParameters(nodes);
     ClusterBootstrap.startFirstTerm(this, nodes);
     workload.prepareDatabase(connector, nodes.get(0));
   }

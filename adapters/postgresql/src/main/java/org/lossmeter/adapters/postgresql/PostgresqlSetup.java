@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -92,6 +93,7 @@ final class PostgresqlSetup implements ServerSetup {
       if (node.incarnation() == 1 && node.name().equals(FIRST_NODE)) {
         initializeData(node.plan(), directory, serverProgram);
       }
+      PatroniSetup.includeAlteredFile(directory);
       return PatroniSetup.createPatroniCommand(
           ServerPrograms.loadConfiguration(node), PatroniSetup.CONFIGURATION_FILE);
     }
@@ -294,15 +296,39 @@ final class PostgresqlSetup implements ServerSetup {
             "--no-psqlrc",
             "--no-password",
             "--command=SELECT pg_create_physical_replication_slot('" + slot + "', true)"));
-    directory.runProgram(
-        List.of(
-            serverProgram.resolveSibling("pg_basebackup").toString(),
-            "--dbname=" + formatConnection(source),
-            "--pgdata=" + DATA_DIRECTORY,
-            "--checkpoint=fast",
-            "--slot=" + slot,
-            "--no-manifest",
-            "--no-password"));
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                serverProgram.resolveSibling("pg_basebackup").toString(),
+                "--dbname=" + formatConnection(source),
+                "--pgdata=" + DATA_DIRECTORY,
+                "--checkpoint=fast",
+                "--no-manifest",
+                "--no-password",
+                "--slot=" + slot));
+    if (!runCopy(directory, command)) {
+      // This method needs one WAL sender instead of two.
+      command.set(command.size() - 1, "--wal-method=fetch");
+      Polling.awaitCondition(
+          "one of the primary's max_wal_senders",
+          FIRST_NODE_TIMEOUT,
+          IOException::new,
+          () -> runCopy(directory, command));
+    }
+  }
+
+  /** Returns false if the source has too few free WAL senders. */
+  private static boolean runCopy(ServerDirectory directory, List<String> command)
+      throws IOException {
+    try {
+      directory.runProgram(command);
+      return true;
+    } catch (IOException e) {
+      if (!String.valueOf(e.getMessage()).contains("max_wal_senders")) {
+        throw e;
+      }
+      return false;
+    }
   }
 
   private static boolean isAccepting(Path serverProgram, String connection) {

@@ -19,7 +19,7 @@ import java.util.stream.Collectors;
  * @param count the number of standbys that a commit waits for
  */
 record StandbyNames(String method, int count, List<String> names) {
-  private static final String WILDCARD = "*";
+  static final String WILDCARD = "*";
   private static final Pattern QUORUM =
       Pattern.compile("(?i)\\s*(ANY|FIRST)?\\s*(\\d{1,9})\\s*\\(");
   private static final Pattern NAME = Pattern.compile("\"((?:[^\"]|\"\")*+)\"|[^\\s,()\"]+");
@@ -96,7 +96,7 @@ record StandbyNames(String method, int count, List<String> names) {
     return standbys;
   }
 
-  private static boolean hasName(String node, String userName, String name) {
+  static boolean hasName(String node, String userName, String name) {
     return name.equalsIgnoreCase(node) || name.equalsIgnoreCase(userName);
   }
 }

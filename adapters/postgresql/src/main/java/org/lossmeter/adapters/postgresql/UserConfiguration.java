@@ -2,9 +2,8 @@ package org.lossmeter.adapters.postgresql;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,10 +12,11 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.lossmeter.common.UsageException;
 import org.lossmeter.settings.ConfigurationFiles;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.Role;
@@ -27,21 +27,28 @@ import org.lossmeter.settings.TrialSettings;
  *
  * @param serverParameters from the server's files and {@code database.settings}, in order
  * @param parameters the effective ones by name, including Patroni's
+ * @param alteredParameters the values of ALTER SYSTEM that override Patroni's; empty without
+ *     Patroni
  */
 record UserConfiguration(
     List<Parameter> serverParameters,
     Map<String, Parameter> parameters,
+    List<Parameter> alteredParameters,
     @Nullable PatroniFile patroni) {
+
   /** An option of a connection string or URI. A quoted value is consumed whole. */
   private static final Pattern CONNECTION_OPTION =
       Pattern.compile("(\\w+)\\s*=\\s*(?:'((?:[^'\\\\]|\\\\.)*+)'|([^\\s&]*))");
+
+  private static final Pattern CONNECTION_URI =
+      Pattern.compile("postgres(?:ql)?://(?:[^@/]*@)?([^/?]*)");
 
   /** Returns the configuration of each node, in the nodes' order. */
   static Map<String, UserConfiguration> resolveNodes(
       TrialSettings settings, LocalConfiguration machine) throws IOException {
     ServerProgram server = ServerProgram.findProgram(machine);
     Map<List<String>, PatroniFile> patroniFiles = new HashMap<>();
-    Map<String, List<String>> serverFiles = new LinkedHashMap<>();
+    Map<String, ServerFiles> serverFiles = new LinkedHashMap<>();
     for (String node : settings.describeTopology().listNames(Role.DATABASE)) {
       ConfigurationFiles files = machine.findFiles(settings, node);
       List<String> toolFiles = files.failoverTool();
@@ -54,25 +61,34 @@ record UserConfiguration(
                 server.queryVersionNumber(),
                 machine));
       }
-      serverFiles.put(node, listServerFiles(files.server(), patroniFiles.get(toolFiles)));
+      serverFiles.put(node, ServerFiles.findFiles(files.server(), patroniFiles.get(toolFiles)));
     }
-    Map<String, List<Parameter>> contents =
-        ParameterFiles.resolveFiles(
-            server,
-            serverFiles.values().stream()
-                .flatMap(List::stream)
-                .collect(Collectors.toCollection(TreeSet::new)));
+    Map<String, List<Parameter>> contents = new HashMap<>();
+    readFiles(server, serverFiles.values(), contents);
+    serverFiles.replaceAll(
+        (node, files) -> {
+          PatroniFile patroni = patroniFiles.get(machine.findFiles(settings, node).failoverTool());
+          return files.addDataDirectory(
+              patroni == null
+                  ? mergeSources(files, contents, null, settings).getValue("data_directory")
+                  : patroni.content().at("/postgresql/data_dir").asText(""));
+        });
+    readFiles(server, serverFiles.values(), contents);
+
     Map<String, UserConfiguration> nodes = new LinkedHashMap<>();
     serverFiles.forEach(
         (node, files) ->
             nodes.put(
                 node,
                 mergeSources(
-                    files.stream()
-                        .flatMap(file -> Objects.requireNonNull(contents.get(file)).stream())
-                        .toList(),
+                    files,
+                    contents,
                     patroniFiles.get(machine.findFiles(settings, node).failoverTool()),
-                    listOverrides(settings))));
+                    settings)));
+    nodes
+        .values()
+        .forEach(
+            user -> user.parameters.values().forEach(PostgresqlFormat.INSTANCE::checkIsolation));
     return nodes;
   }
 
@@ -100,6 +116,10 @@ record UserConfiguration(
         .orElse(ServerParameters.getDefault(name));
   }
 
+  int evaluateNumber(String name, ServerProgram server) {
+    return Integer.parseInt(evaluateValue(name, server));
+  }
+
   /** Returns the options of {@code primary_conninfo}. */
   Map<String, String> listConnectionOptions() {
     Map<String, String> options = new TreeMap<>();
@@ -111,6 +131,22 @@ record UserConfiguration(
                 options.put(
                     option.group(1), Objects.requireNonNullElse(option.group(2), option.group(3))));
     return options;
+  }
+
+  /** Returns the host and port in {@code primary_conninfo}, or an empty text if it has neither. */
+  String getUpstream() {
+    Matcher uri = CONNECTION_URI.matcher(getValue("primary_conninfo"));
+    Map<String, String> options = listConnectionOptions();
+    String host = options.getOrDefault("host", uri.lookingAt() ? uri.group(1) : "");
+    String port = options.containsKey("port") ? ":" + options.get("port") : "";
+    return (options.getOrDefault("hostaddr", host) + port).replaceFirst(":5432$", "");
+  }
+
+  /** Returns the role as which this node replicates, or an empty text if it is unknown. */
+  String getReplicationRole() {
+    return patroni == null
+        ? listConnectionOptions().getOrDefault("user", "")
+        : patroni.content().at("/postgresql/authentication/replication/username").asText("");
   }
 
   /**
@@ -126,12 +162,50 @@ record UserConfiguration(
         .getOrDefault("application_name", clusterName.isEmpty() ? "walreceiver" : clusterName);
   }
 
+  /** Adds the files that {@code contents} lacks. */
+  private static void readFiles(
+      ServerProgram server, Collection<ServerFiles> nodes, Map<String, List<Parameter>> contents)
+      throws IOException {
+    contents.putAll(
+        ParameterFiles.resolveFiles(
+            server,
+            nodes.stream()
+                .flatMap(files -> Stream.concat(files.base().stream(), files.altered().stream()))
+                .filter(file -> !contents.containsKey(file))
+                .collect(Collectors.toCollection(TreeSet::new))));
+  }
+
+  /**
+   * In ascending precedence, a server reads its files, Patroni's parameters, the values of ALTER
+   * SYSTEM, and the parameters that Patroni puts on its command line.
+   */
   private static UserConfiguration mergeSources(
-      List<Parameter> fileParameters, @Nullable PatroniFile patroni, List<Parameter> overrides) {
+      ServerFiles files,
+      Map<String, List<Parameter>> contents,
+      @Nullable PatroniFile patroni,
+      TrialSettings settings) {
+    List<Parameter> base = new ArrayList<>();
+    files.base().forEach(file -> base.addAll(Objects.requireNonNull(contents.get(file))));
+    List<Parameter> altered = new ArrayList<>();
+    for (String file : files.altered()) {
+      for (Parameter parameter : Objects.requireNonNull(contents.get(file))) {
+        if (!PatroniTool.isSelected(settings)
+            || PatroniConfiguration.isCommandLineOption(parameter.name())) {
+          base.add(parameter);
+        } else if (!parameter.name().startsWith("recovery_")
+            || parameter.name().matches("recovery_(prefetch|init_sync_method)")) {
+          // Patroni deletes the parameters of a standby's recovery from the file.
+          altered.add(parameter);
+        }
+      }
+    }
+
     List<Parameter> patroniParameters = patroni == null ? List.of() : patroni.listParameters();
+    List<Parameter> overrides = listOverrides(settings);
     return new UserConfiguration(
-        List.copyOf(selectLastValues(List.of(fileParameters, overrides)).values()),
-        selectLastValues(List.of(fileParameters, patroniParameters, overrides)),
+        List.copyOf(selectLastValues(List.of(base, altered, overrides)).values()),
+        selectLastValues(List.of(base, patroniParameters, altered, overrides)),
+        altered,
         patroni);
   }
 
@@ -141,26 +215,5 @@ record UserConfiguration(
         .flatMap(List::stream)
         .forEach(parameter -> parameters.put(parameter.name(), parameter));
     return parameters;
-  }
-
-  /** Adds the files that a server reads besides the {@code listed} ones. */
-  private static List<String> listServerFiles(List<String> listed, @Nullable PatroniFile patroni) {
-    List<String> files = new ArrayList<>();
-    if (listed.isEmpty() && patroni != null && patroni.baseFile() != null) {
-      if (!Path.of(patroni.baseFile()).isAbsolute() || !Files.exists(Path.of(patroni.baseFile()))) {
-        throw new UsageException(
-            patroni.getLocation("/postgresql/custom_conf")
-                + ": cannot read custom_conf; list a copy as a server file of the configuration");
-      }
-      files.add(patroni.baseFile());
-    }
-    for (String file : listed) {
-      files.add(file);
-      Path alteredFile = Path.of(file).resolveSibling("postgresql.auto.conf");
-      if (Path.of(file).endsWith("postgresql.conf") && Files.exists(alteredFile)) {
-        files.add(alteredFile.toString());
-      }
-    }
-    return files;
   }
 }

@@ -16,6 +16,7 @@ import yaml
 from patroni.config import Config
 from patroni.postgresql.validator import transform_postgresql_parameter_value
 from patroni.utils import patch_config
+from patroni.version import __version__
 
 
 def add_locations(locations, file, prefix, node):
@@ -66,6 +67,9 @@ def resolve_files(version, overrides, files):
     os.environ[Config.PATRONI_CONFIG_VARIABLE] = yaml.safe_dump(local)
     configuration = Config(None)
     configuration.set_dynamic_configuration(configuration.get("bootstrap", {}).get("dcs") or {})
+    mode = str(configuration.dynamic_configuration.get("synchronous_mode")).lower()
+    if mode == "quorum" and int(__version__.split(".")[0]) < 4:
+        sys.exit(f"synchronous_mode: quorum needs Patroni 4; the installed {__version__} would run it async")
     return {
         "content": content,
         "locations": locations,

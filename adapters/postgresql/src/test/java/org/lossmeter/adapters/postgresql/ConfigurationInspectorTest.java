@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -15,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.adapter.ConfigurationInspection;
 import org.lossmeter.adapters.server.ServerPrograms;
 import org.lossmeter.common.UsageException;
@@ -44,9 +47,11 @@ class ConfigurationInspectorTest {
       quoteCharacter = '`',
       textBlock =
           """
-      a.conf | work_mem = 8MB | 0 fsync never | do not set synchronous_standby_names
+      a.conf | include_if_exists 'absent.conf';recovery_target = '' | 0 fsync never | do not set synchronous_standby_names
       a.conf | synchronous_standby_names '*';Synchronous_Commit = no | 0 receive never | a.conf, line 2: synchronous_commit is 'no'
       a.conf | synchronous_standby_names = 'ANY 2 (a, b, c)' | 2 fsync never | a.conf, line 1
+      a.conf | synchronous_standby_names = password_db;cluster_name = password_db | 1 fsync never | a.conf, line 1
+      a.conf | synchronous_standby_names = 'ANY 2 (a)';primary_conninfo = 'application_name=a' | 2 fsync never | a.conf, line 1
       a.conf | synchronous_standby_names = a;fsync = of | 1 receive never | a.conf, line 2: fsync
       a.yml | bootstrap: {dcs: {postgresql: {parameters: {max_connections: 200}}}} | 0 fsync never | do not set bootstrap.dcs.synchronous_mode
       a.yml | bootstrap: {dcs: {synchronous-mode: true}};synchronous_mode: true | 0 fsync never | do not set bootstrap.dcs.synchronous_mode
@@ -55,6 +60,7 @@ class ConfigurationInspectorTest {
       a.yml | scope: a;bootstrap: {dcs: {synchronous_mode: on, synchronous_node_count: 2}} | 2 fsync 70s | a.yml, line 2
       a.yml | bootstrap: {dcs: {synchronous_mode: on, synchronous_mode_strict: on}} | 1 fsync never | a.yml, line 1
       a.yml | bootstrap: {dcs: {synchronous_mode: on}};postgresql: {parameters: {synchronous_commit: off}} | 0 receive never | a.yml, line 2
+      a.yml | bootstrap: {dcs: {synchronous_mode: on}};postgresql: {parameters: {synchronous_standby_names: unused}} | 1 fsync 70s | a.yml, line 1
       a.yml | postgresql: {parameters: {synchronous_standby_names: ANY 1 (*), synchronous_commit: locl}} | 1 fsync never | a.yml, line 1
       """)
   void observesWhatTheFileRuns(String file, String content, String expected, String expectedOrigin)
@@ -82,11 +88,27 @@ class ConfigurationInspectorTest {
       a.conf | primary_conninfo = password hunter2 | a.conf, line 1: syntax error
       a.conf | include 'absent.conf' | a.conf, line 1: could not open
       a.conf | app.key = hunter2;work_mem = much | a.conf, line 2: invalid value
+      a.conf | include_if_exists 'absent/b.conf' | absent/ does not exist
+      a.conf | fsync = on;recovery_target_name = hunter2 | a.conf, line 2: recovery_target_name stops
+      a.yml | tags: {replicatefrom: pg-b} | cascading replication is not supported
+      a.yml | tags: {nostream: true} | nostream is not supported
+      a.yml | bootstrap: {dcs: {pause: true}} | pause is not supported
       a.conf | wal_level = minimal | allows no standby
+      a.conf | synchronous_standby_names = 'ANY 4 (*)' | no commit would return
       a.conf | synchronous_standby_names = 'ANY 2 (a)' | no commit would return
+      a.conf | synchronous_standby_names = 'barman, *' | barman looks like a log receiver
+      a.conf | synchronous_standby_names = 'a, b, c, d, e' | too few for a, b, c, d, e
+      a.conf | shared_preload_libraries = 'hunter2,citus' | line 1: shared_preload_libraries has citus
+      a.yml | postgresql: {parameters: {shared_preload_libraries: citus}} | shared_preload_libraries has citus
+      a.conf | default_table_access_method = '/hunter2' | default_table_access_method may set
+      a.yml | postgresql: {parameters_primary: {synchronous_commit: hunter2}} | postgresql.parameters_primary is not a known key
+      a.yml | bootstrap: {dcs: {vault: hunter2}} | bootstrap.dcs.vault is not a known key
       a.yml | password: hunter2: x | line 1: expected YAML
       a.yml | bootstrap: {dcs: {loop_wait: 20, retry_timeout: 5}} | failover.settle_time of at least 50s
       a.yml | postgresql: {custom_conf: absent.conf} | cannot read custom_conf
+      a.conf | synchronous_standby_names = '*';archive_command = 'barman-wal-archive hunter2' | matches the receiver barman
+      a.yml | bootstrap: {dcs: {slots: {cdc: {type: logical, plugin: pgoutput}}}};postgresql: {parameters: {synchronous_standby_names: '*'}} | matches the receiver cdc
+      a.yml | scope: a;postgresql: {pg_hba: [host all all all ldap ldapbindpasswd=hunter2]} | a.yml, line 2: no host rule
       a.yml | citus: {group: 0, database: a} | Citus
       """)
   void refusesAFileWithoutQuotingSecrets(String file, String content, String expectedMessage) {
@@ -107,13 +129,14 @@ class ConfigurationInspectorTest {
             postgresql:
               pre_promote: fence-primary
               authentication: {superuser: {password: hunter2}}
-              parameters: {work_mem: 8MB, archive_command: push-wal}
+              parameters: {work_mem: 8MB, archive_command: push-wal, signing_key: hunter2, max_connections: 7}
             bootstrap:
               dcs:
                 ttl: 40
                 failsafe_mode: "true"
                 standby_cluster: {host: primary.example}
-            """);
+            """,
+            "failover.detection_timeout=40s");
 
     assertThat(inspection.detectionTimeout()).isEqualTo(Duration.ofSeconds(40));
     assertThat(inspection.toString()).doesNotContain("hunter2", "example");
@@ -142,6 +165,140 @@ class ConfigurationInspectorTest {
 
     assertThat(inspection.replication().mode()).isEqualTo(ReplicationMode.ASYNC);
     assertThat(inspection.origin()).startsWith("on database-2");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "primary_slot_name = a | 1024MB",
+        "primary_slot_name = a;max_slot_wal_keep_size = 64MB | 64MB",
+        "restore_command = fetch;archive_mode = on | 1024MB",
+        "restore_command = fetch;max_wal_senders = 3 | ''"
+      })
+  void standbysGetNoMoreWalOrSendersThanTheUsers(String content, String expected)
+      throws IOException {
+    assertThat(inspectFile("a.conf", content).nodes().values())
+        .hasSize(4)
+        .allSatisfy(
+            node ->
+                assertThat(
+                        node.changes().stream()
+                            .filter(
+                                change -> change.name().matches("wal_keep_size|max_wal_senders"))
+                            .map(SettingChange::trialValue)
+                            .collect(Collectors.joining()))
+                    .isEqualTo(expected));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"host=a.invalid port=5433", "postgresql://user:hunter2@b.invalid/db"})
+  void refusesCascadingReplication(String connection) throws IOException {
+    String files = "server: a.conf, nodes: {database-3: {server: b.conf}}";
+    Files.writeString(directory.resolve("a.conf"), "primary_conninfo = 'host=a.invalid'");
+    Files.writeString(
+        directory.resolve("b.conf"), "primary_conninfo = 'postgres://a.invalid:5432'");
+    assertThat(inspectConfiguration(files, "builtin").nodes()).hasSize(4);
+
+    Files.writeString(directory.resolve("b.conf"), "primary_conninfo = '" + connection + "'");
+
+    assertThatThrownBy(() -> inspectConfiguration(files, "builtin"))
+        .hasMessageContaining("cascading replication");
+  }
+
+  @Test
+  void checksTheAccessRulesBesideTheServerFile() throws IOException {
+    Files.writeString(directory.resolve("pg_hba.conf"), "host replication \\\n a all md5");
+
+    assertThat(inspectFile("postgresql.conf", "primary_conninfo = 'user=a'").nodes()).hasSize(4);
+    assertThatThrownBy(() -> inspectFile("postgresql.conf", "primary_conninfo = 'user=b'"))
+        .hasMessageContaining("pg_hba.conf: no host rule");
+  }
+
+  @Test
+  void refusesAStandbyWithFewerConnections() throws IOException {
+    Files.writeString(directory.resolve("small.conf"), "max_connections = 50");
+
+    assertThatThrownBy(
+            () -> inspectConfiguration("nodes: {database-3: {server: small.conf}}", "builtin"))
+        .hasMessageContaining("max_connections, but database-3 has only 50");
+  }
+
+  @Test
+  void readsTheFilesOfADataDirectoryOnThisMachine() throws IOException {
+    Path dataDirectory = Files.createDirectory(directory.resolve("data"));
+    Files.writeString(dataDirectory.resolve("postgresql.base.conf"), "fsync = off");
+    String patroniFile =
+        "bootstrap: {dcs: {synchronous_mode: on}};postgresql: {data_dir: " + dataDirectory + "}";
+    assertThat(inspectFile("a.yml", patroniFile).origin())
+        .startsWith("postgresql.base.conf, line 1");
+
+    Files.writeString(dataDirectory.resolve("postgresql.auto.conf"), "synchronous_commit = off");
+
+    assertThat(inspectFile("a.yml", patroniFile).origin())
+        .startsWith("postgresql.auto.conf, line 1");
+    assertThat(inspectFile("postgresql.conf", "data_directory = '" + dataDirectory + "'").origin())
+        .startsWith("postgresql.auto.conf, line 1");
+  }
+
+  @Test
+  void alterSystemOverridesALaterFile() throws IOException {
+    Files.writeString(directory.resolve("postgresql.conf"), "synchronous_standby_names = '*'");
+    Files.writeString(directory.resolve("postgresql.auto.conf"), "synchronous_commit = local");
+    Files.writeString(directory.resolve("later.conf"), "synchronous_commit = on");
+
+    assertThat(inspectConfiguration("server: [postgresql.conf, later.conf]", "builtin").origin())
+        .startsWith("postgresql.auto.conf, line 1");
+  }
+
+  @Test
+  void alterSystemOverridesPatroniExceptItsCommandLine() throws IOException {
+    String files = "server: postgresql.auto.conf, failover_tool: a.yml";
+    Files.writeString(
+        directory.resolve("postgresql.auto.conf"),
+        "synchronous_commit = local\nmax_worker_processes = 9");
+    Files.writeString(
+        directory.resolve("a.yml"),
+        "bootstrap: {dcs: {synchronous_mode: on, postgresql: {parameters: {synchronous_commit: 'on', max_worker_processes: 7}}}}");
+
+    ConfigurationInspection inspection = inspectConfiguration(files, "patroni");
+
+    assertThat(inspection.replication().mode()).isEqualTo(ReplicationMode.ASYNC);
+    assertThat(inspection.nodes().get("database-1").lines())
+        .containsExactly(
+            "synchronous_commit = 'local'",
+            "bootstrap.dcs.synchronous_mode: true",
+            "bootstrap.dcs.postgresql.parameters.max_worker_processes: 7");
+    Files.writeString(directory.resolve("postgresql.auto.conf"), "synchronous_standby_names = ''");
+    assertThatThrownBy(() -> inspectConfiguration(files, "patroni"))
+        .hasMessageContaining("overrides Patroni's synchronous_mode");
+  }
+
+  @Test
+  void sharedPatroniNameStandsForOneStandby() throws IOException {
+    assertThat(
+            inspectFile("a.yml", "name: a;postgresql: {parameters: {synchronous_standby_names: a}}")
+                .nodes()
+                .get("database-1")
+                .changes())
+        .contains(
+            SettingChange.createRequired(
+                "synchronous_standby_names", "a", "FIRST 1 (\"database-2\")"));
+  }
+
+  @Test
+  void quorumModeDependsOnThePatroniVersion() throws IOException {
+    String content = "bootstrap: {dcs: {synchronous_mode: quorum}}";
+    Path program = ServerPrograms.findTool(PatroniTool.PATRONI, LocalConfiguration.load(null));
+
+    if (ServerPrograms.runProgram(List.of(program.toString(), "--version"))
+        .contains("patroni 3.")) {
+      assertThatThrownBy(() -> inspectFile("a.yml", content))
+          .hasMessageContaining("needs Patroni 4");
+    } else {
+      assertThat(inspectFile("a.yml", content).replication().mode())
+          .isEqualTo(ReplicationMode.SEMI_SYNC);
+    }
   }
 
   @Test

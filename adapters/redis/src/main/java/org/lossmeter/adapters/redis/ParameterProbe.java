@@ -9,9 +9,9 @@ import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -20,6 +20,7 @@ import org.lossmeter.common.Polling;
 import org.lossmeter.common.UsageException;
 import redis.clients.jedis.BuilderFactory;
 import redis.clients.jedis.Protocol;
+import redis.clients.jedis.exceptions.JedisDataException;
 import redis.clients.jedis.exceptions.JedisException;
 import redis.clients.jedis.util.RedisInputStream;
 
@@ -33,13 +34,22 @@ final class ParameterProbe {
   /** Returns every parameter, or throws a {@link UsageException} if the server refuses a line. */
   static Map<String, String> resolveParameters(Path server, List<RedisLine> lines)
       throws IOException {
+    return BuilderFactory.STRING_MAP.build(
+        runCommands(server, false, lines, List.of("CONFIG GET *")).get(0));
+  }
+
+  /** Returns the reply to each inline command; an error is a {@link JedisDataException}. */
+  static List<Object> runCommands(
+      Path server, boolean sentinel, List<RedisLine> lines, List<String> commands)
+      throws IOException {
     Path directory = Files.createTempDirectory("lossmeter-redis");
     try {
       Files.write(directory.resolve("probe.conf"), lines.stream().map(RedisLine::text).toList());
       Path log = directory.resolve("log");
       Path socket = directory.resolve("socket");
-      Process process =
-          new ProcessBuilder(
+      List<String> command =
+          new ArrayList<>(
+              List.of(
                   "setpriv",
                   "--pdeathsig",
                   "KILL",
@@ -48,24 +58,25 @@ final class ParameterProbe {
                   "--port",
                   "0",
                   "--unixsocket",
-                  "socket",
-                  "--loglevel",
-                  "warning")
+                  "socket"));
+      command.addAll(sentinel ? List.of("--sentinel") : List.of());
+      Process process =
+          new ProcessBuilder(command)
               .directory(directory.toFile())
               .redirectErrorStream(true)
               .redirectOutput(log.toFile())
               .start();
       try {
-        Map<String, String> parameters = new TreeMap<>();
+        List<Object> replies = new ArrayList<>();
         Polling.awaitCondition(
             "a server to load the configuration",
             TIMEOUT,
             IOException::new,
-            () -> !process.isAlive() || queryParameters(socket, parameters));
-        if (parameters.isEmpty()) {
+            () -> !process.isAlive() || sendCommands(socket, commands, replies));
+        if (replies.size() < commands.size()) {
           throw describeRefusal(new String(Files.readAllBytes(log), UTF_8).strip(), lines);
         }
-        return parameters;
+        return replies;
       } finally {
         process.destroyForcibly().onExit().join();
       }
@@ -75,12 +86,18 @@ final class ParameterProbe {
   }
 
   /** Returns false if the server does not answer yet. */
-  private static boolean queryParameters(Path socket, Map<String, String> parameters) {
+  private static boolean sendCommands(Path socket, List<String> commands, List<Object> replies) {
+    replies.clear();
     try (SocketChannel channel = SocketChannel.open(UnixDomainSocketAddress.of(socket))) {
-      channel.write(UTF_8.encode("CONFIG GET *\r\n"));
-      parameters.putAll(
-          BuilderFactory.STRING_MAP.build(
-              Protocol.read(new RedisInputStream(Channels.newInputStream(channel)))));
+      RedisInputStream input = new RedisInputStream(Channels.newInputStream(channel));
+      for (String command : commands) {
+        channel.write(UTF_8.encode(command + "\r\n"));
+        try {
+          replies.add(Protocol.read(input));
+        } catch (JedisDataException e) {
+          replies.add(e);
+        }
+      }
       return true;
     } catch (IOException | JedisException e) {
       return false;

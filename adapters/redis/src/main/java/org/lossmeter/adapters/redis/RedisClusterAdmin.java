@@ -52,6 +52,7 @@ final class RedisClusterAdmin extends RedisObserver implements ClusterAdmin {
 
   @Override
   public void initializeCluster() throws IOException {
+    super.initializeCluster();
     ClusterBootstrap.startFirstTerm(this, nodes);
   }
 

@@ -71,19 +71,22 @@ final class RedisConnector {
   RespDialect createLoadDialect() {
     TrialSettings settings = context.plan().settings();
     int replicaCount = settings.replication().countAwaitedReplicas(settings.database().nodes());
-    List<String> confirmation = List.of();
-    if (settings.load().waitForFsync()) {
-      confirmation = List.of("WAITAOF", "1", Integer.toString(replicaCount), "0");
-    } else if (replicaCount > 0) {
-      confirmation = List.of("WAIT", Integer.toString(replicaCount), "0");
-    }
     return new RespDialect(
         List.of(
             List.of("AUTH", login.user(), login.password()),
             List.of("CLIENT", "SETNAME", getLoadClientName())),
-        confirmation,
+        createConfirmation(settings),
         replicaCount,
         getKeyPrefix());
+  }
+
+  /** Returns the command that follows the load's writes, which is empty if there is none. */
+  static List<String> createConfirmation(TrialSettings settings) {
+    int replicaCount = settings.replication().countAwaitedReplicas(settings.database().nodes());
+    if (settings.load().waitForFsync()) {
+      return List.of("WAITAOF", "1", Integer.toString(replicaCount), "0");
+    }
+    return replicaCount > 0 ? List.of("WAIT", Integer.toString(replicaCount), "0") : List.of();
   }
 
   /** Returns the attempt's keys, each once although SCAN may repeat one. */

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -12,7 +13,10 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.ConfigurationInspection;
+import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapters.SettingConflict;
+import org.lossmeter.adapters.configuration.DirectReplication;
+import org.lossmeter.adapters.server.ServerPrograms;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.network.Dialer;
 import org.lossmeter.recording.observation.ConfigurationObservation;
@@ -33,28 +37,70 @@ record RedisInspector(TrialSettings settings, LocalConfiguration machine) {
   ConfigurationInspection inspectStartedServers(Path server) throws IOException {
     Map<String, ConfigurationObservation> nodes = new TreeMap<>();
     Map<ServerLines, Map<String, String>> resolved = new HashMap<>();
+    Map<String, ServerLines> linesByNode = new LinkedHashMap<>();
     SentinelOptions sentinel = SentinelOptions.readOptions(settings, machine);
     String unsyncedOrigin = null;
     for (String node : settings.describeTopology().listNames(Role.DATABASE)) {
       ServerLines lines = ServerLines.readLines(settings, machine, node);
+      linesByNode.put(node, lines);
       if (!resolved.containsKey(lines)) {
         resolved.put(lines, ParameterProbe.resolveParameters(server, listProbedLines(lines)));
       }
       Map<String, String> parameters = Objects.requireNonNull(resolved.get(lines));
       RedisConfiguration configuration = new RedisConfiguration(new TreeMap<>(parameters));
       refuseUnsupported(lines, configuration);
-      RenamedCommands.refuseMissingCommands(
-          settings,
-          lines.userLines(),
-          RedisLine.readFiles(machine.findFiles(settings, node).failoverTool()));
       String unsynced = configuration.findUnsyncedParameter(settings);
       if (unsynced != null) {
         unsyncedOrigin = describeOrigin(lines, unsynced, configuration);
       }
       nodes.put(node, describeConfiguration(lines, parameters, sentinel));
     }
+    List<RedisLine> sentinelLines =
+        RedisLine.readFiles(
+            machine.findFiles(settings, Role.DATABASE.formatName(1)).failoverTool());
+    RenamedCommands.refuseMissingCommands(settings, linesByNode.values(), sentinelLines);
+    AccessCheck.refuseDeniedLogins(server, linesByNode, sentinelLines);
+    if (!sentinelLines.isEmpty()) {
+      // A Sentinel may ignore an unknown name, and has fewer commands to rename.
+      ParameterProbe.resolveParameters(server, sentinel.processLines());
+      ParameterProbe.runCommands(server, true, sentinel.processLines(), List.of("PING"));
+      AccessCheck.refuseDeniedSentinelPeers(server, sentinelLines);
+    }
+    DirectReplication.refuseCascade(
+        "replicaof",
+        linesByNode.values().stream().map(lines -> lines.getUserValue("replicaof")).toList());
     return new ConfigurationInspection(
         resolveReplication(unsyncedOrigin), unsyncedOrigin, nodes, sentinel.detectionTimeout());
+  }
+
+  /**
+   * Throws unless each running server has the values that a server resolves from the user's lines.
+   */
+  void confirmRunningServers(RedisConnector connector) throws IOException {
+    Map<ServerLines, Map<String, String>> resolved = new HashMap<>();
+    for (String node : settings.describeTopology().listNames(Role.DATABASE)) {
+      ServerLines lines = ServerLines.readLines(settings, machine, node);
+      if (lines.userLines().isEmpty()) {
+        continue;
+      }
+      Map<String, String> running =
+          connector.runQuery(node, RedisConnector.STATUS_TIMEOUT, jedis -> jedis.configGet("*"));
+      if (!resolved.containsKey(lines)) {
+        String type = settings.database().type();
+        Path server = ServerPrograms.findProgram(type, machine, RedisSetup.formatProgramName(type));
+        resolved.put(lines, ParameterProbe.resolveParameters(server, lines.listAppliedLines()));
+      }
+      for (RedisLine line : RedisLine.selectApplied(lines.userLines())) {
+        String name = line.getName();
+        String expected = Objects.requireNonNull(resolved.get(lines)).get(name);
+        // A server lowers maxclients to its user's limit of open files.
+        if (!name.equals("maxclients") && !Objects.equals(running.get(name), expected)) {
+          throw new PermanentSetupException(
+              "%s: %s is %s, but %s runs %s"
+                  .formatted(line.location(), name, expected, node, running.get(name)));
+        }
+      }
+    }
   }
 
   ConfigurationInspection inspectAttachedCluster() throws IOException {
@@ -100,6 +146,12 @@ record RedisInspector(TrialSettings settings, LocalConfiguration machine) {
   }
 
   private void refuseUnsupported(ServerLines lines, RedisConfiguration configuration) {
+    for (RedisLine line : lines.userLines()) {
+      if (line.isIsolated()
+          && !RedisFormat.INSTANCE.isKnownToServer(line.getName(), configuration.parameters())) {
+        throw line.createError(line.getName() + " is unknown to the installed server");
+      }
+    }
     Optional<RedisLine> cluster = lines.findLastUserLine("cluster-enabled");
     if (cluster.isPresent() && cluster.get().getValue().equalsIgnoreCase("yes")) {
       throw cluster.get().createError("cluster-enabled is yes, but Redis Cluster is not supported");
@@ -124,6 +176,7 @@ record RedisInspector(TrialSettings settings, LocalConfiguration machine) {
       ServerLines lines, Map<String, String> parameters, SentinelOptions sentinel) {
     List<String> applied = new ArrayList<>();
     List<SettingChange> changes = new ArrayList<>(sentinel.changes());
+
     for (RedisLine line : lines.userLines()) {
       if (!line.isIsolated()) {
         applied.add(line.text());

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.lossmeter.adapters.configuration.SourceLine;
 import org.lossmeter.adapters.server.ServerPrograms;
 import org.lossmeter.common.UsageException;
@@ -47,14 +48,28 @@ record RedisLine(String text, String location) {
     return lines;
   }
 
+  /** Returns what a trial's process gets for the user's {@code lines}. */
+  static List<RedisLine> selectApplied(List<RedisLine> lines) {
+    lines.forEach(RedisLine::checkIsolation);
+    return Stream.concat(
+            lines.stream().filter(line -> !line.isIsolated()),
+            RenamedCommands.listDisablingLines(lines).stream())
+        .toList();
+  }
+
   /** Returns the canonical name. */
   String getName() {
     return RedisFormat.INSTANCE.normalizeName(SYNTAX.matcher(text).replaceFirst("$2"));
   }
 
+  /** Returns the arguments as written. An inline command has the same syntax. */
+  String getArguments() {
+    return SYNTAX.matcher(text).replaceFirst("$3");
+  }
+
   /** Returns the arguments, without the quotes of a single one. */
   String getValue() {
-    return SYNTAX.matcher(text).replaceFirst("$3").replaceFirst("^([\"'])([^\"']*)\\1$", "$2");
+    return getArguments().replaceFirst("^([\"'])([^\"']*)\\1$", "$2");
   }
 
   /** Returns the arguments without quotes; one with a space counts as several. */
@@ -62,9 +77,23 @@ record RedisLine(String text, String location) {
     return List.of(getValue().replaceAll("[\"']", "").split("\\s+", -1));
   }
 
-  /** Returns whether the directive sets an identity or could reach outside the trial. */
+  /** Returns whether the directive is known to set only an identity or an outside resource. */
   boolean isIsolated() {
-    return RedisFormat.INSTANCE.isOverridden(getName(), getValue());
+    return RedisFormat.INSTANCE.isIsolated(getName());
+  }
+
+  /** Throws if the directive can be neither dropped nor passed to a server. */
+  void checkIsolation() {
+    if (isIsolated()) {
+      return;
+    }
+    if (RedisFormat.INSTANCE.isOverridden(getName(), "")) {
+      throw createError(
+          getName() + " is unknown to lossmeter, and may set an address, a path or a secret");
+    }
+    if (RedisFormat.INSTANCE.isOverridden(getName(), getValue())) {
+      throw createError(getName() + " takes no path, URL, password or trailing comment");
+    }
   }
 
   UsageException createError(String problem) {

@@ -12,6 +12,7 @@ import org.lossmeter.adapters.SettingConflict;
 import org.lossmeter.recording.ProbeCodec;
 import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.Role;
 import redis.clients.jedis.Jedis;
@@ -25,10 +26,12 @@ class RedisObserver implements ClusterObserver {
   final AttemptPlan plan;
   final RedisConnector connector;
   final List<String> nodes;
+  private final LocalConfiguration machine;
   private volatile boolean propagationConfirmed;
 
   RedisObserver(AdapterContext context) {
     plan = context.plan();
+    machine = context.localConfiguration();
     connector = new RedisConnector(context);
     nodes = plan.getProcesses(Role.DATABASE).stream().map(ProcessPlan::name).toList();
   }
@@ -47,6 +50,8 @@ class RedisObserver implements ClusterObserver {
         confirmReadable(node);
         MemoryBudget.checkPlannedLoad(node, connector.queryInfo(node), plan.settings().load());
       }
+    } else {
+      new RedisInspector(plan.settings(), machine).confirmRunningServers(connector);
     }
   }
 

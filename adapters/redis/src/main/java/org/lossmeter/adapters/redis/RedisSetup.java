@@ -47,7 +47,7 @@ final class RedisSetup implements ServerSetup {
       lines.addAll(listPortLines(node, directory));
       lines.add("requirepass " + quoteValue(node.plan().token()));
       lines.add("set-proc-title no");
-      lines.addAll(sentinel ? List.of("sentinel resolve-hostnames yes") : listServerLines(node));
+      lines.addAll(sentinel ? listSentinelLines(node) : listServerLines(node));
       directory.writeFile(FILE_NAME, String.join("\n", lines) + "\n");
     } else if (!sentinel) {
       resetChangedSettings(node, directory);
@@ -135,6 +135,15 @@ final class RedisSetup implements ServerSetup {
 
   private static String formatUpstream(Endpoint upstream) {
     return "replicaof " + quoteValue(upstream.host()) + " " + upstream.port();
+  }
+
+  private static List<String> listSentinelLines(ProcessConfiguration process) throws IOException {
+    List<String> lines = new ArrayList<>(List.of("sentinel resolve-hostnames yes"));
+    SentinelOptions.readOptions(
+            process.plan().settings(), ServerPrograms.loadConfiguration(process))
+        .processLines()
+        .forEach(line -> lines.add(line.text()));
+    return lines;
   }
 
   private static List<String> listServerLines(ProcessConfiguration process) throws IOException {

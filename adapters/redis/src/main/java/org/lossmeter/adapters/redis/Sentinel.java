@@ -46,6 +46,7 @@ record Sentinel(AttemptPlan plan, LocalConfiguration machine, RedisConnector con
 
   @Override
   public void confirmMonitoring() throws IOException {
+    int announcedCount = countAnnouncedReplicas();
     for (List<Map<String, String>> replicas :
         queryAll(jedis -> jedis.sentinelReplicas(GROUP_NAME))) {
       requireCount(
@@ -56,9 +57,14 @@ record Sentinel(AttemptPlan plan, LocalConfiguration machine, RedisConnector con
                       "ok".equals(replica.get("master-link-status"))
                           && "slave".equals(replica.get("flags")))
               .count(),
-          countReplicas());
+          announcedCount);
+      requireCount("announced replicas in a Sentinel's view", replicas.size(), announcedCount);
     }
     for (Map<String, String> view : queryViews()) {
+      requireCount(
+          "replicas in a Sentinel's view",
+          Long.parseLong(view.getOrDefault("num-slaves", "0")),
+          countReplicas());
       requireCount(
           "other Sentinels in a Sentinel's view",
           Long.parseLong(view.getOrDefault("num-other-sentinels", "0")),
@@ -102,6 +108,17 @@ record Sentinel(AttemptPlan plan, LocalConfiguration machine, RedisConnector con
 
   private List<ProcessPlan> listSentinels() {
     return plan.getProcesses(Role.FAILOVER_MANAGER);
+  }
+
+  /** A Sentinel stops listing a replica once it has read {@code replica-announced no} from it. */
+  private int countAnnouncedReplicas() throws IOException {
+    int count = countReplicas();
+    for (ProcessPlan node : plan.getProcesses(Role.DATABASE)) {
+      if ("0".equals(connector.queryInfo(node.name()).fields().get("replica_announced"))) {
+        count--;
+      }
+    }
+    return count;
   }
 
   private int countReplicas() {

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Numbers;
 import org.lossmeter.common.UsageException;
@@ -24,9 +25,13 @@ import org.lossmeter.settings.TrialSettings;
  * @param values the arguments of {@code SENTINEL SET}
  * @param detectionTimeout {@code down-after-milliseconds} under the user's sentinel.conf; null
  *     without one
+ * @param processLines the directives of the Sentinel's own process that run
  */
 record SentinelOptions(
-    Map<String, String> values, @Nullable Duration detectionTimeout, List<SettingChange> changes) {
+    Map<String, String> values,
+    @Nullable Duration detectionTimeout,
+    List<SettingChange> changes,
+    List<RedisLine> processLines) {
   private static final String QUORUM = "quorum";
   private static final String DOWN_AFTER = "down-after-milliseconds";
   private static final String FAILOVER_TIMEOUT = "failover-timeout";
@@ -75,8 +80,12 @@ record SentinelOptions(
   List<String> formatUserLines() {
     return detectionTimeout == null
         ? List.of()
-        : values.entrySet().stream()
-            .map(option -> "sentinel " + option.getKey() + " " + option.getValue())
+        : Stream.concat(
+                values.entrySet().stream()
+                    .map(option -> "sentinel " + option.getKey() + " " + option.getValue()),
+                processLines.stream()
+                    .filter(line -> !line.isIsolated())
+                    .map(line -> "sentinel.conf: " + line.text()))
             .toList();
   }
 
@@ -95,12 +104,14 @@ record SentinelOptions(
                 FAILOVER_TIMEOUT,
                 Long.toString(timeoutMillis))),
         null,
+        List.of(),
         List.of());
   }
 
   private static SentinelOptions parseLines(List<RedisLine> lines, int sentinelCount) {
     Map<String, String> values = new TreeMap<>(VENDOR_DEFAULTS);
     List<SettingChange> changes = new ArrayList<>();
+    List<RedisLine> processLines = new ArrayList<>();
     Set<String> groups = new TreeSet<>();
     for (RedisLine line : lines) {
       List<String> words = line.listWords();
@@ -108,8 +119,10 @@ record SentinelOptions(
       String number = words.get(words.size() - 1);
       boolean monitor = option.equals("monitor") && words.size() == 5;
       if (!line.getName().equals("sentinel")) {
-        // These configure the Sentinel's own process, and none of them its failovers.
-        changes.add(SettingChange.createIsolation("sentinel.conf:" + line.getName()));
+        processLines.add(line);
+        if (line.isIsolated()) {
+          changes.add(SettingChange.createIsolation("sentinel.conf:" + line.getName()));
+        }
       } else if (ISOLATED_OPTION.matcher(option).matches()) {
         changes.add(SettingChange.createIsolation("sentinel.conf:" + option));
       } else if (number.matches("\\d{1,10}")
@@ -131,7 +144,10 @@ record SentinelOptions(
               + groups);
     }
     return new SentinelOptions(
-        values, Duration.ofMillis(Long.parseLong(values.get(DOWN_AFTER))), changes);
+        values,
+        Duration.ofMillis(Long.parseLong(values.get(DOWN_AFTER))),
+        changes,
+        RedisLine.selectApplied(processLines));
   }
 
   private void requireValue(String option, Duration duration) {

@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.lossmeter.settings.AckPoint;
 import org.lossmeter.settings.LocalConfiguration;
+import org.lossmeter.settings.Role;
 import org.lossmeter.settings.TrialSettings;
 
 /**
@@ -16,8 +17,9 @@ import org.lossmeter.settings.TrialSettings;
  *
  * @param defaults lossmeter's own values; none if the user has files, which leave the vendor's
  * @param userLines the user's files, followed by {@code database.settings}
+ * @param hasFiles whether any node has a server file
  */
-record ServerLines(List<RedisLine> defaults, List<RedisLine> userLines) {
+record ServerLines(List<RedisLine> defaults, List<RedisLine> userLines, boolean hasFiles) {
   /** Values that shorten set-up and restores, and that no {@code replication.*} setting names. */
   static final Map<String, String> TUNING =
       new TreeMap<>(
@@ -34,7 +36,10 @@ record ServerLines(List<RedisLine> defaults, List<RedisLine> userLines) {
         (name, value) -> userLines.add(RedisLine.of(name, value, "database.settings." + name)));
 
     Map<String, String> defaults = new TreeMap<>();
-    if (files.isEmpty()) {
+    boolean hasFiles =
+        settings.describeTopology().listNames(Role.DATABASE).stream()
+            .anyMatch(other -> !machine.findFiles(settings, other).server().isEmpty());
+    if (!hasFiles) {
       boolean syncs = settings.replication().resolveRequested().ackPoint() == AckPoint.FSYNC;
       defaults.putAll(TUNING);
       defaults.put(RedisConfiguration.APPEND_ONLY, "yes");
@@ -45,18 +50,23 @@ record ServerLines(List<RedisLine> defaults, List<RedisLine> userLines) {
         defaults.entrySet().stream()
             .map(entry -> RedisLine.of(entry.getKey(), entry.getValue(), "lossmeter's default"))
             .toList(),
-        userLines);
+        userLines,
+        hasFiles);
   }
 
   /** Returns the lines that the server gets. */
   List<RedisLine> listAppliedLines() {
-    return Stream.concat(defaults.stream(), userLines.stream().filter(line -> !line.isIsolated()))
-        .toList();
+    return Stream.concat(defaults.stream(), RedisLine.selectApplied(userLines).stream()).toList();
   }
 
-  Optional<RedisLine> findLastUserLine(String name) {
+  /** Returns the user's last value, which is empty if there is none. */
+  String getUserValue(String namePattern) {
+    return findLastUserLine(namePattern).map(RedisLine::getValue).orElse("");
+  }
+
+  Optional<RedisLine> findLastUserLine(String namePattern) {
     return userLines.stream()
-        .filter(line -> line.getName().equals(name))
+        .filter(line -> line.getName().matches(namePattern))
         .reduce((first, second) -> second);
   }
 }

@@ -92,16 +92,16 @@ class RedisFilesTest {
   void shouldRecordTheLinesThatRanWithoutSecrets() throws IOException {
     writeFile("included.conf", "SLAVEOF host 1\nhz 30");
     Map<String, ConfigurationObservation> nodes =
-        inspectFile("include included.conf\nrequirepass one\nuser app on >one");
+        inspectFile("include included.conf\nrequirepass one\nmasterauth one\nuser app on >one");
 
     assertThat(nodes.get(NODE_1).lines()).containsExactly("hz 30");
     assertThat(nodes.get("database-3").lines()).containsExactly("hz 30", "hz 99");
     assertThat(nodes.get(NODE_1).summarizeConfiguration())
-        .containsEntry("configuration.overridden", "replicaof requirepass user")
+        .containsEntry("configuration.overridden", "masterauth replicaof requirepass user")
         .isNotEqualTo(nodes.get("database-3").summarizeConfiguration());
     assertThat(
             inspectFile(
-                "# comment\r\ninclude \"included.conf\"\r\nrequirepass two\r\nuser app on >two\r\n"))
+                "# comment\r\ninclude \"included.conf\"\r\nrequirepass two\r\nmasterauth \"two\"\r\nuser app on >two\r\n"))
         .isEqualTo(nodes);
   }
 
@@ -114,6 +114,20 @@ class RedisFilesTest {
         "valkey | apendonly hunter2 | seed=1 | redis.conf, line 2 is refused by the server",
         "redis | \"\\x6cogfile\" hunter2 | seed=1 | redis.conf, line 2: expected a name",
         "redis | rename-command config \"\" | failover.manager=sentinel | line 2: CONFIG is disabled",
+        "redis | rename-command SUBSCRIBE \"\" | failover.manager=sentinel | line 2: SUBSCRIBE is disabled",
+        "redis | rename-command PSYNC \"\" | seed=1 | line 2: PSYNC is disabled",
+        "redis | rename-command RPUSH \"\" | seed=1 | line 2: RPUSH is disabled",
+        "redis | rename-command FLUSHAL hunter2 | seed=1 | line 2 is refused by the server: No such command",
+        "redis | rename-command \"\\x50SYNC\" hunter2 | seed=1 | line 2: rename-command takes the plain name",
+        "redis | master-auth hunter2 | seed=1 | line 2: master-auth is unknown to lossmeter",
+        "redis | cluster-enable hunter2 | seed=1 | line 2: cluster-enable is unknown to the installed server",
+        "redis | rename-command replconf hunter2 | seed=1 | line 2: REPLCONF is disabled or renamed",
+        "redis | rename-command PUBLISH \"\" | failover.manager=sentinel | line 2: PUBLISH is disabled",
+        "redis | requirepass hunter2 | seed=1 | masterauth of database-2 differs from requirepass of database-1",
+        "redis | user default on nopass ~* +@all -@dangerous | seed=1 | its ACL rules deny",
+        "valkey | user default on >hunter2 ~* +@all | seed=1 | its ACL rules deny",
+        "valkey | primaryauth hunter2 | seed=1 | masterauth of database-2 differs",
+        "redis | appendonly no # see /hunter2 | seed=1 | line 2: appendonly takes no path",
         "redis | rename-command WAIT \"\" | seed=1 | line 2: WAIT is disabled",
         "redis | \uFEFFhz 5 | seed=1 | redis.conf, line 2: expected a name",
         "redis | '#\rappendfsync always' | replication.ack_point=fsync | by default: appendfsync is everysec",
@@ -142,10 +156,7 @@ class RedisFilesTest {
     writeFile("sentinel.conf", "sentinel monitor shop 127.0.0.1 6379 1");
     writeFile("renamed.conf", "sentinel rename-command shop config hunter2");
     LocalConfiguration machine =
-        LocalConfiguration.load(
-            writeFile(
-                "local.yaml",
-                "configurations: {team: {server: redis.conf, failover_tool: [sentinel.conf, renamed.conf]}}"));
+        loadConfiguration("server: redis.conf, failover_tool: [sentinel.conf, renamed.conf]");
     String[] overrides = {WITH_FILES, "failover.manager=sentinel"};
     ServerCluster.resolveSettings(machine, "redis", overrides);
 
@@ -154,6 +165,119 @@ class RedisFilesTest {
     assertThatThrownBy(() -> ServerCluster.resolveSettings(machine, "redis", overrides))
         .hasMessageContaining("redis.conf, line 1: CONFIG is disabled or renamed")
         .hasMessageNotContaining("hunter2");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "hz 5 | rename-command SENTINEL hunter2 | sentinel.conf, line 2: SENTINEL is disabled or renamed",
+        "hz 5 | acllog-max-length 5 | sentinel.conf, line 2 is refused by the server",
+        "hz 5 | requirepass hunter2;sentinel sentinel-pass hunter3 | cannot hold an election",
+        "hz 5 | user default on nopass &* +@all -sentinel | cannot hold an election",
+        "hz 5 | sentinel rename-command shop CONFIG hunter2 | sentinel.conf, line 2: CONFIG is disabled or renamed",
+        "requirepass hunter2;masterauth hunter2;user monitor on >hunter2 &* +@all -config | sentinel auth-pass shop hunter2;sentinel auth-user shop monitor | no Sentinel can manage",
+        "requirepass hunter2;masterauth hunter2 | sentinel auth-pass shop hunter3 | sentinel auth-pass differs"
+      })
+  void shouldRefuseSentinelsThatCannotUseTheServers(
+      String serverLines, String sentinelLine, String expectedMessage) throws IOException {
+    writeFile("redis.conf", serverLines.replace(';', '\n'));
+    LocalConfiguration machine =
+        loadConfiguration("server: redis.conf, failover_tool: sentinel.conf");
+    String[] overrides = {WITH_FILES, "failover.manager=sentinel"};
+    String monitorLine = "sentinel monitor shop 127.0.0.1 6379 1\n";
+    writeFile("sentinel.conf", monitorLine + "sentinel auth-pass shop \"hunter2\"");
+    ServerCluster.resolveSettings(machine, "redis", overrides);
+
+    writeFile("sentinel.conf", monitorLine + sentinelLine.replace(';', '\n'));
+    assertThatThrownBy(() -> ServerCluster.resolveSettings(machine, "redis", overrides))
+        .hasMessageContaining(expectedMessage)
+        .hasMessageNotContaining("hunter");
+  }
+
+  @Test
+  void shouldEvaluateAnAclFileIfItCan() throws IOException {
+    String text = "masteruser replica\nmasterauth 'a b'\naclfile " + directory.resolve("users.acl");
+    assertThat(inspectFile(text)).hasSize(3);
+    for (String commands : List.of("+psync +replconf", "+module.command")) {
+      writeFile("users.acl", "user default off\nuser replica on nopass " + commands);
+      assertThat(inspectFile(text)).hasSize(3);
+    }
+
+    writeFile("users.acl", "user replica on nopass +psync");
+
+    assertThatThrownBy(() -> inspectFile(text)).hasMessageContaining("its ACL rules deny");
+  }
+
+  @Test
+  void shouldDisableARenamedCommandThatTheTrialDoesNotSend() throws IOException {
+    writeConfiguration("rename-command FLUSHALL hunter2\nrename-command CONFIG hunter3");
+    cluster.startConfiguredCluster(directory, directory.resolve("local.yaml"), "redis", WITH_FILES);
+    RedisConnector connector = new RedisConnector(cluster.getContext());
+
+    assertThatThrownBy(
+            () -> connector.runQuery(NODE_1, RedisConnector.STATUS_TIMEOUT, Jedis::flushAll))
+        .hasMessageContaining("unknown command");
+  }
+
+  @Test
+  void shouldRefuseAServerThatDoesNotRunALine() throws IOException {
+    writeConfiguration("repl-timeout 33");
+    cluster.startConfiguredCluster(directory, directory.resolve("local.yaml"), "redis", WITH_FILES);
+    new RedisConnector(cluster.getContext())
+        .runQuery(
+            NODE_1, RedisConnector.STATUS_TIMEOUT, jedis -> jedis.configSet("repl-timeout", "34"));
+
+    assertThatThrownBy(cluster.getObserver()::initializeCluster)
+        .hasMessage("redis.conf, line 1: repl-timeout is 33, but database-1 runs 34");
+  }
+
+  @Test
+  void shouldMonitorAnUnannouncedReplica() throws IOException {
+    writeConfiguration("repl-diskless-sync-delay 0");
+    writeFile("node.conf", "replica-announced no");
+
+    cluster.startConfiguredCluster(
+        directory,
+        directory.resolve("local.yaml"),
+        "redis",
+        WITH_FILES,
+        "failover.manager=sentinel");
+
+    Map<String, String> view =
+        new RedisConnector(cluster.getContext())
+            .runQuery(
+                Sentinel.PROCESS_NAME,
+                RedisConnector.STATUS_TIMEOUT,
+                jedis -> jedis.sentinelMasters().get(0));
+    assertThat(view).containsEntry("num-slaves", "2");
+  }
+
+  @Test
+  void shouldRefuseCascadingReplication() throws IOException {
+    LocalConfiguration machine = writeConfiguration("replicaof a.invalid 6379");
+    writeFile("node.conf", "slaveof b.invalid 6379");
+
+    assertThatThrownBy(() -> ServerCluster.resolveSettings(machine, "redis", WITH_FILES))
+        .hasMessageContaining("cascading replication");
+  }
+
+  @Test
+  void shouldRefuseACommandThatOnlyOneNodeLacks() throws IOException {
+    LocalConfiguration machine = writeConfiguration("rename-command FLUSHALL \"\"");
+    writeFile("node.conf", "rename-command DEBUG \"\"\nrename-command SET \"\"");
+
+    assertThatThrownBy(() -> ServerCluster.resolveSettings(machine, "redis", WITH_FILES))
+        .hasMessageContaining("node.conf, line 2: SET is disabled or renamed on only some nodes");
+  }
+
+  @Test
+  void shouldGiveVendorDefaultsToANodeWithoutAFile() throws IOException {
+    writeFile("primary.conf", "appendonly yes\nappendfsync always");
+    LocalConfiguration machine = loadConfiguration("nodes: {database-1: {server: primary.conf}}");
+
+    assertThat(ServerCluster.resolveSettings(machine, "redis", WITH_FILES).replication().ackPoint())
+        .isEqualTo(AckPoint.RECEIVE);
   }
 
   @Test
@@ -174,14 +298,15 @@ class RedisFilesTest {
         "sentinel.conf",
         """
         port 26379
+        requirepass "hunter 2"
+        acllog-max-len 128
+        maxclients 777
         sentinel monitor shop 127.0.0.1 6379 1
         sentinel auth-pass shop hunter2
         sentinel parallel-syncs shop 2
         sentinel notification-script shop /usr/bin/page
         """);
-    LocalConfiguration machine =
-        LocalConfiguration.load(
-            writeFile("local.yaml", "configurations: {team: {failover_tool: sentinel.conf}}"));
+    LocalConfiguration machine = loadConfiguration("failover_tool: sentinel.conf");
 
     cluster.startConfiguredCluster(
         directory,
@@ -196,6 +321,8 @@ class RedisFilesTest {
                 Sentinel.PROCESS_NAME,
                 RedisConnector.STATUS_TIMEOUT,
                 jedis -> jedis.sentinelMasters().get(0));
+    assertThat(new RedisConnector(cluster.getContext()).queryInfo(Sentinel.PROCESS_NAME).fields())
+        .containsEntry("maxclients", "777");
     assertThat(view)
         .containsEntry("parallel-syncs", "2")
         .containsEntry("down-after-milliseconds", "30000")
@@ -255,10 +382,12 @@ class RedisFilesTest {
   private LocalConfiguration writeConfiguration(String text) throws IOException {
     writeFile("redis.conf", text);
     writeFile("node.conf", "hz 99");
+    return loadConfiguration("server: redis.conf, nodes: {database-3: {server: node.conf}}");
+  }
+
+  private LocalConfiguration loadConfiguration(String files) throws IOException {
     return LocalConfiguration.load(
-        writeFile(
-            "local.yaml",
-            "configurations: {team: {server: redis.conf, nodes: {database-3: {server: node.conf}}}}"));
+        writeFile("local.yaml", "configurations: {team: {" + files + "}}"));
   }
 
   private Path writeFile(String name, String text) throws IOException {

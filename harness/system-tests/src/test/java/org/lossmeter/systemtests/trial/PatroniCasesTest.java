@@ -20,6 +20,7 @@ class PatroniCasesTest {
       textBlock =
           """
       patroni-parameters-only   | 3 | do not set bootstrap.dcs.synchronous_mode
+      patroni-altered           | 3 | postgresql.auto.conf, line 2
       patroni-own-standby-names | 0 | patroni-own-standby-names.yml, line 10
       """)
   void trialHasTheVerdictOfTheRealServers(

@@ -22,7 +22,7 @@ class RedisConfigurationTrialTest {
         "appendonly no\n");
     Files.writeString(
         directory.resolve("redis.conf"),
-        "appendonly yes\nappendfsync always\nrequirepass hunter2\ninclude redis.d/*/*.conf\n");
+        "appendonly yes\nappendfsync always\nrequirepass hunter2\nmasterauth hunter2\ninclude redis.d/*/*.conf\n");
     Files.writeString(
         directory.resolve("local.yaml"), "configurations: {team: {server: redis.conf}}");
     try (RunningTrial trial =

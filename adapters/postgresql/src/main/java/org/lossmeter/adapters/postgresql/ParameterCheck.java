@@ -1,0 +1,58 @@
+package org.lossmeter.adapters.postgresql;
+
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.lossmeter.adapter.PermanentSetupException;
+import org.lossmeter.adapters.sql.SqlRow;
+import org.lossmeter.adapters.sql.SqlSession;
+import org.lossmeter.adapters.sql.SqlSessionPool;
+import org.lossmeter.settings.LocalConfiguration;
+import org.lossmeter.settings.TrialSettings;
+
+/** Confirms that the started servers run the user's parameters that the report lists. */
+record ParameterCheck(SqlSessionPool pool, TrialSettings settings, LocalConfiguration machine) {
+  /** Omits the values that the driver has sent, and those that the server derives from -1 or 0. */
+  private static final String QUERY =
+      "SELECT lower(name) AS name, reset_val FROM pg_settings WHERE source NOT IN ('client', 'override')";
+
+  void confirmParameters(List<String> nodes) throws IOException {
+    if (settings.database().configuration() == null && settings.database().settings().isEmpty()) {
+      return;
+    }
+    // The files take a second to resolve, so every node must answer first.
+    Map<String, Map<String, String>> running = new HashMap<>();
+    for (String node : nodes) {
+      running.put(
+          node,
+          pool.runQuery(node, PostgresqlObserver.STATUS_TIMEOUT, ParameterCheck::queryValues));
+    }
+
+    ServerProgram server = ServerProgram.findProgram(machine);
+    Map<Parameter, String> evaluated = new HashMap<>();
+    for (NodeConfiguration node : NodeConfiguration.resolveNodes(settings, machine)) {
+      for (Parameter parameter : node.listEffectiveParameters()) {
+        String value = Objects.requireNonNull(running.get(node.name)).get(parameter.name());
+        // Patroni may set the standby names, so confirmReplication checks them.
+        if (value != null
+            && !parameter.name().equals(ServerParameters.STANDBY_NAMES)
+            && !value.equals(parameter.value())
+            && !value.equals(evaluated.computeIfAbsent(parameter, server::evaluateParameter))) {
+          throw new PermanentSetupException(
+              "%s, but %s runs '%s'".formatted(parameter.formatOrigin(), node.name, value));
+        }
+      }
+    }
+  }
+
+  private static Map<String, String> queryValues(SqlSession session) throws SQLException {
+    Map<String, String> values = new HashMap<>();
+    for (SqlRow row : session.queryRows(QUERY)) {
+      values.put(row.getText("name"), row.getText("reset_val"));
+    }
+    return values;
+  }
+}

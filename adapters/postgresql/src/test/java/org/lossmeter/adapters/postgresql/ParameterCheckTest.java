@@ -1,0 +1,52 @@
+package org.lossmeter.adapters.postgresql;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThatCode;
+import static org.lossmeter.adapters.testkit.ServerCluster.NODE_3;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.lossmeter.adapter.PermanentSetupException;
+import org.lossmeter.adapters.server.ServerPrograms;
+import org.lossmeter.adapters.testkit.ServerCluster;
+import org.lossmeter.settings.LocalConfiguration;
+
+@Tag("extended")
+@Tag("postgresql")
+class ParameterCheckTest {
+  @RegisterExtension final ServerCluster cluster = new ServerCluster();
+
+  /** The vendor's sample has every unit, alias and automatic value. */
+  @Test
+  void confirmsEveryLineOfTheSampleFileAndRefusesAnotherValue(@TempDir Path directory)
+      throws IOException {
+    LocalConfiguration machine = LocalConfiguration.load(null);
+    assumeThatCode(() -> ServerProgram.findProgram(machine)).doesNotThrowAnyException();
+    String shareDirectory =
+        ServerPrograms.runProgram(
+            List.of(ServerProgram.findProgram(machine).resolveTool("pg_config"), "--sharedir"));
+    Files.writeString(
+        directory.resolve("a.conf"),
+        Files.readString(Path.of(shareDirectory, "postgresql.conf.sample"))
+                .replaceAll("(?m)^#(?!include)(\\w+ = )", "$1")
+            + "work_mem = 5MB\n");
+    Path localFile =
+        Files.writeString(
+            directory.resolve("local.yaml"), "configurations: {own: {server: a.conf}}");
+    cluster.startConfiguredCluster(
+        directory, localFile, "postgresql", "database.configuration=own");
+
+    cluster.killNode(NODE_3);
+    cluster.startNode(NODE_3, "--work_mem=6MB");
+
+    assertThatThrownBy(cluster.getObserver()::initializeCluster)
+        .isInstanceOf(PermanentSetupException.class)
+        .hasMessageEndingWith("work_mem is '5MB', but database-3 runs '6144'");
+  }
+}
