@@ -32,6 +32,10 @@ public enum ReasonDetail {
       Reason.UNDER_LOAD, "a harness fault cut %s off from the database around the fault"),
   NO_CLIENT_AT_FAULT(
       Reason.UNDER_LOAD, "no client was seen to reach %s from step '%s' until step '%s'"),
+  STEP_LOAD_UNOBSERVED(Reason.UNDER_LOAD, "no client was seen to run at step '%s'"),
+  LOAD_DROPPED_AT_STEP(
+      Reason.UNDER_LOAD,
+      "the harness was not seen to offer %,d ms of the load just before step '%s'"),
   FEW_OFFERED(
       Reason.UNDER_LOAD,
       "the harness offered %,d of the %,d writes scheduled around the fault; %d%% are required"),

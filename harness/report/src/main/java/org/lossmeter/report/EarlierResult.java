@@ -158,6 +158,7 @@ final class EarlierResult {
     Observations observed = Objects.requireNonNullElse(trial.observations(), Observations.NONE);
     return published.has("round_findings")
         || !observed.unplannedFaults().isEmpty()
+        || observed.earlyEnd() != null
         || observed.rounds().stream().anyMatch(round -> !round.intermediateReads().isEmpty())
         || published.path("anomalies").size() > 0;
   }

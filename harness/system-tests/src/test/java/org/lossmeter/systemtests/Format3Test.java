@@ -54,6 +54,19 @@ class Format3Test {
   @CsvSource(
       delimiter = '|',
       value = {
+        "deposed-primary-read|the trial is loss with bounds 1,648 to 1,648 (published: loss [anomaly] with bounds 2,826",
+        "stopped-clients|the trial is inconclusive [under_load] with bounds 0 to 0 (published: zero_loss",
+        "unplanned-loss|round 1 is zero_loss with bounds 0 to 0 (published: loss",
+        "unplanned-loss|round 2 is loss [fault_missed, unplanned_database_fault]"
+      })
+  void verifyNamesTheCorrectedResult(String fixture, String expected) throws IOException {
+    assertThat(runCommand(0, "verify", CORRECTED.resolve(fixture))).contains(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
         "deposed-primary-read||verdict|\"zero_loss\"",
         "deposed-primary-read||rounds|[]",
         "deposed-primary-read|/counts|lost|0",

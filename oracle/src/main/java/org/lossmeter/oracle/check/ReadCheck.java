@@ -20,6 +20,19 @@ record ReadCheck(List<WritablePeriod> periods, WireHistory wire) {
         .intersectWith(read.beforeCut());
   }
 
+  /** A node that stayed writable through its successor's promotion is no new primary. */
+  boolean isOfDeposedPrimary(RecordedRead read) {
+    return findPeriod(read).stream()
+        .anyMatch(
+            period ->
+                periods.stream()
+                    .filter(WritablePeriod::promoted)
+                    .anyMatch(
+                        other ->
+                            other.startMillis() > period.firstSeenMillis()
+                                && other.firstSeenMillis() < read.cutMillis()));
+  }
+
   /** The node of a round's read must have been the only writable one, and must have been dumped. */
   void checkPrimary(RecordedRead read, CheckReport report) {
     Optional<WritablePeriod> period = findPeriod(read);

@@ -86,7 +86,10 @@ public final class TrialChecker {
     ExpectedClasses classes = finalClasses;
     for (RecordedRound round : rounds) {
       for (RecordedRead read :
-          Stream.concat(round.intermediateReads().stream(), Stream.ofNullable(round.read()))
+          Stream.concat(
+                  round.intermediateReads().stream()
+                      .filter(intermediate -> !reads.isOfDeposedPrimary(intermediate)),
+                  Stream.ofNullable(round.read()))
               .toList()) {
         classes = classes.withRead(read, reads.findMissingWrites(read));
       }

@@ -1,6 +1,7 @@
 package org.lossmeter.recording.observation;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.soabase.recordbuilder.core.RecordBuilder;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ import org.lossmeter.common.fact.ProcessGraph;
  * @param interrupted whether the coordinator's request to stop ended the load early
  * @param roundsFailure null unless a failed operation ended the rounds
  */
+@RecordBuilder
 public record Observations(
     List<RoleObservation> roles,
     List<RoundObservation> rounds,
@@ -35,7 +37,8 @@ public record Observations(
     @Nullable String earlyEnd,
     @Nullable ProcessGraph topology,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean interrupted,
-    @Nullable RoundsFailure roundsFailure) {
+    @Nullable RoundsFailure roundsFailure)
+    implements ObservationsBuilder.With {
   public static final Observations NONE =
       new Observations(
           List.of(),

@@ -5,9 +5,11 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.soabase.recordbuilder.core.RecordBuilder;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.recording.Marker;
@@ -32,6 +34,8 @@ import org.lossmeter.recording.Marker;
  * @param restore what the restore after the round found and repaired
  * @param stepWindows if any step is external, the load just before each later injection took
  *     effect, by the step's name
+ * @param droppedMillis how much of the load just before each injection the harness did not offer,
+ *     by the step's name; null in format 3
  */
 @RecordBuilder
 public record RoundObservation(
@@ -49,7 +53,8 @@ public record RoundObservation(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<RestoreObservation> restore,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        Map<String, LoadInterval> stepWindows)
+        Map<String, LoadInterval> stepWindows,
+    @Nullable Map<String, Long> droppedMillis)
     implements RoundObservationBuilder.With {
   /** The round of an attempt that ended before its fault was due. */
   public static final RoundObservation NONE =
@@ -58,7 +63,9 @@ public record RoundObservation(
   public RoundObservation {
     steps = List.copyOf(steps);
     restore = List.copyOf(restore);
-    stepWindows = Map.copyOf(stepWindows);
+    stepWindows = Collections.unmodifiableMap(new TreeMap<>(stepWindows));
+    droppedMillis =
+        droppedMillis == null ? null : Collections.unmodifiableMap(new TreeMap<>(droppedMillis));
     intermediateReads = List.copyOf(intermediateReads);
   }
 
@@ -85,7 +92,8 @@ public record RoundObservation(
         null,
         null,
         List.of(),
-        Map.of());
+        Map.of(),
+        null);
   }
 
   /** Appends {@code furtherSteps}, whose effects ended at {@code endMillis}. */

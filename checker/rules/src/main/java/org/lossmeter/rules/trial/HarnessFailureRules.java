@@ -15,6 +15,7 @@ import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.observation.Observations;
+import org.lossmeter.recording.observation.ReadObservation;
 import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.recording.observation.UnplannedFault;
@@ -149,9 +150,12 @@ public record HarnessFailureRules(
   /** Returns whether a machine that round {@code number} needed failed between its reads. */
   public boolean hasFailedInRound(int number) {
     long startMillis = number == 1 ? Long.MIN_VALUE : rounds.get(number - 2).findEndMillis();
-    // The last round also has the writes after its read.
+    // A failure after the last read under load belongs to the trailing round.
+    ReadObservation read = number > rounds.size() ? null : rounds.get(number - 1).read();
     long endMillis =
-        number >= rounds.size() ? Long.MAX_VALUE : rounds.get(number - 1).findEndMillis();
+        (read == null || (number == rounds.size() && read.name() == null))
+            ? Long.MAX_VALUE
+            : read.endMillis();
     return hasFailedBetween(startMillis, endMillis);
   }
 

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.fact.ActionProperties;
 import org.lossmeter.common.fact.ProcessGraph;
 import org.lossmeter.common.fact.ProcessKind;
 import org.lossmeter.recording.IdentitySet;
@@ -24,6 +25,11 @@ public record LoadRules(RoundRules round, TrialFacts facts, Reasons reasons) {
 
   /** The least length of an element of {@code stepWindows} that can show an idle primary. */
   public static final long STEP_WINDOW_MILLIS = MAX_IDLE_MILLIS + 1;
+
+  /**
+   * What {@link #MIN_OFFERED_PERCENT} permits in a fault of about 8 s, whatever the real length.
+   */
+  private static final long MAX_DROPPED_MILLIS = 250;
 
   private static final int MIN_ACK_PERCENT = 90;
   private static final int MIN_OFFERED_PERCENT = 97;
@@ -132,6 +138,31 @@ public record LoadRules(RoundRules round, TrialFacts facts, Reasons reasons) {
         interval.countIncrease(LoadObservation::countOffered),
         interval.countIncrease(LoadObservation::scheduled),
         reasons);
+    round.observed().steps().stream()
+        .filter(step -> needsLoad(step) && step.startMillis() <= interval.end().millis())
+        .forEach(this::checkOfferedAtStep);
+  }
+
+  private boolean needsLoad(StepObservation step) {
+    return step.status() == StepObservation.Status.APPLIED
+        && step.injectsFault()
+        && (round.observed().findReferenceStep().equals(Optional.of(step))
+            || (step.mayCauseElection() && !step.hasImpact(ActionProperties.Impact.RESUMPTION)));
+  }
+
+  /** The average over a long fault hides an outage at one step, in which the replicas catch up. */
+  private void checkOfferedAtStep(StepObservation step) {
+    Map<String, Long> droppedByStep = round.observed().droppedMillis();
+    Long droppedMillis = droppedByStep == null ? Long.valueOf(0) : droppedByStep.get(step.name());
+    // checkAcks() describes missing markers of the first injection.
+    boolean unmarked =
+        round.getMarkers(step.name()).isEmpty()
+            && !round.observed().findFirstInjection().equals(Optional.of(step));
+    if (droppedMillis != null && droppedMillis > MAX_DROPPED_MILLIS) {
+      reasons.add(ReasonDetail.LOAD_DROPPED_AT_STEP, droppedMillis, step.name());
+    } else if (droppedMillis == null || unmarked) {
+      reasons.add(ReasonDetail.STEP_LOAD_UNOBSERVED, step.name());
+    }
   }
 
   static void checkOffered(long offered, long scheduled, Reasons reasons) {

@@ -9,7 +9,6 @@ import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.observation.LinearLog;
 import org.lossmeter.recording.observation.ReadObservation;
 import org.lossmeter.recording.observation.RoleObservation;
-import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.result.ReasonDetail;
 
 /**
@@ -188,27 +187,9 @@ final class PrimaryRules {
   private boolean isCounted(Tenure tenure) {
     return tenure.equals(tenures.get(0))
         || isLast(tenure)
-        || (!successors.hasUninterruptedSuccessor(tenure)
-            && !findPossibleAcks(tenure).isEmpty()
-            && !hadLostPower(tenure));
-  }
-
-  /**
-   * A node without power looks writable until its poll times out, and so can seem to return. Its
-   * later acks are those of its restart, if that is the next tenure.
-   */
-  private boolean hadLostPower(Tenure tenure) {
-    return tenures.get(tenures.indexOf(tenure) + 1).getNode().equals(tenure.getNode())
-        && round.observed().steps().stream()
-            .filter(
-                step ->
-                    step.action().equals("power-cut")
-                        && step.status() == StepObservation.Status.APPLIED)
-            .filter(step -> step.countEffects(tenure.getNode()) > 0)
-            .anyMatch(
-                step ->
-                    step.startMillis() > tenure.promotion().millis()
-                        && !step.lastsBeyond(tenure.startMillis()));
+        || (!successors.isDeposed(tenure)
+            && !successors.hasUninterruptedSuccessor(tenure)
+            && !findPossibleAcks(tenure).isEmpty());
   }
 
   /** Returns every write that {@code tenure} may have acknowledged. */

@@ -40,9 +40,10 @@ public final class Reconciler {
     Reasons reasons = Reasons.mergeRounds(results);
     String earlyEnd = rounds.observations.earlyEnd();
     int plannedCount = recording.trial().countPlannedRounds();
-    if (earlyEnd != null || results.size() < plannedCount) {
+    int runCount = Math.max(1, rounds.recordedRoundCount);
+    if (earlyEnd != null || runCount < plannedCount) {
       String detail = earlyEnd == null ? "" : ": " + earlyEnd;
-      reasons.add(ReasonDetail.ROUNDS_UNFINISHED, results.size(), plannedCount, detail);
+      reasons.add(ReasonDetail.ROUNDS_UNFINISHED, runCount, plannedCount, detail);
     }
     List<Counts> clients = classes.countWrites(recording.outcomes()::countByClient);
     Counts total = clients.stream().reduce(Counts.ZERO, Counts::add);
@@ -90,7 +91,7 @@ public final class Reconciler {
       finder.checkRound(number, reasons);
       unverified.checkRound(number, observed.read() != null || rounds.hasFinalRead(), reasons);
       rounds.checkOlderRows(number, reasons);
-      if (number == rounds.observations.rounds().size()) {
+      if (number == rounds.recordedRoundCount) {
         EarlyEndRules.of(rounds.recording.trial()).ifPresent(end -> end.checkFailure(reasons));
       }
       if (rounds.recording.trial().hasFormat1()) {

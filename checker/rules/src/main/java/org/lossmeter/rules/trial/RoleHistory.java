@@ -182,6 +182,12 @@ public final class RoleHistory {
     return listTenures(fromMillis, untilMillis).stream().reduce((first, second) -> second);
   }
 
+  /** Returns whether {@link #findLatestTenure} is that of a deposed primary. */
+  public boolean isDeposedPrimaryLatest(long fromMillis, long untilMillis) {
+    return new SuccessorRules(this, listTenures(fromMillis, untilMillis), List.of())
+        .isLastDeposed();
+  }
+
   /**
    * Returns whether a former primary at {@code millis} may have had a writable, but silent,
    * successor.

@@ -20,7 +20,7 @@ public record RoundRules(Rounds rounds, int number, RoundObservation observed) {
   void checkEvidence(Reasons reasons) {
     TrialFacts facts = TrialFacts.of(rounds.recording.trial(), rounds.observations, rounds.history);
     checkFault(assessFault(facts, rounds.observations, number), reasons);
-    if (rounds.observations.rounds().isEmpty()) {
+    if (number > rounds.recordedRoundCount) {
       return;
     }
     rounds.history.listNodes().stream()

@@ -56,7 +56,11 @@ public final class Rounds {
   private record Baseline(IdentitySet cut, OptionalLong rowCount) {}
 
   final Recording recording;
+
+  /** Includes the {@link TrailingRound}. */
   final Observations observations;
+
+  final int recordedRoundCount;
   final RoleHistory history;
   final Function<String, Map<Integer, Marker>> markers;
   final List<Read> reads = new ArrayList<>();
@@ -72,8 +76,11 @@ public final class Rounds {
 
   public Rounds(Recording recording) {
     this.recording = recording;
-    observations = Objects.requireNonNullElse(recording.trial().observations(), Observations.NONE);
-    history = new RoleHistory(observations.roles());
+    Observations recorded =
+        Objects.requireNonNullElse(recording.trial().observations(), Observations.NONE);
+    recordedRoundCount = recorded.rounds().size();
+    history = new RoleHistory(recorded.roles());
+    observations = TrailingRound.appendRound(recorded, history);
     markers = recording.indexMarkers();
     eventsEndMillis =
         recording.events().stream()
@@ -197,11 +204,11 @@ public final class Rounds {
     RestartRules.Decision decision =
         settled
             ? RestartRules.Decision.COUNTED
-            : new RestartRules(new RoundRules(this, number, round), history).decideRead(read);
-    boolean stale =
-        decision == RestartRules.Decision.DISCARDED
-            || (!settled && hasSilentSuccessor(round, faultMillis, read.startMillis()));
-    if (baseline != null && rows != null && !stale && isLatestPrimary(read, faultMillis, index)) {
+            : decideIntermediateRead(new RoundRules(this, number, round), read, faultMillis);
+    if (baseline != null
+        && rows != null
+        && decision != RestartRules.Decision.DISCARDED
+        && isLatestPrimary(read, faultMillis, index)) {
       IdentitySet covered = cut.subtract(baseline.cut()).union(rows.missing());
       boolean verified =
           baseline.rowCount().isPresent()
@@ -229,10 +236,24 @@ public final class Rounds {
     return Cuts.findCut(markers.apply(readName), slotCount);
   }
 
-  private boolean hasSilentSuccessor(RoundObservation round, long faultMillis, long readMillis) {
-    return history.isSuccessorOnlySilent(faultMillis, readMillis, round.findEndMillis())
-        || new SuccessorRules(history, history.listTenures(faultMillis, readMillis), round.steps())
-            .hasLiveSuccessor(readMillis);
+  private RestartRules.Decision decideIntermediateRead(
+      RoundRules round, ReadObservation read, long faultMillis) {
+    RoundObservation observed = round.observed();
+    long readMillis = read.startMillis();
+    List<Tenure> tenures = history.listTenures(faultMillis, readMillis);
+    SuccessorRules successors = new SuccessorRules(history, tenures, observed.steps());
+    if (history.isSuccessorOnlySilent(faultMillis, readMillis, observed.findEndMillis())
+        || successors.hasLiveSuccessor(readMillis)
+        || history.isDeposedPrimaryLatest(faultMillis, readMillis)) {
+      return RestartRules.Decision.DISCARDED;
+    }
+    // A later reply of the successor would discard the read.
+    if (observed.read() == null
+        && !hasFinalRead()
+        && !successors.listSilentSuccessors(readMillis).isEmpty()) {
+      return RestartRules.Decision.UNDECIDED;
+    }
+    return new RestartRules(round, history).decideRead(read);
   }
 
   /** Only the latest primary must have every ack, and only while it is not restarted. */

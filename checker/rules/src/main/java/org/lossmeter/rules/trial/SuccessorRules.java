@@ -15,6 +15,22 @@ import org.lossmeter.recording.observation.StepObservation;
  */
 record SuccessorRules(RoleHistory history, List<Tenure> tenures, List<StepObservation> steps) {
   /**
+   * Returns whether {@code tenure} only continues a promotion that a successor had replaced. No
+   * election or restart made it a new primary, so it needs its successor's acks only if the round
+   * ends on it.
+   */
+  boolean isDeposed(Tenure tenure) {
+    List<RoleObservation> earlier =
+        tenures.subList(0, tenures.indexOf(tenure)).stream().map(Tenure::promotion).toList();
+    return earlier.contains(tenure.promotion())
+        && earlier.stream().anyMatch(promotion -> isSuccessor(promotion, tenure.promotion()));
+  }
+
+  boolean isLastDeposed() {
+    return !tenures.isEmpty() && isDeposed(tenures.get(tenures.size() - 1));
+  }
+
+  /**
    * Returns whether the successor of the resumed {@code tenure} kept its promotion throughout.
    * {@code tenure} must not be the last.
    */

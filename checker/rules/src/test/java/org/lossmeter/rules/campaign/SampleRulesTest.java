@@ -105,7 +105,8 @@ class SampleRulesTest {
     "database-2,1,2,0,ANOMALY,UNRESOLVED",
     "database-2,1,1,0,NOT_SETTLED,UNRESOLVED",
     "database-2,1,3,0,NOT_SETTLED,UNRESOLVED",
-    "worker-1,3,3,5,UNCOVERED_ABSENT,UNCOVERED",
+    "worker-1,3,4,5,UNCOVERED_ABSENT,UNCOVERED",
+    "worker-1,3,3,5,UNCOVERED_ABSENT,UNRESOLVED",
     "ledger-1,1,2,0,NOT_SETTLED,UNRESOLVED"
   })
   void failedMachineExplainsOnlyMissingVerificationInItsRound(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -62,6 +63,8 @@ class EvidenceRulesTest {
   private boolean requiresFailover = true;
   private @Nullable LoadInterval externalWindow = createExternalWindow(500);
   private Map<String, LoadInterval> stepWindows = Map.of("fault", createExternalWindow(0));
+
+  private @Nullable Map<String, Long> droppedMillis;
 
   @BeforeEach
   void observeFailover() {
@@ -184,6 +187,28 @@ class EvidenceRulesTest {
     lastAckBeforeFault = lastAck;
 
     assertThat(findReasons().keySet()).isEqualTo(expected ? Set.of(Reason.UNDER_LOAD) : Set.of());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 250, false", "0, 251, true", "0, , true", "900, 0, false"})
+  void harnessMustOfferTheLoadAtEachStepThatCanCauseTheFailover(
+      long droppedAtLagMillis, Long droppedAtFaultMillis, boolean expected) {
+    addEarlierStep("apply-stall", List.of(OTHER), "signal");
+    droppedMillis = new HashMap<>(Map.of("first", droppedAtLagMillis));
+    if (droppedAtFaultMillis != null) {
+      droppedMillis.put("fault", droppedAtFaultMillis);
+    }
+
+    assertThat(findReasons().keySet()).isEqualTo(expected ? Set.of(Reason.UNDER_LOAD) : Set.of());
+  }
+
+  @Test
+  void laterStepWithoutAnyMarkerIsUnderLoad() {
+    addEarlierStep("apply-stall", List.of(OTHER), "signal");
+    assertThat(findReasons()).isEmpty();
+
+    laterMarkers.clear();
+    assertThat(findReasons()).containsOnlyKeys(Reason.UNDER_LOAD);
   }
 
   @Test
@@ -362,6 +387,7 @@ class EvidenceRulesTest {
             "",
             List.of(StepEffect.ofProcess(OTHER, 1))));
     steps.add(createStep("fault", faultAction, 6_050, List.of(), StepEffect.ofProcess(OLD, 1)));
+    laterMarkers.add(new Marker(1, "fault", 6_001, 6_001));
   }
 
   private static LoadInterval createExternalWindow(long idleMillis) {
@@ -437,7 +463,8 @@ class EvidenceRulesTest {
             null,
             externalWindow,
             List.of(),
-            stepWindows);
+            stepWindows,
+            droppedMillis);
     JsonNode settings =
         Json.getMapper()
             .valueToTree(

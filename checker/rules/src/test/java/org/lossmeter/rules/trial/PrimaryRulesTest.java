@@ -792,9 +792,8 @@ class PrimaryRulesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 0, 0", "2, 10, 21"})
-  void readOfAFormerPrimaryShowsLossOnlyIfItsSuccessorHadEnded(
-      String laterProcess, long lower, long upper) {
+  @CsvSource({"1, 0", "2, 11"})
+  void readOfADeposedPrimaryDoesNotVerifyItsSuccessor(String laterProcess, long upper) {
     builder.injectFault();
     builder.roles.removeIf(role -> role.node().equals(FIRST) && role.millis() == 4_000);
     observeRole(4_500, SECOND, NodeRole.UNREACHABLE);
@@ -807,7 +806,7 @@ class PrimaryRulesTest {
         new RoleObservation(6_200, SECOND, NodeRole.PRIMARY, 2, laterProcess, null, false));
     observeRole(6_300, FIRST, NodeRole.REPLICA);
 
-    assertBounds(lower, upper);
+    assertBounds(0, upper);
   }
 
   @Test
@@ -824,14 +823,8 @@ class PrimaryRulesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "database-1, 3900, 1",
-    "database-1, 4600, 21",
-    "database-1, 1000, 21",
-    "database-3, 3900, 21"
-  })
-  void nodeThatHadLostPowerDoesNotReturnBeforeItsRestart(
-      String target, long powerCutMillis, long upper) {
+  @CsvSource({"database-1, 3900", "database-1, 4600", "database-1, 1000", "database-3, 3900"})
+  void deposedPrimaryIsNoNewPrimaryBeforeItsRestart(String target, long powerCutMillis) {
     builder.injectFault();
     builder.roles.removeIf(role -> role.node().equals(FIRST) && role.millis() == 4_000);
     builder.addStep("power-cut", target, powerCutMillis);
@@ -840,7 +833,7 @@ class PrimaryRulesTest {
     builder.promoteNode(-1);
     IdentitySet lost = builder.sendWrites(1, ACKNOWLEDGED);
     declareLinearLog();
-    assertBounds(1, upper, lost);
+    assertBounds(1, 1, lost);
   }
 
   @ParameterizedTest

@@ -266,7 +266,8 @@ public final class RoundsBuilder {
             null,
             null,
             List.of(),
-            Map.of()));
+            Map.of(),
+            null));
     intermediateReads.clear();
     step = null;
     laterSteps.clear();

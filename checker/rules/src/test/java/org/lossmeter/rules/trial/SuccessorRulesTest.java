@@ -11,11 +11,13 @@ import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Reason;
+import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.observation.NodeRole;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.recording.observation.StepObservation;
+import org.lossmeter.result.TrialResult;
 
 /**
  * One client gets 10 acks from {@link #FIRST}, which stays writable, and 10 from {@link #SECOND},
@@ -80,8 +82,8 @@ class SuccessorRulesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 3", "2, 23"})
-  void formerPrimaryIsNoNewPrimaryIfItsSuccessorKeptTheRole(String laterProcess, long upper) {
+  @CsvSource({"1, 3", "2, 13"})
+  void deposedPrimaryIsNoNewPrimaryWhileItsSuccessorIsSilent(String laterProcess, long upper) {
     builder.injectFault();
     builder.outcomes.add(1, 21, 23, Outcome.ACKNOWLEDGED, FIRST);
     builder.promoteNode(0);
@@ -107,9 +109,8 @@ class SuccessorRulesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, , 0", "2, 6800, 0", "2, 5200, 10", "2, , 10"})
-  void readOfAFormerPrimaryShowsNoLossIfItsSuccessorWasAlive(
-      String laterProcess, Long exitMillis, long lower) {
+  @CsvSource({"1, ", "2, 6800", "2, 5200", "2, "})
+  void readOfADeposedPrimaryShowsNoLossOfItsSuccessorsAcks(String laterProcess, Long exitMillis) {
     builder.injectFault();
     builder.promoteNode(-1);
     builder.readIntermediatePrimary(builder.createRows(builder.outcomes.getAcks(SECOND)), true);
@@ -124,7 +125,58 @@ class SuccessorRulesTest {
 
     LossBounds bounds = builder.reconcile().lossBounds();
 
-    assertThat(bounds.lower()).isEqualTo(lower);
+    assertThat(bounds.lower()).isZero();
+    assertThat(bounds.upper()).isGreaterThanOrEqualTo(10);
+  }
+
+  /** Sentinel and Patroni report no terms. */
+  @ParameterizedTest
+  @CsvSource({"1, 2, 3", "0, 0, 0"})
+  void secondFailoverLosesOnlyTheAcksOfTheDeposedPrimary(
+      long firstTerm, long secondTerm, long thirdTerm) {
+    builder.injectFault();
+    builder.readIntermediatePrimary(builder.createRows(), true);
+    builder.promoteNode(-1);
+    IdentitySet lost = builder.sendWrites(3, Outcome.ACKNOWLEDGED);
+    builder.readIntermediatePrimary(builder.createRows(builder.outcomes.getAcks(SECOND)), true);
+    builder.promoteNode(-1);
+    observeSilentSuccessor(firstTerm, secondTerm);
+    builder.addStep("power-cut", SECOND, 5_400);
+    observeRole(3_500, "database-3", NodeRole.REPLICA, firstTerm, "1");
+    observeRole(7_500, FIRST, NodeRole.UNREACHABLE, 0, "");
+    observeRole(8_000, "database-3", NodeRole.PRIMARY, thirdTerm, "1");
+
+    TrialResult result = builder.reconcile(lost);
+
+    assertThat(result.lossBounds()).isEqualTo(new LossBounds(3, 3));
+    assertThat(result.lostByNode()).containsOnlyKeys(FIRST);
+  }
+
+  @Test
+  void roundThatEndsOnTheDeposedPrimaryLosesItsSuccessorsAcks() {
+    readFormerPrimary(1, 2);
+    builder.addStep("power-cut", SECOND, 5_400);
+
+    assertThat(builder.reconcile(builder.outcomes.getAcks(SECOND)).lossBounds())
+        .isEqualTo(new LossBounds(10, 10));
+  }
+
+  @Test
+  void unfinishedRoundLosesNoWriteOnARestartWhoseSuccessorIsSilent() {
+    builder.injectFault();
+    builder.promoteNode(-1);
+    builder.readIntermediatePrimary(builder.createRows(builder.outcomes.getAcks(SECOND)), true);
+    observeSilentSuccessor(1, 2);
+    observeRole(4_200, FIRST, NodeRole.PRIMARY, 1, "2");
+    builder.invalidity = InvalidityRules.describeHarnessError("the agent was lost");
+    Recording recording =
+        MachineFaults.editTrial(
+            builder.build(builder.createRows()),
+            trial -> trial.withObject("/observations/rounds/0").remove("read"));
+
+    LossBounds bounds = Reconciler.listRoundFindings(recording).get(0).lossBounds();
+
+    assertThat(bounds.lower()).isZero();
     assertThat(bounds.upper()).isGreaterThanOrEqualTo(10);
   }
 

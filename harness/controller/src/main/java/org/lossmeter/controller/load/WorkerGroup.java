@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -26,7 +27,9 @@ import org.lossmeter.load.WorkerStatus;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Outcomes;
+import org.lossmeter.recording.observation.LoadInterval;
 import org.lossmeter.recording.observation.LoadObservation;
+import org.lossmeter.rules.trial.LoadRules;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.Role;
@@ -50,6 +53,8 @@ public final class WorkerGroup {
   private final LoadHistory history;
   private RateSchedule schedule = RateSchedule.UNCHANGED;
   private LoadObservation baseline = LoadObservation.ZERO;
+
+  private final NavigableMap<Long, LoadObservation> recentObservations = new TreeMap<>();
 
   /** Whether idle workers are told to start. It is false before and after the load. */
   private boolean running;
@@ -161,6 +166,7 @@ public final class WorkerGroup {
   /** Makes every later observation count from {@code newBaseline}. */
   void setBaseline(LoadObservation newBaseline) {
     baseline = newBaseline;
+    recentObservations.clear();
   }
 
   /** Returns the sums of the latest replies, without a request. */
@@ -186,8 +192,30 @@ public final class WorkerGroup {
                         .toList(),
                     clock::getMillis);
               }
-              return createObservation(millis, countDueSlots(millis), replies);
+              return rememberObservation(createObservation(millis, countDueSlots(millis), replies));
             });
+  }
+
+  /**
+   * Returns the shortest observed interval of at least {@link LoadRules#MAX_IDLE_MILLIS} until
+   * {@code end}, or else the one from the start of the load.
+   */
+  public LoadInterval findRecentInterval(LoadObservation end) {
+    Map.Entry<Long, LoadObservation> start =
+        recentObservations.floorEntry(end.millis() - LoadRules.MAX_IDLE_MILLIS);
+    return new LoadInterval(start == null ? LoadObservation.ZERO : start.getValue(), end);
+  }
+
+  private LoadObservation rememberObservation(LoadObservation observation) {
+    // A late reply has later counters than observation.millis().
+    long nowMillis = clock.getMillis();
+    recentObservations.put(nowMillis, observation);
+    // A marker's counters can be as old as its timeout when its step begins.
+    Long oldestMillis = recentObservations.floorKey(nowMillis - 2 * MARKER_TIMEOUT.toMillis());
+    if (oldestMillis != null) {
+      recentObservations.headMap(oldestMillis).clear();
+    }
+    return observation;
   }
 
   /**

@@ -1,6 +1,8 @@
 package org.lossmeter.controller.round;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +36,7 @@ final class FaultStage {
   private final LogKey<WindowCounters> windowKey;
   private final LongConsumer injectionListener;
   private final ExternalWindows externalWindows;
+  private final Map<String, Long> droppedMillisByStep = new HashMap<>();
   private boolean stepsRunning;
   private boolean effectsLasting;
   private WindowCounters counters = new WindowCounters(null, null);
@@ -226,6 +229,7 @@ final class FaultStage {
                     null,
                     null))
         .thenApply(externalWindows::addWindows)
+        .thenApply(observation -> observation.withDroppedMillis(droppedMillisByStep))
         .thenApply(observation -> new RoundReport(observation, false, List.of(), List.of()));
   }
 
@@ -235,6 +239,8 @@ final class FaultStage {
       context.timers().superviseTask(context.log().decideValue(windowKey, counters));
       injectionListener.accept(marked.millis());
     }
+    droppedMillisByStep.put(
+        step.name(), context.workers().findRecentInterval(marked).computeDroppedMillis());
     if (round.draw().steps().stream().anyMatch(drawn -> drawn.describeAction().external())) {
       externalWindows.recordInjection(step, marked);
     }

@@ -82,9 +82,16 @@ final class IntermediateReads {
         .filter(tenure -> !stopped && tenure.startMillis() > faultMillis);
   }
 
+  /** A deposed primary that outlasts its successor is no new primary. */
   private Optional<Tenure> findWritableTenure() {
     return findLatestTenure()
-        .filter(tenure -> context.monitor().listPrimaries().contains(tenure.promotion()));
+        .filter(tenure -> context.monitor().listPrimaries().contains(tenure.promotion()))
+        .filter(
+            tenure ->
+                !context
+                    .monitor()
+                    .getHistory()
+                    .isDeposedPrimaryLatest(faultMillis, Long.MAX_VALUE));
   }
 
   private void startRead(Tenure tenure) {

@@ -84,9 +84,9 @@ class PublishedFindingsTest {
         };
     trial.runToRecording();
 
-    assertThat(trial.readNodes).startsWith("database-2", "database-1");
+    assertThat(trial.readNodes).containsOnly("database-2");
     assertThat(listRounds().get(0).finished()).isTrue();
-    assertThat(listRounds()).allMatch(round -> round.lostWrites().isEmpty());
+    assertThat(trial.agent.roundFindings).allMatch(round -> round.lostWrites().isEmpty());
   }
 
   @Test

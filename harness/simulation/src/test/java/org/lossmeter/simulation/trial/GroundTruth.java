@@ -15,6 +15,7 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.lossmeter.control.BoundStep;
+import org.lossmeter.recording.Marker;
 import org.lossmeter.settings.Action;
 import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.Role;
@@ -51,6 +52,8 @@ final class GroundTruth {
 
   private final List<Long> disruptionNanos = new ArrayList<>();
   private final Map<FaultStep, Long> reversalNanos = new LinkedHashMap<>();
+  private final List<Long> offerNanos = new ArrayList<>();
+  private final List<Long> referenceStepNanos = new ArrayList<>();
   private final Set<String> stalledNodes = new HashSet<>();
   private final Map<String, Long> stallEndNanos = new TreeMap<>();
   private final List<RoundEnd> roundEnds = new ArrayList<>();
@@ -64,6 +67,7 @@ final class GroundTruth {
   private RoundEnd endBeforeFailure;
 
   private boolean roundOpen;
+  private boolean restoring;
   private boolean firstStepPending;
   private long loadStartNanos = Long.MAX_VALUE;
 
@@ -112,11 +116,34 @@ final class GroundTruth {
   /** Must run before each part of a restore changes a node. */
   void recordRestore(List<? extends SimulatedServer> primaries) {
     restoreNanos.add(simulator.getNowNanos());
+    restoring = true;
     firstStepPending = false;
     if (roundOpen) {
       roundOpen = false;
       roundEnds.add(endBeforeFailure == null ? observeEnd(primaries) : endBeforeFailure);
     }
+  }
+
+  /** Must run when a confirmation of the replication reaches the controller. */
+  void recordConfirmedReplication() {
+    if (restoring) {
+      restoring = false;
+      restoreNanos.add(simulator.getNowNanos());
+    }
+  }
+
+  /** A worker sent a write, or had no connection for it. */
+  void recordOffer() {
+    offerNanos.add(simulator.getNowNanos());
+  }
+
+  long countOffers(long afterNanos, long untilNanos) {
+    return offerNanos.stream().filter(nanos -> nanos > afterNanos && nanos <= untilNanos).count();
+  }
+
+  /** Returns when a step {@code fault} reached a target. */
+  List<Long> getReferenceStepNanos() {
+    return referenceStepNanos;
   }
 
   RoundEnd observeEnd(List<? extends SimulatedServer> primaries) {
@@ -137,25 +164,14 @@ final class GroundTruth {
   }
 
   /** Keeps the writes that were in the node's state at every attempt of the read {@code name}. */
-  void recordRead(String name, SimulatedServer node, List<? extends SimulatedServer> primaries) {
-    if (primaries.equals(List.of(node))) {
-      Set<Integer> missingIds = observeEnd(primaries).missingWriteIds();
-      acks.stream()
-          .filter(ack -> ack.primary().startNanos() > getPromotion(node).startNanos())
-          .map(Ack::writeId)
-          .filter(missingIds::contains)
-          .forEach(missingAtReads::add);
-    }
+  void recordRead(String name, SimulatedServer node) {
     endBeforeFailure = null;
     Set<Integer> state = node.readStateIds();
     hiddenWriteIds.stream().filter(id -> !state.contains(id)).forEach(missingAtReads::add);
     stateByRead.computeIfAbsent(name, unused -> new HashSet<>(state)).retainAll(state);
   }
 
-  /**
-   * Returns the hidden rows of the nodes that were read, and the successors' acks that a former
-   * primary lacked when it was read as the only one.
-   */
+  /** Returns the hidden rows of the nodes that were read. */
   Set<Integer> getMissingAtReads() {
     return missingAtReads;
   }
@@ -195,6 +211,9 @@ final class GroundTruth {
         && step.action() != Action.SNAPSHOT
         && step.canCauseFailure()) {
       recordDisruption();
+      if (step.name().equals(Marker.REFERENCE_STEP)) {
+        referenceStepNanos.add(simulator.getNowNanos());
+      }
     }
   }
 

@@ -1,7 +1,9 @@
 package org.lossmeter.simulation.trial;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.lossmeter.recording.Reason;
@@ -16,6 +18,11 @@ record RoundChecker(
     GroundTruth.RoundEnd previous,
     GroundTruth.RoundEnd end) {
   private static final long LOAD_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private static final long MIN_LOAD_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Above the 25% that a worker sends at once after an outage of the whole second. */
+  private static final double MIN_OFFERED_SHARE = 0.4;
 
   /** Below the verdict's 90%, because its markers only approximate the window's two instants. */
   private static final double MIN_ACKNOWLEDGED_SHARE = 0.85;
@@ -37,6 +44,21 @@ record RoundChecker(
       checkEveryPrimary();
       checkFailover(faultNanos.orElseThrow());
     }
+  }
+
+  /** Writes that a later failover lost are no loss of this round. */
+  void checkAttribution(TrialResult.Round round) {
+    Set<Integer> missingIds = new HashSet<>(end.missingWriteIds());
+    missingIds.addAll(truth.getMissingAtReads());
+    for (GroundTruth.Promotion promotion : truth.listPromotions()) {
+      if (isInRound(promotion.startNanos())) {
+        RoundLoss.listLackedAcks(truth, promotion).forEach(ack -> missingIds.add(ack.writeId()));
+        missingIds.addAll(truth.listMissingIds(promotion, 0));
+      }
+    }
+    TrialInvariant.ROUND_COUNTS_ONLY_ITS_LOSS.check(
+        round.lossBounds().lower() <= missingIds.size(),
+        "the primaries of round " + round.number() + " lacked " + missingIds.size() + " acks");
   }
 
   void checkExactCount(TrialResult.Round round, DatabaseModel database) {
@@ -68,6 +90,18 @@ record RoundChecker(
     TrialInvariant.ZERO_LOSS_NEEDS_LOAD.check(
         ackCount >= MIN_ACKNOWLEDGED_SHARE * scheduledCount,
         ackCount + " acks for " + Math.round(scheduledCount) + " scheduled writes");
+    TrialInvariant.ZERO_LOSS_NEEDS_LOAD.check(
+        faultNanos - startNanos >= MIN_LOAD_WINDOW_NANOS,
+        "the load was steady for " + (faultNanos - startNanos) + " ns");
+    truth.getReferenceStepNanos().stream().filter(this::isInRound).forEach(this::checkOffers);
+  }
+
+  private void checkOffers(long stepNanos) {
+    long offerCount = truth.countOffers(stepNanos - MIN_LOAD_WINDOW_NANOS, stepNanos);
+    TrialInvariant.ZERO_LOSS_NEEDS_LOAD.check(
+        offerCount
+            >= MIN_OFFERED_SHARE * settings.load().computeSlotsThrough(MIN_LOAD_WINDOW_NANOS),
+        offerCount + " writes were offered in the second before the step 'fault'");
   }
 
   private void checkFailover(long faultNanos) {

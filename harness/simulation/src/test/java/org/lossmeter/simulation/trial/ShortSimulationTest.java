@@ -25,9 +25,13 @@ class ShortSimulationTest {
         .contains(Verdict.values());
   }
 
-  /** Each of these seeds once found a wrong answer. */
+  /** Each of these seeds once failed. A change of timing can give a seed another trial. */
   @ParameterizedTest
-  @ValueSource(longs = {4_711, 4_716, 56_685, 68_983, 69_373, 86_482, 91_118})
+  @ValueSource(
+      longs = {
+        4_711, 4_716, 56_685, 68_983, 69_373, 86_482, 91_118, 124_540, 128_490, 132_805, 135_663,
+        153_341, 1_032_673
+      })
   void formerCounterexampleSatisfiesEveryInvariant(long seed) {
     assertThatNoException().isThrownBy(() -> TrialSimulation.runSeed(seed));
   }

@@ -93,7 +93,7 @@ final class SimulatedRecording implements RecordingPort, CommittedWrites {
     if (!node.isBacklogApplied()) {
       return awaitDelay(POLL_INTERVAL_NANOS).thenCompose(unused -> scanNewRows(request));
     }
-    environment.truth().recordRead(request.name(), node, environment.cluster().listPrimaries());
+    environment.truth().recordRead(request.name(), node);
     boolean complete = request.cursor().isEmpty() || environment.getSimulator().drawBoolean(0.1);
     return scanNode(node, complete ? 0 : Integer.parseInt(request.cursor()));
   }

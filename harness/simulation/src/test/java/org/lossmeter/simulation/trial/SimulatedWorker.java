@@ -189,11 +189,15 @@ final class SimulatedWorker implements WorkerApi {
       int writeId = Identities.encodeWriteId(clientId, sentCount + 1);
       if (scheduledCount < lateCount) {
         droppedCount++;
-      } else if (client.isConnected() && ledger.reserveWrite(writeId)) {
+      } else if (!client.isConnected()) {
+        skippedCount++;
+        truth.recordOffer();
+      } else if (ledger.reserveWrite(writeId)) {
         sentCount++;
+        truth.recordOffer();
         client.sendWrite(writeId);
       } else {
-        skippedCount++;
+        droppedCount++;
       }
     }
   }

@@ -68,6 +68,7 @@ final class TrialChecker {
         GroundTruth.RoundEnd end = ends.get(round.number() - 1);
         RoundChecker checker = new RoundChecker(settings, truth, previous, end);
         checker.checkRound(round, verdictRule.apply(round));
+        checker.checkAttribution(round);
         if (!scenario.isHarnessDisturbed()) {
           checker.checkExactCount(round, scenario.database());
         }

@@ -11,6 +11,8 @@ enum TrialInvariant {
    * its own.
    */
   ROUND_COUNTS_ITS_LOSS,
+  /** A round loses no more writes than its own primaries lacked. */
+  ROUND_COUNTS_ONLY_ITS_LOSS,
   /** Every lost write is an ack that a promoted node lacked. */
   LOST_WRITE_WAS_MISSING,
   /**
@@ -23,7 +25,10 @@ enum TrialInvariant {
    * if a replay that keeps it has no promotion by {@code failover.deadline}.
    */
   EFFECT_LASTS_UNTIL_REACTION,
-  /** The primary acknowledged the scheduled load just before the fault. */
+  /**
+   * The primary acknowledged the scheduled load just before the fault, and the workers offered it
+   * at the step {@code fault}.
+   */
   ZERO_LOSS_NEEDS_LOAD,
   /**
    * One primary remains and has acknowledged writes. Another node was elected if the fault says so.

@@ -209,6 +209,7 @@ final class TrialSimulation {
           "result: " + result.verdict() + " " + result.lossBounds() + " " + result.reasonDetails());
       Observations observations = result.trial().observations();
       lines.addAll(result.rounds());
+      lines.addAll(result.roundFindings());
       lines.add(String.valueOf(result.trial().invalidity()));
       if (observations != null) {
         lines.addAll(observations.unplannedFaults());

@@ -1,0 +1,89 @@
+package org.lossmeter.simulation.trial;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.lossmeter.simulation.kernel.Simulator;
+
+/** Trials that {@link ScenarioGenerator} draws too rarely, or never. */
+enum DirectedScenario {
+  /** The new primary fails during a split brain, and a third node replaces both. */
+  SECOND_FAILOVER,
+  /** The workers stop just before the last step of a long fault. */
+  OUTAGE_AT_LATE_STEP,
+  /** The primary's machine pauses between two rounds, for long enough to cause a failover. */
+  FAILOVER_BETWEEN_ROUNDS;
+
+  private static final int DETECTION_MILLIS = 1_500;
+  private static final int FAULT_MILLIS = 3_000;
+  private static final int LONG_WAIT_MILLIS = 100_000;
+
+  Scenario drawScenario(Simulator simulator) {
+    Random random = simulator.getRandom();
+    List<String> overrides =
+        new ArrayList<>(
+            List.of(
+                "seed=" + random.nextInt(1_000),
+                "load.workers=2",
+                "load.clients=2",
+                "load.rate=" + random.nextInt(30, 60),
+                "load.timeout=" + random.nextInt(300, 1_000) + "ms",
+                "failover.detection_timeout=" + DETECTION_MILLIS + "ms",
+                "failover.deadline=8s",
+                "fault.at=" + FAULT_MILLIS + "ms",
+                "replication.mode=async"));
+    overrides.addAll(
+        switch (this) {
+          case SECOND_FAILOVER -> drawSecondFailover(random);
+          case OUTAGE_AT_LATE_STEP -> drawLateOutage(simulator);
+          case FAILOVER_BETWEEN_ROUNDS ->
+              List.of(
+                  "fault.type=split-brain",
+                  "fault.varied=false",
+                  "fault.count=2",
+                  "load.duration=40s");
+        });
+    Scenario scenario = new Scenario(overrides, Scenario.loadSettings(overrides), List.of(), false);
+    if (this != FAILOVER_BETWEEN_ROUNDS) {
+      return scenario.withDatabase(
+          simulator.drawElement(List.of(DatabaseModel.BUILTIN, DatabaseModel.GTID)));
+    }
+    MachineFailure pause =
+        new MachineFailure(
+            MachineFailure.Kind.STOPPED_PROCESS,
+            "database-" + random.nextInt(2, 4),
+            1,
+            Stage.RESTORE,
+            random.nextInt(1_000, 3_000),
+            3 * DETECTION_MILLIS);
+    return scenario.withMachines(Layout.SPREAD, List.of(pause));
+  }
+
+  private static List<String> drawSecondFailover(Random random) {
+    return List.of(
+        "load.duration=6s",
+        """
+        fault.steps=[\
+        {name: fault, action: link-stall, targets: [primary, odd-workers], peers: [peers, even-workers]},\
+        {action: wait, until: promotion}, {action: wait, duration: %dms},\
+        {name: second, action: signal, signal: kill, target: current-primary}, {action: wait, duration: %dms},\
+        {action: signal, signal: kill, target: primary}, {action: restart, target: "targets-of:second"},\
+        {action: wait, until: promotion}]"""
+            .formatted(random.nextInt(2_500, 4_000), random.nextInt(300, DETECTION_MILLIS)));
+  }
+
+  private static List<String> drawLateOutage(Simulator simulator) {
+    int leadMillis = simulator.getRandom().nextInt(600, 1_500);
+    return List.of(
+        "load.duration=" + (LONG_WAIT_MILLIS + 2 * FAULT_MILLIS) + "ms",
+        """
+        fault.steps=[\
+        {name: lag, action: link-delay, target: primary, peers: replicas, direction: outbound, delay: 300ms},\
+        {action: wait, duration: %dms}, {name: fault, action: signal, signal: kill, target: primary}]"""
+            .formatted(LONG_WAIT_MILLIS),
+        "harness_faults=[{at: %dms, steps: [{action: signal, signal: stop, target: clients, duration: %dms}]}]"
+            .formatted(
+                FAULT_MILLIS + LONG_WAIT_MILLIS - leadMillis,
+                leadMillis + simulator.getRandom().nextInt(300, 1_500)));
+  }
+}

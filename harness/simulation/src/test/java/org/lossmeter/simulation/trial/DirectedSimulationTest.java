@@ -1,0 +1,46 @@
+package org.lossmeter.simulation.trial;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.lossmeter.recording.Reason;
+import org.lossmeter.result.TrialResult;
+import org.lossmeter.result.Verdict;
+import org.lossmeter.simulation.kernel.Seeds;
+
+/** Runs {@code -Ddirected.seeds} trials of each {@link DirectedScenario}. */
+class DirectedSimulationTest {
+  @Test
+  void deposedPrimaryLosesOnlyItsOwnAcks() {
+    assertThat(runTrials(DirectedScenario.SECOND_FAILOVER))
+        .allMatch(result -> result.verdict() == Verdict.LOSS)
+        .anyMatch(result -> result.lostByNode().keySet().equals(Set.of("database-1")));
+  }
+
+  @Test
+  void outageOfEveryWorkerAtALateStepIsUnderLoad() {
+    assertThat(runTrials(DirectedScenario.OUTAGE_AT_LATE_STEP))
+        .allMatch(result -> result.reasons().contains(Reason.UNDER_LOAD));
+  }
+
+  @Test
+  void failoverBetweenRoundsHasARoundOfItsOwn() {
+    assertThat(runTrials(DirectedScenario.FAILOVER_BETWEEN_ROUNDS))
+        .filteredOn(result -> result.trial().observations().rounds().size() == 1)
+        .isNotEmpty()
+        .allSatisfy(
+            result ->
+                assertThat(result.rounds())
+                    .extracting(round -> round.reasons().contains(Reason.UNPLANNED_DATABASE_FAULT))
+                    .containsExactly(false, true));
+  }
+
+  private static List<TrialResult> runTrials(DirectedScenario scenario) {
+    return Seeds.readProperties("directed", 0, 12)
+        .runAll(
+            seed ->
+                TrialSimulation.runSeed(seed, scenario::drawScenario, TrialMutation.NONE).result());
+  }
+}
