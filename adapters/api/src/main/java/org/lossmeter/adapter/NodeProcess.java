@@ -1,6 +1,7 @@
 package org.lossmeter.adapter;
 
 import java.io.IOException;
+import java.util.List;
 
 /** The agent's control of one node's process during a restore. Every call blocks. */
 public interface NodeProcess {
@@ -22,6 +23,11 @@ public interface NodeProcess {
    * as planned.
    */
   void stopProcess(Shutdown shutdown) throws IOException;
+
+  /** Returns a command line that runs {@code command} in the process's network namespace. */
+  default List<String> wrapCommand(List<String> command) {
+    return command;
+  }
 
   default void killProcess() throws IOException {
     stopProcess(() -> {});

@@ -264,7 +264,7 @@ record PatroniFile(
     }
   }
 
-  private static String findInterpreter(LocalConfiguration machine) throws IOException {
+  static String findInterpreter(LocalConfiguration machine) throws IOException {
     Path program = ServerPrograms.findTool(PatroniTool.PATRONI, machine);
     try (InputStream input = Files.newInputStream(program)) {
       Matcher interpreter =

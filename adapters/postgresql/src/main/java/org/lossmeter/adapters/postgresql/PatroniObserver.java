@@ -1,19 +1,31 @@
 package org.lossmeter.adapters.postgresql;
 
 import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.sql.SQLTimeoutException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.agrona.CloseHelper;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapters.ReplicaCatchUp;
+import org.lossmeter.adapters.server.ServerFaults;
+import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.common.Polling;
 import org.lossmeter.recording.observation.LinearLog;
+import org.lossmeter.settings.Action;
 
 /**
- * Observes the servers of a started Patroni cluster. Of the inherited operations that change a
- * server, the harness uses only the apply stall. Thread-safe.
+ * Observes the servers of a started Patroni cluster. The harness uses none of the inherited
+ * operations that change a role. Thread-safe.
  */
 final class PatroniObserver extends PostgresqlClusterAdmin {
+  private static final String STALL_TABLE = "lossmeter_apply_stall";
+
+  private final Map<String, Connection> stallConnections = new HashMap<>();
+
   PatroniObserver(AdapterContext context) {
     super(context);
   }
@@ -23,6 +35,50 @@ final class PatroniObserver extends PostgresqlClusterAdmin {
   public void initializeCluster() throws IOException {
     parameterCheck.confirmParameters(nodes);
     workload.prepareDatabase(connector, nodes.get(0));
+    if (ServerFaults.listDatabaseActions(plan.settings()).contains(Action.APPLY_STALL)) {
+      pool.runUpdate(
+          nodes.get(0),
+          STATUS_TIMEOUT,
+          session ->
+              session.executeStatement(
+                  "SELECT set_config('synchronous_commit', 'local', true); CREATE TABLE IF NOT EXISTS "
+                      + STALL_TABLE
+                      + " ()"));
+    }
+  }
+
+  /**
+   * Patroni resumes a paused replay in each loop, so a recovery conflict stalls it instead. The
+   * server ends that conflict after {@code max_standby_streaming_delay}.
+   */
+  @Override
+  public synchronized void setApplyStalled(String node, boolean stalled) throws IOException {
+    CloseHelper.quietClose(stallConnections.remove(node));
+    if (!stalled) {
+      return;
+    }
+    String primary = getStatus(node).upstream();
+    if (primary == null) {
+      throw new IOException("cannot stall the replay of " + node + ", which receives no WAL");
+    }
+    try {
+      Connection connection = connector.openConnection(node, STATUS_TIMEOUT);
+      stallConnections.put(node, connection);
+      new SqlSession(connection)
+          .executeStatement("BEGIN; LOCK " + STALL_TABLE + " IN ACCESS SHARE MODE");
+    } catch (SQLException e) {
+      throw new IOException("cannot lock " + STALL_TABLE + " on " + node, e);
+    }
+    pool.runUpdate(
+        primary,
+        STATUS_TIMEOUT,
+        session -> session.executeStatement("BEGIN; LOCK " + STALL_TABLE + "; ROLLBACK"));
+  }
+
+  @Override
+  public synchronized void close() {
+    CloseHelper.quietCloseAll(stallConnections.values());
+    super.close();
   }
 
   @Override

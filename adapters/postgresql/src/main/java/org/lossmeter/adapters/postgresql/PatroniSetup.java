@@ -37,11 +37,18 @@ final class PatroniSetup {
   private static final int HEALTH_CHECKS_PER_TTL = 10;
 
   /**
-   * Patroni detaches the server from itself. As the first process of a PID namespace it adopts the
-   * server again, so that signals reach the whole node and the server cannot outlive it.
+   * Patroni detaches the server from itself. The first process of a PID namespace adopts the
+   * server, so that signals reach the whole node and the server cannot outlive it.
    */
   private static final List<String> NAMESPACE_PREFIX =
       List.of("unshare", "--map-current-user", "--pid", "--ipc", "--mount-proc", "--kill-child");
+
+  /**
+   * The namespace's first process: reaps orphans, forwards SIGTERM and exits with Patroni's status.
+   * As PID 1, Patroni 3.0.2 logs from a SIGCHLD handler, which can deadlock on its log queue.
+   */
+  private static final List<String> INIT_PREFIX =
+      List.of("sh", "-c", "trap 'kill $!; wait $!; exit $?' TERM; \"$@\" & wait $!", "init");
 
   private PatroniSetup() {}
 
@@ -77,6 +84,7 @@ final class PatroniSetup {
 
   static List<String> createPatroniCommand(LocalConfiguration machine, String argument) {
     List<String> command = new ArrayList<>(NAMESPACE_PREFIX);
+    command.addAll(INIT_PREFIX);
     command.addAll(createCommand(machine, PatroniTool.PATRONI, argument));
     return command;
   }
@@ -110,20 +118,26 @@ final class PatroniSetup {
   }
 
   /**
-   * Patroni rewinds a node itself. One that does not replicate within {@code failover.deadline}
+   * Patroni rewinds a node itself. One that does not catch up within {@code failover.deadline}
    * loses its data, and Patroni then copies the leader's.
    */
   static void restoreNode(RestoreRequest request, ServerDirectory directory, SqlSessionPool pool)
       throws IOException {
+    new PatroniSyncKey(request).correctLeader();
+    // A diverged standby also streams at each retry, but only the WAL before the fork.
+    String target =
+        pool.runQuery(
+            request.primary(),
+            PostgresqlObserver.STATUS_TIMEOUT,
+            session -> session.queryText("SELECT pg_current_wal_flush_lsn()"));
+    String query =
+        "SELECT 1 FROM pg_stat_replication WHERE application_name = ? AND state IN ('catchup', 'streaming') AND sent_lsn >= ?::pg_lsn";
     Polling.Condition<IOException> replicating =
         () ->
             !pool.runQuery(
                     request.primary(),
                     PostgresqlObserver.STATUS_TIMEOUT,
-                    session ->
-                        session.queryRows(
-                            "SELECT 1 FROM pg_stat_replication WHERE application_name = ? AND state IN ('catchup', 'streaming')",
-                            request.node().name()))
+                    session -> session.queryRows(query, request.node().name(), target))
                 .isEmpty();
     if (request.process().startProcess()
         && Polling.waitUntil(request.node().plan().settings().failover().deadline(), replicating)) {
@@ -176,7 +190,7 @@ final class PatroniSetup {
     return command;
   }
 
-  private static String formatUrl(AttemptPlan plan, String member, int port) {
+  static String formatUrl(AttemptPlan plan, String member, int port) {
     return "http://" + plan.getProcess(member).address().host() + ":" + port;
   }
 

@@ -9,6 +9,7 @@ import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.settings.AckPoint;
 import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.ReplicationMode;
 import org.lossmeter.settings.ReplicationSettings;
 import org.lossmeter.settings.TrialSettings;
@@ -24,6 +25,17 @@ import org.postgresql.util.PSQLException;
 final class PostgresqlDialect implements SqlDialect {
   private static final String READ_ONLY_SQL_STATE = "25006";
   private static final String UNIQUE_VIOLATION_SQL_STATE = "23505";
+
+  /** For the read, the status queries and the failover tool. */
+  private static final int RESERVED_CONNECTION_COUNT = 20;
+
+  /** The parameters are the load's connection count, and the number that must stay free. */
+  private static final String EXHAUSTION_QUERY =
+      """
+      SELECT count(*) FILTER (WHERE wait_event = 'SyncRep' AND application_name = current_setting('application_name')) > %d
+        AND count(*) + %d > current_setting('max_connections')::int
+      FROM pg_stat_activity WHERE backend_type = 'client backend'
+      """;
 
   /** With {@code load.retries}, a write's identity is its idempotency key. */
   static String formatCreateTable(AttemptPlan plan) {
@@ -54,12 +66,35 @@ final class PostgresqlDialect implements SqlDialect {
         session.queryText("SELECT host(inet_server_addr()) || ':' || inet_server_port()"));
   }
 
+  @Override
+  public void prepareLoadSession(SqlSession session, TrialSettings settings)
+      throws SQLException, PermanentSetupException {
+    checkCommitLevel(session, settings);
+    checkFreeConnections(session, settings.load());
+  }
+
+  /**
+   * A commit that waits for a standby keeps its backend after the client has closed, so
+   * reconnecting clients would use up {@code max_connections}. All of them may connect at once.
+   */
+  private static void checkFreeConnections(SqlSession session, LoadSettings load)
+      throws SQLException {
+    int connectionCount = load.clients() / load.clientsPerConnection();
+    if (session
+        .queryText(
+            EXHAUSTION_QUERY.formatted(
+                connectionCount, connectionCount + RESERVED_CONNECTION_COUNT))
+        .equals("t")) {
+      throw new SQLException(
+          "abandoned commits that wait for a standby have nearly used up max_connections");
+    }
+  }
+
   /**
    * The load keeps the server's {@code synchronous_commit}, which a pooler or a default of the role
    * must not weaken. A step that changes it is the fault under test.
    */
-  @Override
-  public void prepareLoadSession(SqlSession session, TrialSettings settings)
+  private static void checkCommitLevel(SqlSession session, TrialSettings settings)
       throws SQLException, PermanentSetupException {
     if (PostgresqlFormat.INSTANCE
         .listChangedNames(settings)

@@ -11,6 +11,7 @@ import static org.lossmeter.adapters.testkit.ServerCluster.awaitReply;
 
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.time.Duration;
 import org.agrona.CloseHelper;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -23,6 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.DatabaseLogin;
 import org.lossmeter.adapter.PermanentSetupException;
+import org.lossmeter.adapter.RowReader;
 import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.adapters.testkit.LoadSession;
 import org.lossmeter.adapters.testkit.RecordingListener;
@@ -96,5 +98,30 @@ class PostgresqlDialectTest {
     assertThatThrownBy(() -> cluster.sendWrite(NODE_1, "weak"))
         .hasCauseInstanceOf(PermanentSetupException.class)
         .hasMessageContaining("synchronous_commit is " + level);
+  }
+
+  @Test
+  void abandonedCommitsLeaveConnectionsForTheRead() throws Exception {
+    cluster.getAdmin().fence(NODE_2, 2);
+    cluster.getAdmin().fence(NODE_3, 2);
+    String waitingQuery = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
+
+    assertThatThrownBy(
+            () -> {
+              for (int count = 1; count <= 100; count++) {
+                cluster.sendWrite(NODE_1, "blocked");
+                await()
+                    .atMost(TIMEOUT)
+                    .pollInterval(Duration.ofMillis(1))
+                    .until(() -> primary.queryText(waitingQuery), Integer.toString(count)::equals);
+              }
+            })
+        .hasMessageContaining("abandoned commits");
+
+    assertThat(Integer.parseInt(primary.queryText(waitingQuery))).isGreaterThan(60);
+    try (RowReader reader = cluster.createRowReader()) {
+      reader.readState(
+          NODE_1, () -> (key, keyOffset, keyLength, value, valueOffset, valueLength) -> {});
+    }
   }
 }

@@ -26,7 +26,10 @@ public record RestoreObservation(int round, String node, Kind kind, long rowCoun
     ROWS_CORRECTED,
     /** The node's data was discarded for a full copy of the primary. */
     @JsonProperty("rebuilt")
-    REBUILT;
+    REBUILT,
+    /** The failover tool's stored state was changed so that it names the node as the primary. */
+    @JsonProperty("manager_corrected")
+    MANAGER_CORRECTED;
 
     public boolean isDamage() {
       return this == MISSING_ROWS || this == UNREADABLE;

@@ -20,16 +20,24 @@ import org.lossmeter.network.LinkRule;
  * blocks, and throws an {@link UncheckedIOException} if the change was not applied. Thread-safe.
  */
 final class PacketFilter implements LinkControl {
-  /** Counting precedes dropping, so that each of several overlapping rules counts a packet. */
+  /**
+   * Counting precedes dropping, so that each of several overlapping rules counts a packet. The peer
+   * of a discarded connection gets a reset, as from a restarted machine. A stall also drops the
+   * resets that the router generates.
+   */
   private static final String TABLE =
       """
       table ip faults {
         set discarded { type ipv4_addr . inet_service . ipv4_addr . inet_service; timeout 10m; }
         chain counts { type filter hook forward priority 0; }
-        chain drops { type filter hook forward priority 1; }
+        chain drops { }
+        chain resets { }
+        chain forwarded { type filter hook forward priority 1; jump drops; jump resets; }
+        chain generated { type filter hook output priority 1; jump drops; }
         chain discards {
           type filter hook forward priority 2;
           tcp flags & rst == 0 ip saddr . tcp sport . ip daddr . tcp dport @discarded drop
+          ip daddr . tcp dport . ip saddr . tcp sport @discarded reject with tcp reset
         }
       }
       """;
@@ -42,8 +50,8 @@ final class PacketFilter implements LinkControl {
   /** Each end of a connection gets a reset in reply to its next packet. */
   private static final String RESET_RULES =
       """
-      add rule ip faults drops ip saddr %1$s ip daddr %2$s reject with tcp reset
-      add rule ip faults drops ip saddr %2$s ip daddr %1$s reject with tcp reset
+      add rule ip faults resets ip saddr %1$s ip daddr %2$s reject with tcp reset
+      add rule ip faults resets ip saddr %2$s ip daddr %1$s reject with tcp reset
       """;
 
   /** The local and the remote address in a line of ss(8), also if they are mapped to IPv6. */
@@ -122,7 +130,8 @@ final class PacketFilter implements LinkControl {
     List<Cut> remaining = activeCuts.stream().filter(cut -> !cut.ruleId.equals(id)).toList();
     if (remaining.size() < activeCuts.size()) {
       runScript(
-          "flush chain ip faults counts\nflush chain ip faults drops\n" + formatRules(remaining));
+          "flush chain ip faults counts\nflush chain ip faults drops\nflush chain ip faults resets\n"
+              + formatRules(remaining));
       activeCuts.retainAll(remaining);
     }
     return CompletableFuture.allOf();

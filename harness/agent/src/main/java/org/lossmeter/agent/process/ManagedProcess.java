@@ -158,6 +158,10 @@ public final class ManagedProcess {
     return incarnations.stream().filter(Incarnation::isAlive).findFirst();
   }
 
+  List<String> wrapCommand(List<String> command) {
+    return launcher.network().wrapCommand(launcher.process(), command);
+  }
+
   /** Detects SIGSTOP, which Java does not report to the parent. Call it periodically. */
   public void checkProcessState() {
     sampleFreeSpace();

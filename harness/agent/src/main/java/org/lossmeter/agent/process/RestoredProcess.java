@@ -2,6 +2,7 @@ package org.lossmeter.agent.process;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import org.lossmeter.adapter.NodeProcess;
 import org.lossmeter.common.Polling;
@@ -42,5 +43,10 @@ public record RestoredProcess(ManagedProcess process) implements NodeProcess {
       process.findRunning().ifPresent(Incarnation::killProcess);
       process.awaitExit().join();
     }
+  }
+
+  @Override
+  public List<String> wrapCommand(List<String> command) {
+    return process.wrapCommand(command);
   }
 }

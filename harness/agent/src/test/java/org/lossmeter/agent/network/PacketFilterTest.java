@@ -5,14 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.Socket;
-import java.net.SocketTimeoutException;
-import java.nio.charset.StandardCharsets;
+import java.net.SocketException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Scanner;
 import java.util.Set;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,7 +27,7 @@ class PacketFilterTest {
   private static final Endpoint SENDER = new Endpoint(RoutedNetwork.HOST_PREFIX + 1, 5000);
   private static final Endpoint RECEIVER = new Endpoint(RoutedNetwork.HOST_PREFIX + 2, 5000);
 
-  /** For a timeout on its input, prints whether one connection delivers a byte within it. */
+  /** Sends a byte of its input on one connection, and prints what that connection then delivers. */
   static final class ReceiverMain {
     private ReceiverMain() {}
 
@@ -37,10 +35,12 @@ class PacketFilterTest {
       try (ServerSocket listener = new ServerSocket(Integer.parseInt(arguments[0]))) {
         System.out.println(HelperProcess.READY_LINE);
         Socket socket = listener.accept();
-        socket.setSoTimeout(new Scanner(System.in, StandardCharsets.UTF_8).nextInt());
-        System.out.println(socket.getInputStream().read() >= 0);
-      } catch (SocketTimeoutException e) {
-        System.out.println(false);
+        socket.setSoTimeout(60_000);
+        socket.getOutputStream().write(System.in.read());
+        System.out.println("sent");
+        System.out.println(socket.getInputStream().read() >= 0 ? "delivered" : "closed");
+      } catch (SocketException e) {
+        System.out.println("reset");
       }
       System.out.println("end");
     }
@@ -48,7 +48,8 @@ class PacketFilterTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void healDeliversTheBufferOfADeadSenderUnlessItIsDiscarded(boolean discarded) throws IOException {
+  void healDeliversTheBufferOfADeadSenderOrResetsItsDiscardedConnection(boolean discarded)
+      throws IOException {
     try {
       NamespaceBackend.checkMachine(
           SettingsLoader.load(null, List.of("conditions.network=namespace"), 2));
@@ -74,7 +75,7 @@ class PacketFilterTest {
               List.of(
                   "bash",
                   "-ec",
-                  "exec 3<>/dev/tcp/%s/%s; echo ready; read; echo >&3; echo end; read"
+                  "exec 3<>/dev/tcp/%s/%s; echo ready; read <&3; echo >&3; echo end; read"
                       .formatted(RECEIVER.host(), RECEIVER.port())));
 
       filter
@@ -82,7 +83,8 @@ class PacketFilterTest {
               new LinkRule(
                   "cut", Set.of("sender"), Set.of("receiver"), LinkRule.Kind.STALL, Duration.ZERO))
           .join();
-      sender.exchangeLines("\n", "end");
+      receiver.exchangeLines("\n", "sent");
+      sender.exchangeLines("", "end");
       sender.stopProcess();
       if (discarded) {
         filter.discardFrom("sender").join();
@@ -90,8 +92,8 @@ class PacketFilterTest {
       filter.removeRules("cut").join();
 
       assertThat(filter.listCounts("cut").join()).anyMatch(link -> link.count() > 0);
-      assertThat(receiver.exchangeLines(discarded ? "2000\n" : "60000\n", "end"))
-          .containsExactly(Boolean.toString(!discarded));
+      assertThat(receiver.exchangeLines("", "end"))
+          .containsExactly(discarded ? "reset" : "delivered");
     } finally {
       network.releaseNamespaces();
     }

@@ -103,6 +103,7 @@ record EvidenceView(TrialResult result, TrialRecord trial) {
           case REWOUND -> "lossmeter rewound a node";
           case ROWS_CORRECTED -> "lossmeter corrected a node's rows";
           case REBUILT -> "lossmeter replaced a node's data with a full copy";
+          case MANAGER_CORRECTED -> "lossmeter corrected the failover tool's state";
         };
     return "Restore: %s %s%s, first %s after round %s%s"
         .formatted(
