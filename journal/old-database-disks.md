@@ -64,3 +64,19 @@ Three things followed:
 
 The simulation now copies and restores a disk at arbitrary instants. 20,000 three-node seeds with 146,337
 rollbacks pass, as do 4,000 seeds for each of 2, 4, 5, 6 and 7 nodes (`-Ddatabase.seeds=20000`).
+
+## Third decision: a node without a vote can win
+
+The election skipped a node whose disk had been empty or corrupt, even if it had the newest log. With one damaged disk that is
+harmless, because an intact node has every ack. But such a node confirms writes while it catches up. If the primary then returns
+with an old disk, only one copy of those writes was damaged, and the election discarded the other.
+A trial with a corrupt replica log lost 2,104 acks under safe semi-sync. The simulation missed it, because
+`DiskRollbacks` damages only one node.
+
+| Option | Assessment |
+|---|---|
+| Confirm nothing before catching up | Reasoned, not built. It prolongs the outage, and still discards the intact records before a corruption |
+| Promote the node if all have reported and its log is strictly the newest | Chosen. The same trial loses 0. Recovery keeps a valid prefix of a primary's log, so the usual ranking holds |
+
+The quorum is unchanged, so two incomplete disks still mean no primary. A MySQL node during a restore has no linear log, and
+stays excluded. A node refuses the promotion if it restarted with a corrupt log after its report.

@@ -5,6 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapter.Position;
+import org.lossmeter.recording.observation.LinearLog;
 
 /** A database node reduced to its role, term and positions. */
 final class FakeNode {
@@ -14,6 +15,7 @@ final class FakeNode {
   boolean diskStalled;
   boolean diskUnverified;
   boolean diskIncomplete;
+  @Nullable LinearLog linearLog;
   boolean primary;
   long term;
   @Nullable String upstream;
@@ -65,7 +67,7 @@ final class FakeNode {
         applied,
         diskUnverified,
         diskIncomplete,
-        null);
+        linearLog);
   }
 
   void adoptTerm(long newTerm) throws IOException {

@@ -8,6 +8,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.adapter.Position;
+import org.lossmeter.recording.observation.LinearLog;
 
 class OldDiskTest {
   private FakeCluster cluster = new FakeCluster();
@@ -108,6 +109,21 @@ class OldDiskTest {
     cluster.advanceSeconds(1);
 
     assertThat(cluster.secondReplica.primary).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"200, true, database-2", "100, true, database-3", "200, false, database-3"})
+  void promotesIncompleteDiskOnlyWithTheNewestLinearLog(
+      long offset, boolean linear, String expectedPrimary) {
+    restartNode(cluster.firstReplica);
+    cluster.firstReplica.diskIncomplete = true;
+    cluster.firstReplica.received = new Position(1, offset);
+    cluster.firstReplica.linearLog = linear ? LinearLog.WITHOUT_POSITION : null;
+    restartNode(cluster.oldPrimary);
+
+    cluster.advanceSeconds(1);
+
+    assertThat(cluster.getNode(expectedPrimary).primary).isTrue();
   }
 
   @Test

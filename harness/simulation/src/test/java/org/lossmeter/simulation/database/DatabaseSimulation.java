@@ -38,6 +38,7 @@ final class DatabaseSimulation {
   private final List<SimulatedNode> nodes;
   private final Invariants invariants;
   private DiskRollbacks rollbacks;
+  private TwoDiskRollbacks twoDiskRollbacks;
   private boolean loadRunning = true;
   private boolean healed;
 
@@ -63,6 +64,15 @@ final class DatabaseSimulation {
     return this;
   }
 
+  /** Adds the faults of {@link TwoDiskRollbacks} on the node at {@code nodeIndex} and the next. */
+  DatabaseSimulation enableTwoDiskRollbacks(int nodeIndex) {
+    cluster.splitBatches();
+    twoDiskRollbacks =
+        new TwoDiskRollbacks(
+            cluster, nodes.get((nodeIndex + 1) % nodes.size()), nodes.get(nodeIndex), invariants);
+    return this;
+  }
+
   /** Throws {@link AssertionError} at the first violated invariant. */
   Summary run() throws IOException {
     nodes.forEach(SimulatedNode::startProcess);
@@ -78,6 +88,9 @@ final class DatabaseSimulation {
     long healNanos = simulator.getNowNanos() + FAULT_PHASE_NANOS;
     if (rollbacks != null) {
       rollbacks.runUntil(healNanos);
+    }
+    if (twoDiskRollbacks != null) {
+      twoDiskRollbacks.runUntil(healNanos);
     }
     runUntil("the faults end", () -> simulator.getNowNanos() > healNanos);
 

@@ -61,6 +61,19 @@ class DatabaseSimulationTest {
     assertThat(rollbackCount).isGreaterThan(SEED_COUNT);
   }
 
+  @Test
+  void shouldKeepAnAckWhoseLastCopyIsOnANodeThatIsCatchingUp() {
+    IntStream.range(0, SEED_COUNT)
+        .parallel()
+        .forEach(
+            seed -> {
+              DatabaseSimulation simulation =
+                  new DatabaseSimulation(SAFE_SETTINGS.get(seed % 2), 3, seed, InjectedBug.NONE)
+                      .enableTwoDiskRollbacks(0);
+              assertThat(runSimulation(simulation, seed).ackCount()).isPositive();
+            });
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {2, 4, 5, 6, 7})
   void shouldKeepEveryAckWithOtherNodeCounts(int nodeCount) {

@@ -39,6 +39,10 @@ final class Invariants {
     return promotions.size();
   }
 
+  boolean containsEveryAck(Set<Integer> writeIds) {
+    return acks.stream().allMatch(ack -> writeIds.contains(ack.writeId()));
+  }
+
   void resetHighestTerm(SimulatedNode node) {
     highestTerms.remove(node.getName());
   }

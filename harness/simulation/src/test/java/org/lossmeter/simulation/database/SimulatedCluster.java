@@ -27,6 +27,7 @@ public final class SimulatedCluster<N extends SimulatedServer> {
   private final List<String> nodeNames;
   private final List<N> nodes;
   private final SimulatedManager manager;
+  private boolean batchesSplit;
 
   /** Starts no process. */
   public SimulatedCluster(
@@ -69,6 +70,15 @@ public final class SimulatedCluster<N extends SimulatedServer> {
 
   public SimulatedManager getManager() {
     return manager;
+  }
+
+  /** Sends each batch in a message of its own, so that a catch-up has intermediate positions. */
+  void splitBatches() {
+    batchesSplit = true;
+  }
+
+  boolean areBatchesSplit() {
+    return batchesSplit;
   }
 
   public List<N> listPrimaries() {

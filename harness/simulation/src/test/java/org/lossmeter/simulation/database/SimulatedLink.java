@@ -3,6 +3,7 @@ package org.lossmeter.simulation.database;
 import java.io.IOException;
 import java.util.concurrent.Executor;
 import org.lossmeter.database.format.ByteReader;
+import org.lossmeter.database.format.Frames;
 import org.lossmeter.database.format.MalformedDataException;
 import org.lossmeter.database.replication.Messages;
 import org.lossmeter.database.replication.PrimaryRole;
@@ -66,6 +67,19 @@ final class SimulatedLink implements Link {
 
   @Override
   public void sendMessage(ByteReader message) {
+    if (cluster.areBatchesSplit()
+        && Messages.decodeMessage(message.duplicate()) instanceof Messages.Batches batches) {
+      ByteReader frames = batches.frames();
+      while (frames.hasRemaining()) {
+        transmitMessage(
+            new Messages.Batches(frames.readSlice(Frames.peekFrameBytes(frames))).encode());
+      }
+    } else {
+      transmitMessage(message);
+    }
+  }
+
+  private void transmitMessage(ByteReader message) {
     byte[] bytes = new byte[message.getRemaining()];
     message.asByteBuffer().get(bytes);
     if (cluster.getOptions().bug() == InjectedBug.ACK_ON_SEND) {

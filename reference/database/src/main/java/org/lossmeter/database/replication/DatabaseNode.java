@@ -23,6 +23,10 @@ public final class DatabaseNode implements Closeable {
   private final NodeOptions options;
   private final NodeEnvironment environment;
   private final LocalStore store;
+
+  /** The latest term in which this process reported its position to an election. */
+  private long fencedTerm;
+
   private @Nullable PrimaryRole primary;
   private @Nullable ReplicaRole replica;
 
@@ -114,6 +118,7 @@ public final class DatabaseNode implements Closeable {
     // The position reported next decides the promotion, so every disk with this term must hold it.
     store.syncLog();
     store.saveTermState(new TermState(term, null, List.of(), store.getTermState().caughtUp()));
+    fencedTerm = term;
   }
 
   /**
@@ -134,7 +139,7 @@ public final class DatabaseNode implements Closeable {
     }
     requireTermWithoutPrimary(term);
     if (term > 1) {
-      requireCaughtUp();
+      requireCaughtUp(term);
       requireCurrentDisk(term);
     }
     LogPosition applied = store.getState().getApplied();
@@ -212,8 +217,10 @@ public final class DatabaseNode implements Closeable {
     }
   }
 
-  private void requireCaughtUp() {
-    if (!store.getTermState().caughtUp()) {
+  /** An incomplete log can win an election, unless it is empty or was damaged after its report. */
+  private void requireCaughtUp(long term) {
+    if (!store.getTermState().caughtUp()
+        && (term != fencedTerm || store.getLog().getEnd().equals(LogPosition.START))) {
       throw new RefusedCommandException(
           "LOADING "
               + options.name()

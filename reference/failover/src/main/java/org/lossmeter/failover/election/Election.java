@@ -141,7 +141,21 @@ public final class Election {
         fenced.stream()
             .filter(status -> allReported ? !status.diskIncomplete() : votingRule.isTrusted(status))
             .toList();
-    return isSufficient(voters, allReported ? nodes.size() : voters.size()) ? voters : List.of();
+    if (!isSufficient(voters, allReported ? nodes.size() : voters.size())) {
+      return List.of();
+    }
+    return fenced.stream()
+        .filter(status -> voters.contains(status) || (allReported && hasNewerLog(status, voters)))
+        .toList();
+  }
+
+  /**
+   * A node without a vote may hold the only copy of a write whose other holder has an old disk. A
+   * linear log that is newer than every voter's contains each acknowledged write that they have.
+   */
+  private static boolean hasNewerLog(NodeStatus status, List<NodeStatus> voters) {
+    return status.linearLog() != null
+        && voters.stream().allMatch(voter -> status.received().compareTo(voter.received()) > 0);
   }
 
   private boolean isSufficient(List<NodeStatus> voters, int fenceCount) {
