@@ -1,7 +1,10 @@
 package org.lossmeter.result;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.soabase.recordbuilder.core.RecordBuilder;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +22,8 @@ import org.lossmeter.common.Lists;
  *
  * @param settingsDigest identifies the trial's settings without its seed
  * @param buildVersion the build that planned the trial; each attempt states the build that ran it
+ * @param pending whether an attempt may have found more than {@code attempts} shows, because the
+ *     campaign is running or its coordinator was killed
  */
 @RecordBuilder
 public record TrialSummary(
@@ -29,11 +34,34 @@ public record TrialSummary(
     Expectation expectation,
     String settingsDigest,
     String buildVersion,
-    List<AttemptSummary> attempts)
+    List<AttemptSummary> attempts,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean pending)
     implements TrialSummaryBuilder.With {
 
   public TrialSummary {
     attempts = List.copyOf(attempts);
+  }
+
+  /** Creates a trial that is not pending. */
+  public TrialSummary(
+      String campaignId,
+      String trialId,
+      String profile,
+      String fault,
+      Expectation expectation,
+      String settingsDigest,
+      String buildVersion,
+      List<AttemptSummary> attempts) {
+    this(
+        campaignId,
+        trialId,
+        profile,
+        fault,
+        expectation,
+        settingsDigest,
+        buildVersion,
+        attempts,
+        /* pending= */ false);
   }
 
   public static List<AttemptSummary> listAttempts(List<TrialSummary> trials) {
@@ -97,9 +125,19 @@ public record TrialSummary(
       for (AttemptSummary copy : listAttempts(copies)) {
         Optional.ofNullable(unassigned.remove(getIdentifier(copy))).ifPresent(attempts::add);
       }
-      merged.add(copies.get(0).withAttempts(attempts));
+      // Of two copies with as many recordings, the pending one may be the later.
+      TrialSummary latest =
+          Collections.max(
+              copies,
+              Comparator.comparingLong(TrialSummary::countRecordings)
+                  .thenComparing(TrialSummary::pending));
+      merged.add(latest.withAttempts(attempts));
     }
     return merged;
+  }
+
+  private long countRecordings() {
+    return attempts.stream().filter(attempt -> attempt.recordingDigest() != null).count();
   }
 
   private static String getIdentifier(AttemptSummary attempt) {

@@ -44,7 +44,7 @@ class RecordingStoreTest extends AgentFixture {
     assertThat(api.listAttempts().join())
         .containsExactly(
             new AttemptListing(
-                ATTEMPT_ID, null, false, RecordingWriter.computeDigest(checksums), false));
+                ATTEMPT_ID, null, false, RecordingWriter.computeDigest(checksums), false, null));
     Path fetched = directory.resolve("fetched");
     client.fetchRecording(ATTEMPT_ID, fetched).join();
     assertThat(RecordingReader.read(fetched).trial().invalidity().detail()).isEqualTo(detail);

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
@@ -19,10 +20,9 @@ import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.DurableFiles;
 import org.lossmeter.common.Json;
 import org.lossmeter.common.UsageException;
-import org.lossmeter.report.CampaignFiles;
+import org.lossmeter.coordinator.campaign.CampaignSnapshot;
 import org.lossmeter.report.CampaignPool;
 import org.lossmeter.report.CampaignReport;
-import org.lossmeter.report.CampaignResult;
 import org.lossmeter.report.ReportFormat;
 import org.lossmeter.report.Verification;
 import org.lossmeter.report.view.Phrases;
@@ -75,12 +75,14 @@ final class ReportCommand implements Callable<Integer> {
     }
     CampaignPool pool = new CampaignPool(outputDirectory == null ? Path.of("") : outputDirectory);
     for (Path directory : campaignDirectories) {
-      CampaignResult campaign = CampaignFiles.read(directory);
-      Verification verification = Verification.verifyWithCache(directory, campaign);
-      if (!verification.problems().isEmpty()) {
-        return VerifyCommand.reportProblems(directory, verification);
+      CampaignSnapshot snapshot = CampaignSnapshot.read(directory);
+      List<String> problems =
+          new ArrayList<>(Verification.verifyWithCache(directory, snapshot.published()).problems());
+      problems.addAll(snapshot.problems());
+      if (!problems.isEmpty()) {
+        return VerifyCommand.reportProblems(directory, problems);
       }
-      pool.addCampaign(directory, campaign);
+      pool.addCampaign(directory, snapshot.result());
     }
     CampaignReport report = pool.buildReport(targetBound);
     StandardOutput.printText(format.renderReport(report));

@@ -6,10 +6,11 @@ import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.lossmeter.coordinator.campaign.CampaignProgress;
+import org.lossmeter.coordinator.campaign.CampaignSnapshot;
 import org.lossmeter.coordinator.campaign.OutputLock;
-import org.lossmeter.report.CampaignFiles;
 import org.lossmeter.report.CampaignResult;
 import org.lossmeter.report.CampaignText;
+import org.lossmeter.result.TrialSummary;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
@@ -25,32 +26,36 @@ final class StatusCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    CampaignResult result = CampaignFiles.read(directory);
+    CampaignSnapshot snapshot = CampaignSnapshot.read(directory);
+    if (!snapshot.problems().isEmpty()) {
+      return VerifyCommand.reportProblems(directory, snapshot.problems());
+    }
     PrintWriter stdout = spec.commandLine().getOut();
     Optional<CampaignProgress> progress = CampaignProgress.readFrom(directory);
     if (progress.isPresent()) {
-      printProgress(progress.get(), stdout);
+      printProgress(progress.get(), snapshot.result(), stdout);
       printFindings(progress.get(), stdout);
       stdout.println();
     }
-    stdout.println(CampaignText.format(result).stripTrailing());
+    stdout.println(CampaignText.format(snapshot.result()).stripTrailing());
     return ExitCode.OK;
   }
 
   private static void printFindings(CampaignProgress progress, PrintWriter stdout) {
     if (!progress.findings().isEmpty()) {
       stdout.println();
-      stdout.println(
-          "Findings of unfinished attempts, which the results below do not include yet:");
+      stdout.println("Findings of unfinished attempts:");
       progress.findings().forEach((name, line) -> stdout.println("  " + name + ": " + line));
     }
   }
 
-  private void printProgress(CampaignProgress progress, PrintWriter stdout) throws IOException {
+  private void printProgress(CampaignProgress progress, CampaignResult result, PrintWriter stdout)
+      throws IOException {
     if (OutputLock.isLocked(directory)) {
       stdout.println("Running: " + progress.formatSummary() + ".");
       progress.runningAttempts().forEach((name, line) -> stdout.println("  " + name + ": " + line));
-    } else if (progress.finishedTrials() < progress.plannedTrials()) {
+    } else if (progress.finishedTrials() < progress.plannedTrials()
+        || result.trials().stream().anyMatch(TrialSummary::pending)) {
       stdout.println("Stopped: " + progress.formatFinished() + ". Continue with --resume.");
     } else {
       stdout.println("Complete: " + progress.formatFinished() + ".");

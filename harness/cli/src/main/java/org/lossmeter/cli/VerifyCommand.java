@@ -3,8 +3,11 @@ package org.lossmeter.cli;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.lossmeter.common.Numbers;
+import org.lossmeter.coordinator.campaign.CampaignSnapshot;
 import org.lossmeter.report.CampaignFiles;
 import org.lossmeter.report.Verification;
 import org.lossmeter.result.Verdict;
@@ -30,10 +33,10 @@ final class VerifyCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Verification verification =
         Files.exists(directory.resolve(CampaignFiles.CAMPAIGN_JSON))
-            ? Verification.verifyCampaign(directory, CampaignFiles.read(directory))
+            ? verifyCampaign()
             : Verification.verifyTrial(directory);
     if (!verification.problems().isEmpty()) {
-      return reportProblems(directory, verification);
+      return reportProblems(directory, verification.problems());
     }
     StandardOutput.printText(
         "Verified "
@@ -46,9 +49,20 @@ final class VerifyCommand implements Callable<Integer> {
   }
 
   /** Prints the problems on stderr and returns the exit code of a failed verification. */
-  static int reportProblems(Path directory, Verification verification) {
+  static int reportProblems(Path directory, List<String> problems) {
     System.err.println("lossmeter: " + directory + " failed verification:");
-    verification.problems().forEach(problem -> System.err.println("  " + problem));
+    problems.forEach(problem -> System.err.println("  " + problem));
     return VerdictExitCode.of(Verdict.INVALID);
+  }
+
+  private Verification verifyCampaign() throws IOException {
+    CampaignSnapshot snapshot = CampaignSnapshot.read(directory);
+    Verification listed = Verification.verifyCampaign(directory, snapshot.published());
+    return new Verification(
+        listed.recordingCount(),
+        Stream.of(listed.problems(), snapshot.problems(), snapshot.omissions())
+            .flatMap(List::stream)
+            .toList(),
+        listed.corrections());
   }
 }

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import org.lossmeter.adapter.ConfigurationInspection;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.process.Uptime;
+import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.recording.observation.StepEffect;
@@ -44,6 +45,9 @@ public interface AgentApi {
    */
   CompletableFuture<Void> startAttempt(long generation, AttemptPlan plan);
 
+  /** Durably records why a coordinator ends the attempt, for a later one that adopts it. */
+  CompletableFuture<Void> abortAttempt(long generation, String attemptId, Invalidity invalidity);
+
   /** Kills the processes and refuses later commits. The plan, logs and recording stay. */
   CompletableFuture<Void> stopAttempt(long generation, String attemptId, boolean keepData);
 
@@ -54,14 +58,11 @@ public interface AgentApi {
   CompletableFuture<List<String>> retainData(
       long generation, String attemptId, Set<String> processes);
 
-  /**
-   * Durably records whether a campaign's run has ended. The record outlasts the campaign's
-   * attempts, so that it covers those on an agent that missed the clean-up.
-   */
-  CompletableFuture<Void> setCampaignEnded(long generation, String campaignId, boolean ended);
+  /** Durably merges {@code marker} into the agent's copy for its campaign. */
+  CompletableFuture<Void> storeCampaignMarker(long generation, CampaignMarker marker);
 
-  /** Returns the IDs of the campaigns whose run has ended. */
-  CompletableFuture<List<String>> listEndedCampaigns();
+  /** Returns the markers of the campaigns with {@code planDigest}. */
+  CompletableFuture<List<CampaignMarker>> listCampaignMarkers(String planDigest);
 
   /** Returns the stopped attempts, newest first. */
   CompletableFuture<List<KeptData>> listKeptData();
@@ -84,7 +85,7 @@ public interface AgentApi {
 
   CompletableFuture<Void> confirmExternalStep(String attemptId, String step);
 
-  /** Returns whether {@link #requestStop} was called. */
+  /** Returns whether {@link #requestStop} was called. An abort is durable once this returns. */
   CompletableFuture<Boolean> publishProgress(String attemptId, AttemptProgress progress);
 
   /** Asks the local controller to finish the attempt after its current round. Not durable. */

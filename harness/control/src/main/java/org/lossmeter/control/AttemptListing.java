@@ -1,6 +1,7 @@
 package org.lossmeter.control;
 
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.recording.Invalidity;
 import org.lossmeter.settings.AttemptPlan;
 
 /** An attempt that an agent holds. {@code plan} is null if it was never started. */
@@ -9,4 +10,5 @@ public record AttemptListing(
     @Nullable AttemptPlan plan,
     boolean active,
     @Nullable String committedDigest,
-    boolean hasRoundFinding) {}
+    boolean hasRoundFinding,
+    @Nullable Invalidity abort) {}

@@ -16,8 +16,8 @@ import org.lossmeter.coordinator.campaign.CampaignIdentity;
 import org.lossmeter.coordinator.campaign.CampaignLimits;
 import org.lossmeter.coordinator.campaign.CampaignPlan;
 import org.lossmeter.coordinator.campaign.CampaignScheduler;
-import org.lossmeter.coordinator.campaign.EndedCampaigns;
 import org.lossmeter.coordinator.campaign.OutputLock;
+import org.lossmeter.coordinator.campaign.UnfinishedCampaigns;
 import org.lossmeter.coordinator.fleet.Fleet;
 import org.lossmeter.coordinator.fleet.Preflight;
 import org.lossmeter.coordinator.fleet.StoredAttempt;
@@ -80,14 +80,11 @@ public final class CampaignRun {
       try (Fleet fleet = options.openFleet()) {
         Collection<StoredAttempt> stored = StoredAttempt.listAttempts(fleet).values();
         CampaignIdentity identity =
-            resume
-                ? saved
-                    .or(
-                        () ->
-                            CampaignIdentity.findLatest(
-                                stored, new EndedCampaigns(fleet).listCampaignIds(), planDigest))
-                    .orElse(fresh)
-                : fresh;
+            saved.isPresent() || !resume
+                ? saved.orElse(fresh)
+                : UnfinishedCampaigns.selectCampaign(
+                        fleet, stored, planDigest, directory, options.log())
+                    .orElse(fresh);
         StoredAttempt.requireInactive(
             stored.stream().filter(attempt -> !identity.ownsAttempt(attempt)));
         if (identity.equals(fresh)) {

@@ -2,6 +2,8 @@ package org.lossmeter.report;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RecordingReader;
 import org.lossmeter.recording.RecordingWriter;
@@ -70,12 +72,31 @@ public final class AttemptReader {
       }
       calibration = CalibrationRules.compareIdentities(recording);
     }
+    return createSummary(
+        directory,
+        result,
+        RecordingWriter.computeDigest(Manifest.readText(recordingDirectory)),
+        calibration);
+  }
+
+  /** Summarizes {@code result} of an attempt that has no recording yet. */
+  public static AttemptSummary summarizeUnrecorded(
+      Path campaignDirectory, Path attemptDirectory, TrialResult result) {
+    return createSummary(relativizePath(campaignDirectory, attemptDirectory), result, null, null);
+  }
+
+  private static AttemptSummary createSummary(
+      String directory,
+      TrialResult result,
+      @Nullable String recordingDigest,
+      @Nullable CalibrationOutcome calibration) {
+    TrialRecord trial = Objects.requireNonNull(result.trial());
     return new AttemptSummary(
         directory,
         trial.attemptId(),
         trial.buildVersion(),
         RecordedSettings.computeDigest(AutoRate.restorePlannedSettings(trial)),
-        RecordingWriter.computeDigest(Manifest.readText(recordingDirectory)),
+        recordingDigest,
         result.verdict(),
         result.reasons(),
         result.reasonDetails(),

@@ -58,6 +58,11 @@ public final class CampaignBuilder {
     trialsById.put(trialId, trial.withAttempts(List.copyOf(attemptsByDirectory.values())));
   }
 
+  /** Marks a planned trial as {@link TrialSummary#pending}. */
+  public synchronized void markPending(String trialId) {
+    trialsById.computeIfPresent(trialId, (id, trial) -> trial.withPending(true));
+  }
+
   /**
    * Returns the result so far. It is never zero loss while a planned trial lacks a conclusive
    * attempt.

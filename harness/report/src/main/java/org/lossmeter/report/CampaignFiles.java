@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import org.lossmeter.common.DurableFiles;
 import org.lossmeter.common.Json;
 import org.lossmeter.common.UsageException;
@@ -14,6 +15,9 @@ import org.lossmeter.common.UsageException;
 /** Reads and writes the result files of a campaign directory. Every write is atomic. */
 public final class CampaignFiles {
   public static final String CAMPAIGN_JSON = "campaign.json";
+
+  private static final Set<ReportFormat> REPORT_FORMATS =
+      EnumSet.complementOf(EnumSet.of(ReportFormat.JSON));
 
   private CampaignFiles() {}
 
@@ -25,8 +29,15 @@ public final class CampaignFiles {
   public static void writeReports(Path campaignDirectory, CampaignResult result)
       throws IOException {
     CampaignReport report = CampaignReport.of(result, campaignDirectory);
-    for (ReportFormat format : EnumSet.complementOf(EnumSet.of(ReportFormat.JSON))) {
+    for (ReportFormat format : REPORT_FORMATS) {
       format.writeFile(report);
+    }
+  }
+
+  /** Deletes the files of {@link #writeReports}. */
+  public static void deleteReports(Path campaignDirectory) throws IOException {
+    for (ReportFormat format : REPORT_FORMATS) {
+      Files.deleteIfExists(campaignDirectory.resolve(format.getFileName()));
     }
   }
 

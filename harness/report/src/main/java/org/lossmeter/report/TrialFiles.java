@@ -1,7 +1,9 @@
 package org.lossmeter.report;
 
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.recording.file.Manifest;
 
@@ -14,6 +16,13 @@ public final class TrialFiles {
   public static final String LOGS = "logs";
 
   private TrialFiles() {}
+
+  /** Returns whether {@code attemptDirectory} has a recording or a result, complete or not. */
+  public static boolean hasOutcome(Path attemptDirectory) {
+    return Stream.of(RECORDING, RESULT)
+        .anyMatch(
+            name -> !Files.notExists(attemptDirectory.resolve(name), LinkOption.NOFOLLOW_LINKS));
+  }
 
   /**
    * Returns the recording directory for a trial directory, or for the recording directory itself.

@@ -12,7 +12,6 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Sha256;
-import org.lossmeter.recording.file.Manifest;
 import org.lossmeter.report.campaign.RecordedSettings;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.TrialResult;
@@ -27,8 +26,8 @@ import org.lossmeter.result.TrialSummary;
 public record Verification(int recordingCount, List<String> problems, List<String> corrections) {
   private static final String TRIALS_DIRECTORY = "trials";
 
-  /** Deep enough for {@code trials/TRIAL/ATTEMPT/recording/SHA256SUMS}. */
-  private static final int MAX_MANIFEST_DEPTH = 4;
+  /** Deep enough for {@code trials/TRIAL/ATTEMPT}. */
+  private static final int MAX_ATTEMPT_DEPTH = 2;
 
   /** Checks a trial's recording, and that it reproduces {@code result.json} byte for byte. */
   public static Verification verifyTrial(Path trialDirectory) throws IOException {
@@ -88,11 +87,9 @@ public record Verification(int recordingCount, List<String> problems, List<Strin
           "campaign.json: the verdict, rows or totals differ from those that its attempts give");
     }
     corrections.addAll(CampaignFiles.listCorrections(campaignDirectory, campaign));
-    for (Path directory : findAttemptDirectories(campaignDirectory.resolve(TRIALS_DIRECTORY))) {
-      if (!listedDirectories.contains(directory)) {
-        problems.add(directory + ": the recording is not listed in campaign.json");
-      }
-    }
+    problems.addAll(
+        findUnlistedRecordings(
+            campaignDirectory.resolve(TRIALS_DIRECTORY), MAX_ATTEMPT_DEPTH, listedDirectories));
     return new Verification(listedDirectories.size(), problems, corrections);
   }
 
@@ -157,17 +154,30 @@ public record Verification(int recordingCount, List<String> problems, List<Strin
     return Optional.empty();
   }
 
-  private static List<Path> findAttemptDirectories(Path trialsDirectory) throws IOException {
-    if (!Files.isDirectory(trialsDirectory)) {
+  /** Follows symbolic links, and describes each recording that {@code listedDirectories} lacks. */
+  private static List<String> findUnlistedRecordings(
+      Path path, int depth, Set<Path> listedDirectories) throws IOException {
+    if (listedDirectories.contains(path.normalize())) {
       return List.of();
     }
-    Path manifest = Path.of(TrialFiles.RECORDING, Manifest.FILE_NAME);
-    try (Stream<Path> paths = Files.walk(trialsDirectory, MAX_MANIFEST_DEPTH)) {
-      return paths
-          .filter(path -> path.endsWith(manifest))
-          .map(path -> path.resolve("../..").normalize())
-          .sorted()
-          .toList();
+    if (!Files.isDirectory(path)) {
+      return Files.isSymbolicLink(path) && !Files.exists(path)
+          ? List.of(path + ": the target of this symbolic link is missing")
+          : List.of();
     }
+    if (TrialFiles.hasOutcome(path)) {
+      return List.of(
+          path
+              + ": the recording is not listed in campaign.json; wait for a running campaign, or continue a stopped one with --resume");
+    }
+    List<String> problems = new ArrayList<>();
+    if (depth > 0) {
+      try (Stream<Path> children = Files.list(path)) {
+        for (Path child : children.sorted().toList()) {
+          problems.addAll(findUnlistedRecordings(child, depth - 1, listedDirectories));
+        }
+      }
+    }
+    return problems;
   }
 }

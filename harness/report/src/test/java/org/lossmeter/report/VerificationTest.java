@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -67,6 +68,25 @@ class VerificationTest {
   @Test
   void detectsUnlistedRecording() throws IOException {
     campaign.addAttempts(SyntheticAttempt.LOSS);
+
+    assertProblem("attempt-3: the recording is not listed");
+  }
+
+  @Test
+  void detectsUnlistedRecordingBehindSymbolicLink() throws IOException {
+    campaign.addAttempts(SyntheticAttempt.LOSS);
+    Path trials = campaign.directory.resolve("trials");
+    Files.createSymbolicLink(
+        trials, Files.move(trials, campaign.directory.resolveSibling("archive")));
+
+    assertProblem("attempt-3: the recording is not listed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"recording/SHA256SUMS", "recording"})
+  void detectsUnlistedRecordingThatIsIncomplete(String missingName) throws IOException {
+    campaign.addAttempts(SyntheticAttempt.LOSS);
+    PathUtils.delete(campaign.getAttemptDirectory(3).resolve(missingName));
 
     assertProblem("attempt-3: the recording is not listed");
   }

@@ -3,6 +3,8 @@ package org.lossmeter.rules.campaign;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.result.Answer;
 import org.lossmeter.result.ProfileFinding;
@@ -30,6 +32,7 @@ public record AnswerRules(List<ProfileSummary> profiles, double targetBound) {
             && meetsBoundByFailovers(profile)
             && hasObservedServers(profile)
             && canReachYes(profile)
+            && !awaitsPendingTrial(profile)
             && profiles.stream().noneMatch(other -> isAwaitedControl(profile, other));
     return proven ? Answer.YES : Answer.NOT_YET;
   }
@@ -62,6 +65,14 @@ public record AnswerRules(List<ProfileSummary> profiles, double targetBound) {
     return profile.isUnderTest()
         && (profile.servers() == null || profile.servers().listUnknownSettings().isEmpty())
         && listFindings(profile).stream().noneMatch(finding -> PERMANENT.contains(finding.kind()));
+  }
+
+  /** Returns whether an unfinished attempt may have found what rules out a yes. */
+  public boolean awaitsPendingTrial(ProfileSummary profile) {
+    return profiles.stream()
+        .filter(other -> other.name().equals(profile.name()) || !other.isUnderTest())
+        .flatMap(other -> listRelatedTrials(profile, other))
+        .anyMatch(TrialSummary::pending);
   }
 
   private boolean meetsTarget(@Nullable Double bound) {
@@ -101,10 +112,43 @@ public record AnswerRules(List<ProfileSummary> profiles, double targetBound) {
         TrialSummary.listCampaignIds(other.trials()));
   }
 
-  /** If the servers changed during a campaign, an uncounted attempt may have had either variant. */
+  /** If the servers changed, an uncounted attempt may have had either variant. */
   private static boolean mayShareFault(ProfileSummary profile, ProfileSummary other) {
     return other.name().equals(profile.name())
-        && other.totals().uncountedFaults() > 0
-        && sharesCampaign(profile, other);
+        && listRelatedTrials(profile, other)
+            .flatMap(trial -> trial.attempts().stream())
+            .anyMatch(
+                attempt ->
+                    AttemptRules.isUncountedFault(attempt)
+                        && (sharesCampaign(profile, other)
+                            || !AttemptRules.isReplaceable(attempt)));
+  }
+
+  /**
+   * Returns the trials of {@code other} that may have run on the servers of {@code profile}: all if
+   * they share a campaign, and otherwise those with its settings and build whose campaign observed
+   * no servers.
+   */
+  private static Stream<TrialSummary> listRelatedTrials(
+      ProfileSummary profile, ProfileSummary other) {
+    if (sharesCampaign(profile, other)) {
+      return other.trials().stream();
+    }
+    Set<String> observedCampaignIds =
+        TrialSummary.listCampaignIds(
+            other.trials().stream()
+                .filter(
+                    trial ->
+                        trial.attempts().stream()
+                            .anyMatch(attempt -> attempt.evidence().servers() != null))
+                .toList());
+    Set<String> settingsDigests =
+        profile.trials().stream().map(TrialSummary::settingsDigest).collect(Collectors.toSet());
+    return other.trials().stream()
+        .filter(trial -> !observedCampaignIds.contains(trial.campaignId()))
+        .filter(
+            trial ->
+                settingsDigests.contains(trial.settingsDigest())
+                    && trial.buildVersion().equals(profile.buildVersion()));
   }
 }

@@ -55,7 +55,9 @@ public final class CampaignRules {
         Lists.countMatches(TrialSummary.listAttempts(trials), AttemptSummary::hasFailedCalibration);
     int unfinishedCount =
         Lists.countMatches(
-            trials, trial -> trial.attempts().stream().noneMatch(AttemptRules::isComplete));
+            trials,
+            trial ->
+                trial.pending() || trial.attempts().stream().noneMatch(AttemptRules::isComplete));
     return Stream.of(
             new ProfileFinding(Kind.LOSS, underTest ? totals.countWithLoss() : 0),
             new ProfileFinding(

@@ -12,6 +12,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Lists;
+import org.lossmeter.recording.LossBounds;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.CampaignRow;
 import org.lossmeter.result.ProfileSummary;
@@ -40,13 +41,17 @@ public final class Pooling {
 
   /**
    * Merges copies of a trial so that each attempt counts once. An earlier copy of a campaign may
-   * hold the invalid record of an attempt whose recording arrived later.
+   * hold the invalid record of an attempt whose recording or findings arrived later.
    */
   public static List<TrialSummary> mergeCopies(List<TrialSummary> trials) {
     Comparator<AttemptSummary> byEvidence =
         Comparator.comparing((AttemptSummary attempt) -> attempt.counts() != null)
             .thenComparing(AttemptRules::hasMissingAck)
-            .thenComparing(AttemptRules::isUnresolved);
+            .thenComparingLong(
+                attempt -> LossBounds.ZERO.add(attempt.evidence().roundLoss()).lower())
+            .thenComparingInt(AttemptRules::countUnresolvedRounds)
+            .thenComparingInt(attempt -> attempt.evidence().rounds().uncovered())
+            .thenComparing(attempt -> attempt.recordingDigest() != null);
     return TrialSummary.mergeCopies(trials, BinaryOperator.maxBy(byEvidence));
   }
 

@@ -10,6 +10,10 @@ import org.lossmeter.recording.RoundFindings;
 public final class InvalidityRules {
   public static final Invalidity COORDINATOR_EXIT = describeInterruption("the coordinator's exit");
 
+  /** Describes an attempt that still runs, or whose coordinator was killed. */
+  public static final Invalidity UNFINISHED =
+      describeHarnessError("the attempt has not finished").withCause(Invalidity.Cause.INTERRUPTED);
+
   private InvalidityRules() {}
 
   /** An error alone excuses nothing, because a loss may have caused it. */

@@ -116,6 +116,36 @@ class AnswerRulesTest {
         .assertResult(INCONCLUSIVE, YES);
   }
 
+  @ParameterizedTest
+  @CsvSource({"safe,ZERO_LOSS,NOT_YET", "calibration,CALIBRATION,NOT_YET", "other,ZERO_LOSS,YES"})
+  void pendingTrialRulesOutYesUntilItEnds(
+      String profile, Expectation expectation, Answer expected) {
+    campaign.addTrial(
+        profile, expectation, List.of(attempt -> attempt.calibration = Status.PASSED));
+    campaign.assertResult(ZERO_LOSS, YES);
+
+    campaign.trials.set(1, campaign.trials.get(1).withPending(true));
+
+    campaign.assertResult(INCONCLUSIVE, expected);
+  }
+
+  @Test
+  void lossOfACampaignThatObservedNoServersCountsAgainstEveryVariant() {
+    campaign.campaignId = "night-2";
+    campaign.addTrial(PoolingTest::upgradeServers);
+    campaign.campaignId = "night-3";
+    campaign.addTrial(
+        attempt -> {
+          attempt.loseWrites();
+          attempt.stopByHarness();
+        });
+    List<ProfileSummary> variants = campaign.listProfiles();
+
+    assertThat(variants)
+        .extracting(new AnswerRules(variants, 0.03)::decideAnswer)
+        .containsExactly(NO, NOT_YET);
+  }
+
   @Test
   void everyFaultMustMeetTheBound() {
     campaign.fault = "pause";

@@ -30,8 +30,10 @@ import org.lossmeter.control.KeptData;
 import org.lossmeter.control.Phase;
 import org.lossmeter.control.RoundFindingsStore;
 import org.lossmeter.process.BlockingTasks;
+import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.Role;
 import org.lossmeter.settings.TrialSettings;
 
 /** The life cycle of one attempt on one agent: prepared, running, stopped. Thread-safe. */
@@ -42,6 +44,7 @@ public final class Attempt {
   private static final String RUNNING_MARKER = "running";
 
   private static final String FAULT_MARKER = "fault-began";
+  private static final String ABORT_FILE_NAME = "abort.json";
 
   private final String attemptId;
   private final AttemptFiles files;
@@ -54,6 +57,8 @@ public final class Attempt {
   private volatile State state = new State(List.of(), null, false);
   private volatile @Nullable Deployment deployment;
   private volatile @Nullable AttemptProgress progress;
+  private volatile @Nullable Invalidity abort;
+  private volatile boolean resumed;
   private volatile long leaseEndNanos = System.nanoTime();
   private volatile boolean retentionDecided;
   private volatile boolean stopRequested;
@@ -105,6 +110,11 @@ public final class Attempt {
             new Deployment(plan, state.addresses(), network, files, context, changes::recordChange);
         getDeployment().startProcesses();
       } else {
+        if (current != null && hasLocalController(current)) {
+          // The successor decides how the attempt ends.
+          abort = null;
+          Files.deleteIfExists(resolveMarker(ABORT_FILE_NAME));
+        }
         getDeployment().moveController(plan);
       }
     }
@@ -121,12 +131,17 @@ public final class Attempt {
             saved.addresses(),
             saved.plan(),
             saved.plan() != null && Files.exists(resolveMarker(RUNNING_MARKER)));
+    if (Files.exists(resolveMarker(ABORT_FILE_NAME))) {
+      setAbort(
+          Json.fromBytes(Files.readAllBytes(resolveMarker(ABORT_FILE_NAME)), Invalidity.class));
+    }
     AttemptPlan plan = state.plan();
     if (plan != null && state.active()) {
       selectNetwork(plan.settings());
       deployment =
           new Deployment(plan, state.addresses(), network, files, context, changes::recordChange);
-      if (context.options().resumeAttempts()) {
+      if (context.options().resumeAttempts() && abort == null) {
+        resumed = true;
         startLease();
         for (Endpoint address : state.addresses()) {
           network.restoreAddress(address);
@@ -211,8 +226,29 @@ public final class Attempt {
     files.commitRecording(checksums);
   }
 
+  /** Durably replaces the reason for which the attempt ends. */
+  public void recordAbort(Invalidity invalidity) throws IOException {
+    setAbort(invalidity);
+    saveAbort();
+  }
+
+  /** Makes the reason for which the attempt ends durable, if there is one. */
+  public synchronized void saveAbort() throws IOException {
+    Invalidity current = abort;
+    if (current != null) {
+      DurableFiles.replace(resolveMarker(ABORT_FILE_NAME), Json.toBytes(current));
+    }
+  }
+
+  /**
+   * After the agent's restart, a controller reports the set-up phase until it has reached the
+   * ledger. Its own polls must not keep an attempt alive that has ended on all other machines.
+   */
   public void renewLease() {
-    leaseEndNanos = System.nanoTime() + LEASE.toNanos();
+    AttemptProgress current = progress;
+    if (!resumed || current == null || current.phase() != Phase.SETUP) {
+      leaseEndNanos = System.nanoTime() + LEASE.toNanos();
+    }
   }
 
   /** A restarted controller reports earlier phases again, but the attempt's phase only advances. */
@@ -223,6 +259,9 @@ public final class Attempt {
             && current.phase() != Phase.ABORTED
             && newProgress.phase().compareTo(current.phase()) >= 0)) {
       progress = newProgress;
+      if (newProgress.abort() != null) {
+        abort = newProgress.abort();
+      }
       if (current == null
           || current.phase() != newProgress.phase()
           || !current.activity().equals(newProgress.activity())
@@ -267,7 +306,8 @@ public final class Attempt {
         state.plan(),
         state.active(),
         files.getCommittedDigest(),
-        rounds.stream().anyMatch(RoundFindings::hasFinding));
+        rounds.stream().anyMatch(RoundFindings::hasFinding),
+        abort);
   }
 
   /** Returns the findings of each round, without its lost writes. */
@@ -298,6 +338,31 @@ public final class Attempt {
   public Deployment getDeployment() throws IOException {
     return Optional.ofNullable(deployment)
         .orElseThrow(() -> new IOException("attempt " + attemptId + " has not been started"));
+  }
+
+  private void setAbort(Invalidity invalidity) {
+    abort = invalidity;
+    AttemptProgress current = progress;
+    if (current == null || current.phase() != Phase.DONE) {
+      progress =
+          new AttemptProgress(
+              Phase.ABORTED,
+              0,
+              0,
+              0,
+              0,
+              "",
+              null,
+              invalidity,
+              null,
+              current == null ? 0 : current.round());
+      changes.recordChange();
+    }
+  }
+
+  private boolean hasLocalController(AttemptPlan plan) {
+    return plan.getProcesses(Role.CONTROLLER).stream()
+        .anyMatch(controller -> state.addresses().contains(controller.address()));
   }
 
   private void addRounds(List<RoundFindings> versions) {

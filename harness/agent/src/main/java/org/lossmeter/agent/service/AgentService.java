@@ -29,12 +29,13 @@ import org.lossmeter.control.AttemptListing;
 import org.lossmeter.control.AttemptProgress;
 import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.control.BoundStep;
+import org.lossmeter.control.CampaignMarker;
 import org.lossmeter.control.FileArea;
-import org.lossmeter.control.FileTransfer;
 import org.lossmeter.control.KeptData;
 import org.lossmeter.control.MachineInfo;
 import org.lossmeter.process.BlockingTasks;
 import org.lossmeter.process.Uptime;
+import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.recording.observation.StepEffect;
@@ -50,13 +51,13 @@ public final class AgentService implements AgentApi {
   private final AgentOptions options;
   private final AttemptRegistry attempts;
   private final Path generationFile;
-  private final Path endedCampaignsDirectory;
+  private final CampaignMarkerStore campaignMarkers;
   private volatile long highestGeneration;
 
   public AgentService(AgentOptions options, AttemptRegistry attempts) throws IOException {
     this.options = options;
     this.attempts = attempts;
-    endedCampaignsDirectory = options.dataDirectory().resolve("ended-campaigns");
+    campaignMarkers = new CampaignMarkerStore(options.dataDirectory());
     generationFile = options.dataDirectory().resolve("generation.json");
     highestGeneration =
         Files.exists(generationFile)
@@ -138,6 +139,13 @@ public final class AgentService implements AgentApi {
   }
 
   @Override
+  public CompletableFuture<Void> abortAttempt(
+      long generation, String attemptId, Invalidity invalidity) {
+    return runAsync(
+        () -> checkGeneration(generation).getAttempt(attemptId).recordAbort(invalidity));
+  }
+
+  @Override
   public CompletableFuture<Void> stopAttempt(long generation, String attemptId, boolean keepData) {
     return runAsync(() -> checkGeneration(generation).stopAttempt(attemptId, keepData));
   }
@@ -153,25 +161,17 @@ public final class AgentService implements AgentApi {
   }
 
   @Override
-  public CompletableFuture<Void> setCampaignEnded(
-      long generation, String campaignId, boolean ended) {
+  public CompletableFuture<Void> storeCampaignMarker(long generation, CampaignMarker marker) {
     return runAsync(
         () -> {
           checkGeneration(generation);
-          Path marker = FileTransfer.resolveInside(endedCampaignsDirectory, campaignId);
-          DurableFiles.syncParent(Files.createDirectories(endedCampaignsDirectory));
-          if (ended) {
-            Files.write(marker, new byte[0]);
-          } else {
-            Files.deleteIfExists(marker);
-          }
-          DurableFiles.sync(endedCampaignsDirectory);
+          campaignMarkers.mergeMarker(marker);
         });
   }
 
   @Override
-  public CompletableFuture<List<String>> listEndedCampaigns() {
-    return callAsync(() -> FileTransfer.listNames(endedCampaignsDirectory));
+  public CompletableFuture<List<CampaignMarker>> listCampaignMarkers(String planDigest) {
+    return callAsync(() -> campaignMarkers.listMarkers(planDigest));
   }
 
   @Override
@@ -220,7 +220,10 @@ public final class AgentService implements AgentApi {
   public CompletableFuture<Boolean> publishProgress(String attemptId, AttemptProgress progress) {
     Optional<Attempt> attempt = attempts.findAttempt(attemptId);
     attempt.ifPresent(found -> found.setProgress(progress));
-    return CompletableFuture.completedFuture(attempt.filter(Attempt::isStopRequested).isPresent());
+    boolean stopRequested = attempt.filter(Attempt::isStopRequested).isPresent();
+    return progress.abort() == null || attempt.isEmpty()
+        ? CompletableFuture.completedFuture(stopRequested)
+        : runAsync(attempt.get()::saveAbort).thenApply(saved -> stopRequested);
   }
 
   @Override

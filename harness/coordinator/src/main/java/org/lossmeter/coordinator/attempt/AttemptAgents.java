@@ -13,10 +13,8 @@ import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Event;
 import org.lossmeter.control.AgentApi;
-import org.lossmeter.control.AttemptProgress;
 import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.control.EventTransfer;
-import org.lossmeter.control.Phase;
 import org.lossmeter.coordinator.fleet.Fleet;
 import org.lossmeter.coordinator.fleet.Replies;
 import org.lossmeter.coordinator.placement.Placement;
@@ -107,10 +105,11 @@ public final class AttemptAgents {
   }
 
   /** Leaves {@code invalidity} with the agents, for a later coordinator that adopts the attempt. */
-  Replies<Boolean> publishAbort(Invalidity invalidity) {
-    AttemptProgress progress =
-        new AttemptProgress(Phase.ABORTED, 0, 0, 0, 0, "", null, invalidity, null, 0);
-    return callApi(agents, STATUS_TIMEOUT, api -> api.publishProgress(attemptId, progress));
+  Replies<Void> publishAbort(Invalidity invalidity) {
+    return callApi(
+        agents,
+        STATUS_TIMEOUT,
+        api -> api.abortAttempt(fleet.getGeneration(), attemptId, invalidity));
   }
 
   Replies<Void> requestStop(Endpoint controllerAgent) {

@@ -8,16 +8,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
-import org.apache.commons.io.FileUtils;
 import org.lossmeter.common.BuildInfo;
 import org.lossmeter.common.DurableFiles;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.Json;
 import org.lossmeter.recording.Invalidity;
-import org.lossmeter.recording.Recording;
-import org.lossmeter.recording.RecordingWriter;
 import org.lossmeter.recording.TrialRecord;
-import org.lossmeter.report.TrialFiles;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.TrialSettings;
@@ -57,12 +53,7 @@ public record AttemptInfo(
   /** Writes the recording of an attempt whose controller committed none. */
   public void writeInvalidRecording(
       Path attemptDirectory, Invalidity invalidity, List<Event> events) throws IOException {
-    TrialRecord trial =
-        createInvalidRecord(PublishedFindings.addFindings(attemptDirectory, invalidity));
-    Path directory = attemptDirectory.resolve(TrialFiles.RECORDING);
-    FileUtils.deleteDirectory(directory.toFile());
-    RecordingWriter.commit(
-        directory, RecordingWriter.writeFiles(Recording.createInvalid(trial, events), directory));
+    new AttemptDirectory(attemptDirectory).writeInvalidRecording(this, invalidity, events);
   }
 
   public TrialRecord createInvalidRecord(Invalidity invalidity) {

@@ -38,6 +38,12 @@ final class AttemptMonitor {
   private final AttemptSupervisor supervisor;
   private long changeCount;
   private boolean stopRequested;
+
+  /**
+   * Whether an agent denied having the attempt in the last poll, and all others did or are lost.
+   */
+  private boolean unknownToAgents;
+
   private @Nullable String announcedStep;
 
   AttemptMonitor(
@@ -72,7 +78,10 @@ final class AttemptMonitor {
         listener.accept(progress);
       }
       Duration elapsed = Duration.ofMillis(state.getElapsedMillis());
-      Optional<Invalidity> end = supervisor.findEnd(poll, progress, elapsed, stopped);
+      Optional<Invalidity> end =
+          supervisor
+              .findEnd(poll, progress, elapsed, stopped)
+              .or(() -> Optional.of(stopped).filter(unused -> unknownToAgents));
       if (end.isPresent()) {
         poll.findFatalFailure()
             .map(failure -> poll.plan().getProcess(failure.name()).agent())
@@ -103,6 +112,14 @@ final class AttemptMonitor {
     context.fleet().requireControl();
     state.findings.copyNewVersions(replies.values(), agents::listRoundFindings);
     state.recordStatuses(replies.values(), getControllerAgent());
+    unknownToAgents =
+        replies.values().isEmpty()
+            && replies.failures().values().stream().anyMatch(RpcException.class::isInstance)
+            && replies.failures().entrySet().stream()
+                .allMatch(
+                    failure ->
+                        failure.getValue() instanceof RpcException
+                            || context.fleet().isLost(failure.getKey()));
     Set<Endpoint> lostAgents = new LinkedHashSet<>();
     replies
         .values()

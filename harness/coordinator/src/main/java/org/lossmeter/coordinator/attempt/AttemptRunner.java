@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -21,6 +22,7 @@ import org.lossmeter.control.AttemptProgress;
 import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.control.Phase;
 import org.lossmeter.coordinator.fleet.Replies;
+import org.lossmeter.coordinator.fleet.StoredAttempt;
 import org.lossmeter.coordinator.placement.Placement;
 import org.lossmeter.process.Certificates;
 import org.lossmeter.recording.Invalidity;
@@ -59,9 +61,11 @@ public final class AttemptRunner {
   private final Placement placement;
   private final AttemptAgents agents;
   private final AttemptState state;
+  private final AttemptDirectory files;
   private @Nullable AttemptMonitor monitor;
   private @Nullable TrialMetrics metrics;
   private Map<Endpoint, Map<String, Long>> diskUsage = Map.of();
+  private @Nullable Invalidity publishedAbort;
   private boolean recordingUnfetched;
   private boolean adopted;
 
@@ -74,6 +78,7 @@ public final class AttemptRunner {
     this.agents =
         new AttemptAgents(context.fleet(), info.attemptId(), placement.processesByAgent().keySet());
     this.state = new AttemptState(directory);
+    this.files = new AttemptDirectory(directory);
   }
 
   /** Starts the attempt and blocks until its result is durable. */
@@ -105,10 +110,13 @@ public final class AttemptRunner {
   }
 
   /** Like {@link #runAttempt}, for an attempt that is already running or has ended. */
-  public TrialResult adoptAttempt(AttemptPlan plan) throws IOException, InterruptedException {
+  public TrialResult adoptAttempt(StoredAttempt stored) throws IOException, InterruptedException {
     info.writeTo(directory);
     adopted = true;
-    return followAttempt(plan, InvalidityRules.COORDINATOR_EXIT, progress -> {});
+    return followAttempt(
+        stored.plan(),
+        Objects.requireNonNullElse(stored.abort(), InvalidityRules.COORDINATOR_EXIT),
+        progress -> {});
   }
 
   /** Keeps a finished attempt's processes running until the run is cancelled. */
@@ -235,10 +243,7 @@ public final class AttemptRunner {
     diskUsage = agents.measureDiskUsage();
     List<Event> events = List.of();
     if (state.getPhase() != Phase.DONE) {
-      if (invalidity.cause() == null) {
-        // An adopted attempt that is merely stopped counts as interrupted, and a rerun replaces it.
-        agents.publishAbort(invalidity);
-      }
+      recordAbort(invalidity);
       events = agents.readEvents();
       // A stopped attempt accepts no commit, so the search for a recording below is final.
       agents.stopAttempt(/* keepData= */ true);
@@ -251,17 +256,18 @@ public final class AttemptRunner {
     try {
       if (fetchRecording()) {
         state.findings.deleteCopies();
+        files.deleteAbort();
         if (context.cancellation().isCancelled()) {
           recordInterruptionBeforeFault();
         }
-      } else {
-        context.fleet().requireControl();
+      } else if (!files.hasCommittedRecording()) {
+        Invalidity reason = recordAbort(invalidity);
         // A recording that could not be fetched may hold a loss from before the fault.
         boolean beforeFault =
             state.getPhase() != Phase.DONE && !recordingUnfetched && isStoppedBeforeFault();
         state.findings.copyNewVersions(agents.pollStatuses().values(), agents::listRoundFindings);
         info.writeInvalidRecording(
-            directory, beforeFault ? invalidity.markBeforeFault() : invalidity, events);
+            directory, beforeFault ? reason.markBeforeFault() : reason, events);
       }
       logFailures(agents.fetchLogs(directory.resolve(TrialFiles.LOGS)), "Fetching logs");
       Path recordingDirectory = directory.resolve(TrialFiles.RECORDING);
@@ -289,21 +295,31 @@ public final class AttemptRunner {
     }
   }
 
+  /**
+   * Makes the reason durable here and on the agents, so that no later coordinator takes the attempt
+   * for merely interrupted. Returns the reason that applies.
+   */
+  private Invalidity recordAbort(Invalidity invalidity) throws IOException {
+    context.fleet().requireControl();
+    Invalidity reason = files.recordAbort(invalidity);
+    if (!reason.equals(InvalidityRules.COORDINATOR_EXIT) && !reason.equals(publishedAbort)) {
+      agents.publishAbort(reason);
+      publishedAbort = reason;
+    }
+    return reason;
+  }
+
   /** Tries each agent that holds a committed recording, and returns whether one delivered it. */
   private boolean fetchRecording() throws IOException {
     for (Map.Entry<Endpoint, AttemptStatus> entry : agents.pollStatuses().values().entrySet()) {
       if (entry.getValue().committedDigest() == null) {
         continue;
       }
-      // A transfer that timed out may still write, so each one has its own directory.
-      Path download = directory.resolve("download-" + AttemptPlans.generateId());
+      Path download = files.createStagingPath();
       Replies<Void> replies = agents.fetchRecording(entry.getKey(), download);
       recordingUnfetched = !replies.failures().isEmpty();
       if (!recordingUnfetched) {
-        Path recordingDirectory = directory.resolve(TrialFiles.RECORDING);
-        Files.deleteIfExists(directory.resolve(TrialFiles.RESULT));
-        FileUtils.deleteDirectory(recordingDirectory.toFile());
-        Files.move(download, recordingDirectory);
+        files.installRecording(download);
         return true;
       }
       logFailures(replies, "Fetching the recording");

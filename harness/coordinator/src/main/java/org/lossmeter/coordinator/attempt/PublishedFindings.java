@@ -35,7 +35,11 @@ final class PublishedFindings {
         .map(invalidity::withRoundLoss)
         .orElse(invalidity)
         .withRoundFindings(
-            RoundFindings.mergeByRound(new RoundFindingsStore(attemptDirectory).listVersions(0)));
+            RoundFindings.mergeByRound(
+                Stream.concat(
+                        invalidity.roundFindings().stream(),
+                        new RoundFindingsStore(attemptDirectory).listVersions(0).stream())
+                    .toList()));
   }
 
   /** {@code fetcher} returns an agent's versions from an index on, or none if it does not reply. */

@@ -1,10 +1,17 @@
 package org.lossmeter.coordinator.campaign;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.UsageException;
 import org.lossmeter.coordinator.attempt.AttemptInfo;
 import org.lossmeter.report.campaign.AutoRate;
 
@@ -29,6 +36,24 @@ record AttemptKey(String trialId, int number, String attemptId) {
         info.attemptId());
   }
 
+  static @Nullable String findTrialId(AttemptInfo info) {
+    return info.labels().get(TRIAL_LABEL);
+  }
+
+  /** Returns the directories under {@code trials/}, including linked ones, sorted. */
+  static List<Path> listDirectories(Path campaignDirectory) throws IOException {
+    Path trialsDirectory = campaignDirectory.resolve(TRIALS_DIRECTORY_NAME);
+    if (Files.notExists(trialsDirectory, LinkOption.NOFOLLOW_LINKS)) {
+      return List.of();
+    }
+    requireLinkTarget(trialsDirectory);
+    try (Stream<Path> paths = Files.list(trialsDirectory)) {
+      List<Path> entries = paths.sorted().toList();
+      entries.forEach(AttemptKey::requireLinkTarget);
+      return entries.stream().filter(Files::isDirectory).toList();
+    }
+  }
+
   static Map<String, String> createLabels(
       CampaignIdentity identity, CampaignTrial trial, int number) {
     Map<String, String> labels = new HashMap<>(identity.toLabels());
@@ -45,5 +70,11 @@ record AttemptKey(String trialId, int number, String attemptId) {
     return campaignDirectory
         .resolve(TRIALS_DIRECTORY_NAME)
         .resolve(trialId + "-attempt-" + number + "-" + attemptId.substring(0, 8));
+  }
+
+  private static void requireLinkTarget(Path path) {
+    if (Files.isSymbolicLink(path) && !Files.exists(path)) {
+      throw new UsageException(path + " is a symbolic link whose target is missing");
+    }
   }
 }

@@ -4,11 +4,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.Collection;
-import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import org.lossmeter.coordinator.attempt.AttemptPlans;
 import org.lossmeter.coordinator.attempt.JsonFiles;
 import org.lossmeter.coordinator.fleet.StoredAttempt;
@@ -39,20 +36,6 @@ public record CampaignIdentity(String campaignId, String startedAt, String planD
     return JsonFiles.readIfExists(campaignDirectory.resolve(FILE_NAME), CampaignIdentity.class);
   }
 
-  /**
-   * Returns the latest campaign with {@code planDigest} that has one of {@code attempts}. What an
-   * ended run kept or could not delete does not count, or a nightly job would resume the previous
-   * night.
-   */
-  public static Optional<CampaignIdentity> findLatest(
-      Collection<StoredAttempt> attempts, Set<String> endedCampaignIds, String planDigest) {
-    return attempts.stream()
-        .map(attempt -> parseLabels(attempt.plan().labels()))
-        .filter(identity -> !endedCampaignIds.contains(identity.campaignId))
-        .filter(identity -> identity.planDigest.equals(planDigest))
-        .max(Comparator.comparing(CampaignIdentity::startedAt));
-  }
-
   public void writeTo(Path campaignDirectory) throws IOException {
     JsonFiles.writeDurably(campaignDirectory.resolve(FILE_NAME), this);
   }
@@ -73,7 +56,7 @@ public record CampaignIdentity(String campaignId, String startedAt, String planD
         Long.toString(seed));
   }
 
-  private static CampaignIdentity parseLabels(Map<String, String> labels) {
+  static CampaignIdentity parseLabels(Map<String, String> labels) {
     return new CampaignIdentity(
         labels.getOrDefault(ID_LABEL, ""),
         labels.getOrDefault(STARTED_AT_LABEL, ""),

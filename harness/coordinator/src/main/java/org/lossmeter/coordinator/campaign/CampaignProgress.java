@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.lossmeter.common.Numbers;
 import org.lossmeter.coordinator.attempt.JsonFiles;
 
@@ -33,6 +34,11 @@ public record CampaignProgress(
   /** Returns empty if no coordinator has published any progress. */
   public static Optional<CampaignProgress> readFrom(Path campaignDirectory) throws IOException {
     return JsonFiles.readIfExists(campaignDirectory.resolve(FILE_NAME), CampaignProgress.class);
+  }
+
+  /** Returns the attempt directories for which {@code status} has shown findings. */
+  static Set<String> listDirectoriesWithFindings(Path campaignDirectory) throws IOException {
+    return readFrom(campaignDirectory).map(progress -> progress.findings.keySet()).orElse(Set.of());
   }
 
   void writeTo(Path campaignDirectory) throws IOException {

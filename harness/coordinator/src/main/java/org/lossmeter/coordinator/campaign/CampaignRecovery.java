@@ -1,7 +1,6 @@
 package org.lossmeter.coordinator.campaign;
 
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,19 +12,23 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.DurableFiles;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.control.AgentApi;
+import org.lossmeter.control.CampaignMarker;
 import org.lossmeter.coordinator.attempt.AttemptAgents;
+import org.lossmeter.coordinator.attempt.AttemptDirectory;
 import org.lossmeter.coordinator.attempt.AttemptInfo;
 import org.lossmeter.coordinator.attempt.DataRetention;
+import org.lossmeter.coordinator.attempt.LateFindings;
 import org.lossmeter.coordinator.fleet.Replies;
 import org.lossmeter.coordinator.fleet.StoredAttempt;
+import org.lossmeter.report.DataFiles;
 import org.lossmeter.report.ParallelAnalysis;
 import org.lossmeter.report.SummaryCache;
 import org.lossmeter.report.TrialAnalyzer;
@@ -46,9 +49,12 @@ final class CampaignRecovery {
   private final CampaignContext context;
   private final TrialQueue queue;
   private final RunningAttempts running;
+  private final CampaignMarkers markers;
   private final Set<String> refetchedAttemptIds = new HashSet<>();
 
-  CampaignRecovery(CampaignContext context, TrialQueue queue, RunningAttempts running) {
+  CampaignRecovery(
+      CampaignContext context, TrialQueue queue, RunningAttempts running, CampaignMarkers markers) {
+    this.markers = markers;
     this.context = context;
     this.queue = queue;
     this.running = running;
@@ -58,24 +64,25 @@ final class CampaignRecovery {
   void restoreAttempts() throws IOException {
     Map<AttemptKey, StoredAttempt> stored = listStoredAttempts();
     ResumeCheck.requirePublishedAttempts(
-        context.directory(),
-        stored.values().stream()
-            .map(StoredAttempt::committedDigest)
-            .filter(Objects::nonNull)
-            .collect(Collectors.toSet()));
-    Path trialsDirectory = context.directory().resolve(AttemptKey.TRIALS_DIRECTORY_NAME);
-    Map<Path, AttemptInfo> infos = new TreeMap<>();
-    try (DirectoryStream<Path> directories =
-        Files.newDirectoryStream(Files.createDirectories(trialsDirectory))) {
-      for (Path directory : directories) {
-        Optional<AttemptInfo> info = AttemptInfo.readFrom(directory);
-        if (info.isPresent()) {
-          infos.put(directory, info.get());
-        } else if (ResumeCheck.hasRecording(directory)) {
-          throw ResumeCheck.createRefusal(directory, "has a recording but no attempt.json");
-        }
-      }
-    }
+            context.directory(),
+            stored.values().stream()
+                .map(StoredAttempt::committedDigest)
+                .filter(Objects::nonNull)
+                .collect(Collectors.toSet()))
+        .forEach(
+            trial ->
+                trial
+                    .attempts()
+                    .forEach(
+                        attempt ->
+                            queue
+                                .getFindings()
+                                .addAttempt(trial.trialId(), trial.expectation(), attempt)));
+    ResumeCheck.requireShownFindings(context.directory(), stored.keySet());
+    Map<Path, AttemptInfo> infos =
+        ResumeCheck.readAttempts(context.directory(), context.identity());
+    Files.createDirectories(context.directory().resolve(AttemptKey.TRIALS_DIRECTORY_NAME));
+    DurableFiles.sync(context.directory());
     infos
         .entrySet()
         .removeIf(
@@ -88,26 +95,26 @@ final class CampaignRecovery {
       context.retention().restoreDecision(attempts.get(index).getKey());
       queue.recordResult(AttemptKey.of(attempts.get(index).getValue()), summaries.get(index));
     }
-    new EndedCampaigns(context.getFleet()).setEnded(context.identity(), false);
+    markers.loadFindings();
+    Map<String, CampaignMarker.Finding> unavailable = queue.listOmittedFindings();
+    stored.keySet().forEach(key -> unavailable.remove(key.attemptId()));
+    ResumeCheck.requireNoneOmitted(unavailable);
     adoptUncollected(stored);
   }
 
   /**
-   * Adopts attempts from machines that were unreachable earlier. A committed recording, or a
-   * round's loss, replaces the invalid recording that was written in its absence. Returns whether
-   * there were any.
+   * Adopts attempts from machines that were unreachable earlier. A committed recording replaces the
+   * invalid recording that was written in its absence, and a round's finding is added to it.
+   * Returns whether any attempt was adopted.
    */
-  boolean adoptLateAttempts() {
+  boolean adoptLateAttempts() throws IOException {
+    markers.loadFindings();
     adoptUncollected(listStoredAttempts());
     return running.countAttempts() > 0;
   }
 
   /** Deletes what the agents hold of collected attempts, except those with kept data. */
   void deleteAgentFiles() {
-    if (!new EndedCampaigns(context.getFleet()).setEnded(context.identity(), true)) {
-      context.logLine(
-          "No agent recorded the end of this run, so --resume would adopt it into a new --output. Start the next campaign without --resume.");
-    }
     Map<Endpoint, List<AttemptKey>> keysByAgent = new HashMap<>();
     listStoredAttempts()
         .forEach(
@@ -140,11 +147,11 @@ final class CampaignRecovery {
     return deletion;
   }
 
-  /** Adoption replaces a fetched recording with an invalid one if no agent can deliver it again. */
+  /** Adoption also fetches the logs that a killed coordinator did not. */
   private static boolean needsAdoption(Path directory, @Nullable StoredAttempt stored) {
     return !Files.exists(directory.resolve(TrialFiles.RESULT))
         && stored != null
-        && (stored.committedDigest() != null || !ResumeCheck.hasRecording(directory));
+        && (stored.committedDigest() != null || !TrialFiles.hasOutcome(directory));
   }
 
   /** Runs on any thread, and changes only {@code directory}. */
@@ -152,11 +159,18 @@ final class CampaignRecovery {
     boolean finished = Files.exists(directory.resolve(TrialFiles.RESULT));
     Optional<SummaryCache.Entry> cached = SummaryCache.findEntry(context.directory(), directory);
     if (finished && cached.isPresent()) {
+      if (!DataFiles.describeRetention(directory).isEmpty()) {
+        // The coordinator may have died between deciding to keep data and reporting that.
+        TrialReport.writeHtml(directory, SummaryCache.loadResult(directory));
+      }
       return cached.get().summary();
     }
     Path recordingDirectory = directory.resolve(TrialFiles.RECORDING);
-    if (!finished && !ResumeCheck.hasRecording(directory)) {
-      info.writeInvalidRecording(directory, InvalidityRules.COORDINATOR_EXIT, List.of());
+    if (!TrialFiles.hasOutcome(directory)) {
+      info.writeInvalidRecording(
+          directory,
+          new AttemptDirectory(directory).readAbort().orElse(InvalidityRules.COORDINATOR_EXIT),
+          List.of());
     }
     TrialResult result = TrialAnalyzer.analyze(recordingDirectory);
     if (result.trial() == null) {
@@ -170,23 +184,51 @@ final class CampaignRecovery {
     return SummaryCache.addResult(context.directory(), directory, result);
   }
 
-  private void adoptUncollected(Map<AttemptKey, StoredAttempt> stored) {
-    stored.forEach(
-        (key, attempt) -> {
-          if (isCollected(key, attempt)) {
-            if (attempt.active()) {
-              new AttemptAgents(context.getFleet(), key.attemptId(), attempt.agents())
-                  .stopAttempt(isKept(key));
-            }
-          } else if (queue.findResult(key) == null || refetchedAttemptIds.add(key.attemptId())) {
-            running.adoptAttempt(attempt.plan());
-          }
-        });
+  private void adoptUncollected(Map<AttemptKey, StoredAttempt> listed) throws IOException {
+    List<AttemptKey> stale =
+        listed.entrySet().stream()
+            .filter(
+                entry -> entry.getValue().active() && isCollected(entry.getKey(), entry.getValue()))
+            .map(Map.Entry::getKey)
+            .toList();
+    stale.forEach(
+        key -> createAgents(Objects.requireNonNull(listed.get(key))).stopAttempt(isKept(key)));
+    // An attempt may have added a finding or its recording until it was stopped.
+    Map<AttemptKey, StoredAttempt> stored = new HashMap<>(listed);
+    if (!stale.isEmpty()) {
+      stored.putAll(listStoredAttempts());
+    }
+    for (Map.Entry<AttemptKey, StoredAttempt> entry : stored.entrySet()) {
+      AttemptKey key = entry.getKey();
+      if (isCollected(key, entry.getValue())) {
+        collectLateFindings(key, entry.getValue());
+      } else if (queue.findResult(key) == null || refetchedAttemptIds.add(key.attemptId())) {
+        running.adoptAttempt(entry.getValue());
+      }
+    }
+  }
+
+  private void collectLateFindings(AttemptKey key, StoredAttempt attempt) throws IOException {
+    if (attempt.committedDigest() == null
+        && (attempt.hasRoundFinding() || attempt.abort() != null)
+        && Objects.requireNonNull(queue.findResult(key)).counts() == null) {
+      Path directory = key.resolveDirectory(context.directory());
+      Optional<TrialResult> result =
+          LateFindings.amendRecording(directory, attempt, createAgents(attempt));
+      if (result.isPresent()) {
+        queue.recordResult(
+            key, SummaryCache.addResult(context.directory(), directory, result.get()));
+      }
+    }
+  }
+
+  private AttemptAgents createAgents(StoredAttempt attempt) {
+    return new AttemptAgents(context.getFleet(), attempt.plan().attemptId(), attempt.agents());
   }
 
   private boolean isCollected(AttemptKey key, StoredAttempt attempt) {
     AttemptSummary summary = queue.findResult(key);
-    return summary != null && !attempt.hasEvidenceBeyond(summary);
+    return summary != null && !attempt.hasRecordingBeyond(summary);
   }
 
   private boolean isKept(AttemptKey key) {

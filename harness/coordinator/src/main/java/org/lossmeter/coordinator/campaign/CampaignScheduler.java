@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import org.lossmeter.control.CampaignMarker;
+import org.lossmeter.coordinator.attempt.Cancellation;
 import org.lossmeter.coordinator.campaign.RunningAttempts.Completion;
 import org.lossmeter.coordinator.placement.Placement;
 import org.lossmeter.coordinator.placement.Placer;
@@ -15,6 +17,7 @@ import org.lossmeter.report.CampaignResult;
  */
 public final class CampaignScheduler {
   private static final Duration TICK_INTERVAL = Duration.ofMillis(250);
+  private static final String DEADLINE_CAUSE = "the campaign's deadline";
 
   /** How long the campaign waits for lost machines when nothing can run without them. */
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
@@ -24,6 +27,7 @@ public final class CampaignScheduler {
   private final ConcurrencyLimit concurrency;
   private final TrialQueue queue;
   private final RunningAttempts running;
+  private final CampaignMarkers markers;
   private final CampaignRecovery recovery;
   private final ProgressPublisher publisher;
   private final TrialShapes shapes = new TrialShapes();
@@ -35,23 +39,46 @@ public final class CampaignScheduler {
     this.concurrency = new ConcurrencyLimit(limits.maxParallel());
     this.queue = new TrialQueue(plan);
     this.running = new RunningAttempts(context, queue);
-    this.recovery = new CampaignRecovery(context, queue, running);
-    this.publisher = new ProgressPublisher(context, queue, running);
+    this.markers = new CampaignMarkers(context, queue.getFindings());
+    this.recovery = new CampaignRecovery(context, queue, running, markers);
+    this.publisher = new ProgressPublisher(context, queue, running, markers);
   }
 
   /** Blocks until the campaign ends and its reports are written. */
   public CampaignResult runTrials() throws IOException, InterruptedException {
     try (running) {
       recovery.restoreAttempts();
-      publisher.publishResult();
       do {
+        markers.publishMarker(CampaignMarker.Status.OPEN);
+        publisher.publishResult();
         drainQueue();
       } while (recovery.adoptLateAttempts());
     }
     context.getFleet().requireControl();
     CampaignResult result = publisher.publishFinalResult();
-    recovery.deleteAgentFiles();
+    CampaignMarker.Status status = decideStatus();
+    if (!markers.publishMarker(status) && status == CampaignMarker.Status.ENDED) {
+      context.logLine(
+          "No agent recorded the end of this run. If you move its directory, start the next campaign without --resume.");
+    }
+    if (status == CampaignMarker.Status.ENDED || context.getFleet().isLocal()) {
+      recovery.deleteAgentFiles();
+    }
     return result;
+  }
+
+  /** The deadline ends a night as planned, so only a finding keeps its attempts on the agents. */
+  private CampaignMarker.Status decideStatus() {
+    Cancellation cancellation = context.getCancellation();
+    if (queue.countQueuedTrials() == 0) {
+      return CampaignMarker.Status.ENDED;
+    }
+    if (cancellation.isCancelled() && !cancellation.getCause().equals(DEADLINE_CAUSE)) {
+      return CampaignMarker.Status.OPEN;
+    }
+    return queue.getFindings().getFindings().isEmpty()
+        ? CampaignMarker.Status.ENDED
+        : CampaignMarker.Status.EXPIRED;
   }
 
   private void drainQueue() throws IOException, InterruptedException {
@@ -60,9 +87,7 @@ public final class CampaignScheduler {
       context.getFleet().requireControl();
       limits
           .findGracePeriod(getElapsed())
-          .ifPresent(
-              gracePeriod ->
-                  context.getCancellation().cancel("the campaign's deadline", gracePeriod));
+          .ifPresent(gracePeriod -> context.getCancellation().cancel(DEADLINE_CAUSE, gracePeriod));
       List<CampaignTrial> trials = listStartableTrials();
       startTrials(trials);
       if (running.countAttempts() > 0) {

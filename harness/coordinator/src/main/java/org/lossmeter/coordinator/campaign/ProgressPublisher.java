@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.lossmeter.common.Numbers;
+import org.lossmeter.control.CampaignMarker;
 import org.lossmeter.coordinator.attempt.Cancellation;
 import org.lossmeter.coordinator.attempt.ProgressText;
 import org.lossmeter.coordinator.campaign.RunningAttempts.Completion;
@@ -22,11 +23,14 @@ final class ProgressPublisher {
   private final CampaignContext context;
   private final TrialQueue queue;
   private final RunningAttempts running;
+  private final CampaignMarkers markers;
   private final RewritePolicy rewrites;
   private Duration nextFileTime = Duration.ZERO;
   private Duration nextLogTime = Duration.ZERO;
 
-  ProgressPublisher(CampaignContext context, TrialQueue queue, RunningAttempts running) {
+  ProgressPublisher(
+      CampaignContext context, TrialQueue queue, RunningAttempts running, CampaignMarkers markers) {
+    this.markers = markers;
     this.context = context;
     this.queue = queue;
     this.running = running;
@@ -61,6 +65,8 @@ final class ProgressPublisher {
       return;
     }
     nextFileTime = elapsed.plus(FILE_INTERVAL);
+    running.recordMissingAcks();
+    markers.publishMarker(CampaignMarker.Status.OPEN);
     if (rewrites.isRewriteDue()) {
       publishResult();
     }
@@ -71,15 +77,20 @@ final class ProgressPublisher {
     }
   }
 
-  CampaignResult publishResult() throws IOException {
-    CampaignResult result = queue.buildResult(context.identity());
-    CampaignFiles.writeJson(context.directory(), result);
+  /** Also deletes the reports of an earlier run, which this one may refute. */
+  void publishResult() throws IOException {
+    CampaignFiles.deleteReports(context.directory());
+    CampaignFiles.writeJson(context.directory(), queue.buildInterimResult(context.identity()));
     rewrites.recordRewrite();
-    return result;
   }
 
+  /**
+   * @throws UsageException if the result lacks a finding that an earlier coordinator knew
+   */
   CampaignResult publishFinalResult() throws IOException {
-    CampaignResult result = publishResult();
+    CampaignResult result = queue.buildResult(context.identity());
+    CampaignFiles.writeJson(context.directory(), result);
+    ResumeCheck.requireNoneOmitted(queue.listOmittedFindings());
     CampaignFiles.writeReports(context.directory(), result);
     CampaignProgress progress = writeProgress();
     if (progress.queuedTrials() > 0) {

@@ -3,6 +3,7 @@ package org.lossmeter.coordinator.campaign;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -14,19 +15,21 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.control.CampaignMarker;
 import org.lossmeter.coordinator.attempt.AttemptInfo;
 import org.lossmeter.coordinator.attempt.AttemptPlans;
 import org.lossmeter.coordinator.attempt.AttemptRunner;
 import org.lossmeter.coordinator.attempt.DataRetention;
 import org.lossmeter.coordinator.attempt.ProgressText;
+import org.lossmeter.coordinator.fleet.StoredAttempt;
 import org.lossmeter.coordinator.placement.Placement;
 import org.lossmeter.recording.Reason;
+import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.report.SummaryCache;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.Expectation;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.rules.campaign.AttemptRules;
-import org.lossmeter.settings.AttemptPlan;
 
 /**
  * Runs each attempt on a thread of its own, and holds its reservation meanwhile. Confined to the
@@ -64,8 +67,9 @@ final class RunningAttempts implements AutoCloseable {
         null);
   }
 
-  void adoptAttempt(AttemptPlan plan) {
-    submitAttempt(AttemptInfo.of(plan), AttemptPlans.recoverPlacement(plan), plan);
+  void adoptAttempt(StoredAttempt stored) {
+    submitAttempt(
+        AttemptInfo.of(stored.plan()), AttemptPlans.recoverPlacement(stored.plan()), stored);
   }
 
   int countAttempts() {
@@ -94,6 +98,27 @@ final class RunningAttempts implements AutoCloseable {
     return descriptions;
   }
 
+  /**
+   * Adds the acknowledged writes that the rounds of attempts under test lack to the known findings.
+   */
+  void recordMissingAcks() {
+    runners.forEach(
+        (key, runner) -> {
+          List<RoundFindings> rounds = runner.listRoundFindings();
+          long lostCount = RoundFindings.sumLossBounds(rounds).lower();
+          if (queue.getTrial(key.trialId()).expectation() == Expectation.ZERO_LOSS
+              && (lostCount > 0
+                  || rounds.stream().anyMatch(round -> round.acknowledgedLogOnly() > 0))) {
+            queue
+                .getFindings()
+                .addFinding(
+                    key.attemptId(),
+                    new CampaignMarker.Finding(
+                        key.trialId(), CampaignMarker.Severity.MISSING_ACK, lostCount));
+          }
+        });
+  }
+
   /** Waits up to {@code timeout} for an attempt to end, and records its result in the queue. */
   Optional<Completion> awaitCompletion(Duration timeout) throws IOException, InterruptedException {
     Future<Completion> future = completions.poll(timeout.toNanos(), TimeUnit.NANOSECONDS);
@@ -120,7 +145,7 @@ final class RunningAttempts implements AutoCloseable {
   }
 
   private void submitAttempt(
-      AttemptInfo info, Placement placement, @Nullable AttemptPlan existingPlan) {
+      AttemptInfo info, Placement placement, @Nullable StoredAttempt stored) {
     AttemptKey key = AttemptKey.of(info);
     Path directory = key.resolveDirectory(context.directory());
     boolean lossExpected = queue.getTrial(key.trialId()).expectation() != Expectation.ZERO_LOSS;
@@ -134,9 +159,7 @@ final class RunningAttempts implements AutoCloseable {
     completions.submit(
         () -> {
           TrialResult result =
-              existingPlan == null
-                  ? runner.runAttempt(progress -> {})
-                  : runner.adoptAttempt(existingPlan);
+              stored == null ? runner.runAttempt(progress -> {}) : runner.adoptAttempt(stored);
           AttemptSummary summary = SummaryCache.addResult(context.directory(), directory, result);
           runner.stopProcesses(
               context.retention(), result, lossExpected && !summary.hasFailedCalibration());

@@ -12,7 +12,9 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.control.CampaignMarker;
 import org.lossmeter.report.CampaignBuilder;
 import org.lossmeter.report.CampaignResult;
 import org.lossmeter.result.AttemptSummary;
@@ -41,6 +43,7 @@ final class TrialQueue {
   private final Map<String, Entry> entries = new LinkedHashMap<>();
   private final Map<AttemptKey, String> runningProfiles = new HashMap<>();
   private final MeasuredRates rates = new MeasuredRates();
+  private final KnownFindings findings = new KnownFindings();
   private final int maxReruns;
 
   TrialQueue(CampaignPlan plan) {
@@ -104,16 +107,41 @@ final class TrialQueue {
     entry.finished.put(key, summary);
     entry.needsAttempt = needsAttempt(entry.finished.values());
     rates.recordAttempt(entry.trial, summary);
+    findings.addAttempt(key.trialId(), entry.trial.expectation(), summary);
   }
 
+  KnownFindings getFindings() {
+    return findings;
+  }
+
+  /** Returns the known findings that the finished attempts do not show, by attempt ID. */
+  Map<String, CampaignMarker.Finding> listOmittedFindings() {
+    return findings.listOmitted(
+        entries.values().stream().flatMap(entry -> entry.finished.values().stream()).toList());
+  }
+
+  /** Returns the result of a run that has ended. */
   CampaignResult buildResult(CampaignIdentity identity) {
+    return summarizeEntries(identity, entry -> false);
+  }
+
+  /** Returns a result that stays true whichever attempts start, even if the coordinator dies. */
+  CampaignResult buildInterimResult(CampaignIdentity identity) {
+    return summarizeEntries(identity, entry -> entry.needsAttempt || !entry.running.isEmpty());
+  }
+
+  private CampaignResult summarizeEntries(CampaignIdentity identity, Predicate<Entry> pending) {
     CampaignBuilder builder =
         new CampaignBuilder(identity.campaignId(), Instant.parse(identity.startedAt()));
     for (Entry entry : entries.values()) {
       CampaignTrial trial = entry.trial;
       builder.addTrial(trial.id(), trial.profile(), trial.expectation(), trial.settings());
       entry.finished.values().forEach(summary -> builder.addAttempt(trial.id(), summary));
+      if (pending.test(entry)) {
+        builder.markPending(trial.id());
+      }
     }
+    listOmittedFindings().values().forEach(finding -> builder.markPending(finding.trialId()));
     return builder.build();
   }
 

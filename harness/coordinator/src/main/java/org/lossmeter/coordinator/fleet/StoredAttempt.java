@@ -1,6 +1,8 @@
 package org.lossmeter.coordinator.fleet;
 
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.control.AttemptListing;
+import org.lossmeter.recording.Invalidity;
 import org.lossmeter.result.AttemptSummary;
-import org.lossmeter.rules.campaign.AttemptRules;
 import org.lossmeter.settings.AttemptPlan;
 
 /**
@@ -19,13 +21,15 @@ import org.lossmeter.settings.AttemptPlan;
  *
  * @param plan the plan with the highest controller generation
  * @param active whether it still runs on any of {@code agents}
+ * @param abort why the controller of {@code plan} or a coordinator ended it
  */
 public record StoredAttempt(
     AttemptPlan plan,
     List<Endpoint> agents,
     boolean active,
     @Nullable String committedDigest,
-    boolean hasRoundFinding) {
+    boolean hasRoundFinding,
+    @Nullable Invalidity abort) {
   private static final Duration LISTING_TIMEOUT = Duration.ofMinutes(1);
 
   /** Asks every agent, and returns the attempts that were started, by attempt ID. */
@@ -46,7 +50,8 @@ public record StoredAttempt(
                           List.of(agent),
                           listing.active(),
                           listing.committedDigest(),
-                          listing.hasRoundFinding()),
+                          listing.hasRoundFinding(),
+                          listing.abort()),
                       StoredAttempt::mergeWith);
                 }
               }
@@ -68,22 +73,24 @@ public record StoredAttempt(
     }
   }
 
-  /**
-   * Returns whether the agents hold a recording that {@code summary} lacks, or a finding that its
-   * rerun would hide.
-   */
-  public boolean hasEvidenceBeyond(AttemptSummary summary) {
-    return committedDigest != null
-        ? !committedDigest.equals(summary.recordingDigest())
-        : (hasRoundFinding && summary.counts() == null && AttemptRules.isReplaceable(summary));
+  /** Returns whether the agents hold a recording that {@code summary} lacks. */
+  public boolean hasRecordingBeyond(AttemptSummary summary) {
+    return committedDigest != null && !committedDigest.equals(summary.recordingDigest());
   }
 
   private StoredAttempt mergeWith(StoredAttempt other) {
+    StoredAttempt latest =
+        Collections.max(
+            List.of(this, other),
+            Comparator.comparingLong((StoredAttempt copy) -> copy.plan.controllerGeneration())
+                .thenComparing(copy -> copy.abort != null)
+                .thenComparing(copy -> copy.abort != null && copy.abort.cause() == null));
     return new StoredAttempt(
-        plan.controllerGeneration() >= other.plan.controllerGeneration() ? plan : other.plan,
+        latest.plan,
         Stream.concat(agents.stream(), other.agents.stream()).toList(),
         active || other.active,
         committedDigest != null ? committedDigest : other.committedDigest,
-        hasRoundFinding || other.hasRoundFinding);
+        hasRoundFinding || other.hasRoundFinding,
+        latest.abort);
   }
 }

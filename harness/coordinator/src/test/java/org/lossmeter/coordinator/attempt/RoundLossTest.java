@@ -12,16 +12,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.control.AttemptStatus;
-import org.lossmeter.coordinator.fleet.StoredAttempt;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.RoundFindings;
-import org.lossmeter.report.AttemptReader;
 import org.lossmeter.report.TrialAnalyzer;
 import org.lossmeter.report.TrialFiles;
-import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.rules.trial.InvalidityRules;
-import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.SettingsLoader;
 import org.lossmeter.settings.TrialSettings;
 
@@ -49,24 +45,6 @@ class RoundLossTest {
     recordPoll(new AttemptState(directory), LossBounds.ZERO);
 
     assertThat(interruptAttempt().roundLoss()).isNull();
-  }
-
-  @Test
-  void returningAgentReopensOnlyAnAttemptThatLacksItsLoss() throws IOException {
-    AttemptPlan plan =
-        new AttemptPlan("attempt", "token", Map.of(), SETTINGS, List.of(), List.of(), 0);
-    StoredAttempt clean = new StoredAttempt(plan, List.of(AGENT), false, null, false);
-    StoredAttempt losing = new StoredAttempt(plan, List.of(AGENT), false, null, true);
-    assertThat(clean.hasEvidenceBeyond(summarizeInterruption())).isFalse();
-    assertThat(losing.hasEvidenceBeyond(summarizeInterruption())).isTrue();
-
-    recordPoll(new AttemptState(directory), new LossBounds(7, 7));
-
-    assertThat(losing.hasEvidenceBeyond(summarizeInterruption())).isFalse();
-  }
-
-  private AttemptSummary summarizeInterruption() throws IOException {
-    return AttemptReader.readSummary(directory, directory, interruptAttempt());
   }
 
   /** Adds a version of round 1 to the agent, and polls it. */

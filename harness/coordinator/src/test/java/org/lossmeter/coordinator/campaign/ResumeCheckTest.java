@@ -12,6 +12,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.report.CampaignFiles;
+import org.lossmeter.result.AttemptEvidence;
+import org.lossmeter.result.AttemptSummary;
+import org.lossmeter.result.RoundTally;
 import org.lossmeter.result.Verdict;
 
 class ResumeCheckTest {
@@ -32,6 +35,18 @@ class ResumeCheckTest {
   }
 
   @Test
+  void refusesDeletedAttemptWithUncoveredRound() throws IOException {
+    RoundTally rounds = new RoundTally(100, 99, 0, 0, 0, 0, 1, 0, 1);
+    publishDeletedAttempt(
+        AttemptSummaries.createSummary(
+            Verdict.INCONCLUSIVE,
+            new AttemptEvidence(false, 0, true, false, false, rounds, null, 0, null, 0, 0, null)));
+
+    assertThatThrownBy(() -> ResumeCheck.requirePublishedAttempts(directory, Set.of()))
+        .hasMessageContaining("could hide a loss");
+  }
+
+  @Test
   void acceptsDeletedAttemptThatLostNothing() throws IOException {
     publishDeletedAttempt(Verdict.ZERO_LOSS);
 
@@ -40,10 +55,13 @@ class ResumeCheckTest {
   }
 
   private void publishDeletedAttempt(Verdict verdict) throws IOException {
+    publishDeletedAttempt(AttemptSummaries.createSummary(verdict));
+  }
+
+  private void publishDeletedAttempt(AttemptSummary attempt) throws IOException {
     TrialQueue queue =
         new TrialQueue(CampaignPlanTest.loadPlan("{faults: [pause], profiles: {a: {}}}"));
-    queue.recordResult(
-        new AttemptKey("0001-a-pause", 1, "id"), AttemptSummaries.createSummary(verdict));
+    queue.recordResult(new AttemptKey("0001-a-pause", 1, "id"), attempt);
     CampaignFiles.writeJson(directory, queue.buildResult(CampaignIdentity.generate("plan", 1)));
   }
 }

@@ -167,6 +167,9 @@ record AnswerText(ProfileView view) {
         rules.listFindings(profile).isEmpty()
             ? ""
             : "The evidence is incomplete; see the findings.",
+        rules.awaitsPendingTrial(profile)
+            ? "An unfinished attempt may have found a loss, so a yes needs the campaign's end; continue a killed one with --resume."
+            : "",
         profile.hasLegacyFormat() ? "Format 1 recordings never support a yes." : "",
         describeForecast());
   }

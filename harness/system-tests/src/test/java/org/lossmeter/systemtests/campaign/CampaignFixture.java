@@ -7,6 +7,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
+import org.lossmeter.coordinator.campaign.CampaignIdentity;
+import org.lossmeter.coordinator.campaign.CampaignProgress;
 import org.lossmeter.report.CampaignFiles;
 import org.lossmeter.report.CampaignResult;
 import org.lossmeter.report.Verification;
@@ -48,6 +51,32 @@ final class CampaignFixture implements AutoCloseable {
     LossmeterProcess process = new LossmeterProcess(directory, arguments);
     processes.add(process);
     return process;
+  }
+
+  /** Runs a command that ends by itself, and returns its stdout and stderr. */
+  String runCommand(int expectedExitCode, String... arguments) throws IOException {
+    LossmeterProcess process =
+        new LossmeterProcess(directory, arguments).awaitExit(expectedExitCode);
+    return process.readStdout() + process.readStderr();
+  }
+
+  String readCampaignId(String output) throws IOException {
+    return CampaignIdentity.readFrom(directory.resolve(output)).orElseThrow().campaignId();
+  }
+
+  /** Returns the directory of the first attempt in {@code output}. */
+  Path findFirstAttempt(String output) throws IOException {
+    try (Stream<Path> attempts = Files.list(directory.resolve(output).resolve("trials"))) {
+      return attempts.sorted().findFirst().orElseThrow();
+    }
+  }
+
+  void awaitFinding(LossmeterProcess campaign, String output) throws Exception {
+    campaign.waitUntil(
+        () ->
+            CampaignProgress.readFrom(directory.resolve(output))
+                .filter(progress -> !progress.findings().isEmpty())
+                .isPresent());
   }
 
   String readStatus(String output) throws IOException {

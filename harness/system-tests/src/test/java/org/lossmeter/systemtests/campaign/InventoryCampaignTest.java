@@ -5,18 +5,14 @@ import static org.lossmeter.result.Verdict.INVALID;
 import static org.lossmeter.result.Verdict.LOSS;
 import static org.lossmeter.result.Verdict.ZERO_LOSS;
 
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.report.CampaignFiles;
 import org.lossmeter.report.CampaignResult;
@@ -27,25 +23,7 @@ import org.lossmeter.systemtests.LossmeterProcess;
 
 /** Fails machines and the coordinator while a real coordinator schedules simulated trials. */
 @Tag("extended")
-class InventoryCampaignTest {
-  private static final String LOAD = "clients: 8, rate: 500, duration: 5s, workers: 2";
-
-  @TempDir Path directory;
-  private SimulatedFleet fleet;
-  private CampaignFixture fixture;
-
-  @BeforeEach
-  void startFleet() throws IOException {
-    fleet = new SimulatedFleet(directory.resolve("fleet"), 12, 4);
-    fixture = new CampaignFixture(directory, fleet.listOptions());
-  }
-
-  @AfterEach
-  void stopFleet() throws IOException {
-    fixture.close();
-    fleet.close();
-  }
-
+class InventoryCampaignTest extends SimulatedCampaignFixture {
   @Test
   void boundsRerunsAndContinuesWithoutUnreachableMachine() throws Exception {
     Endpoint unreachable = fleet.listAgents().get(0);
@@ -75,6 +53,20 @@ class InventoryCampaignTest {
     rerun.finishAttempt(0);
 
     assertThat(campaign.awaitExit(0).readStderr()).contains("No space left on device");
+    assertThat(fixture.readVerdicts("out")).containsExactly(List.of(INVALID, ZERO_LOSS));
+  }
+
+  @Test
+  void rerunsAttemptThatNoAgentKnowsWithoutAwaitingItsDeadline() throws Exception {
+    fixture.writeCampaign(1, 1, LOAD);
+    LossmeterProcess campaign = fixture.startCampaign("out");
+    awaitNextController();
+    campaign.waitUntil(() -> fixture.readStatus("out").contains(": load"));
+
+    fleet.restartAgents(/* keepFiles= */ false);
+    awaitNextController().finishAttempt(0);
+
+    campaign.awaitExit(0);
     assertThat(fixture.readVerdicts("out")).containsExactly(List.of(INVALID, ZERO_LOSS));
   }
 

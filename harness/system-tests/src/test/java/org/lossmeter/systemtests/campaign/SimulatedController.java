@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -21,12 +22,14 @@ import org.lossmeter.control.Phase;
 import org.lossmeter.controller.EvidenceSummaries;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Invalidity;
+import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Outcomes;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RecordingWriter;
+import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.RowScan;
 import org.lossmeter.recording.SealEvidence;
 import org.lossmeter.recording.TrialRecord;
@@ -69,8 +72,36 @@ final class SimulatedController {
   }
 
   void abortAttempt() {
+    abortAttempt(new Invalidity(Reason.LEDGER_MAJORITY_LOST, "two nodes are down"));
+  }
+
+  void abortAttempt(Invalidity invalidity) {
     awaitStart();
-    publishPhase(Phase.ABORTED, new Invalidity(Reason.LEDGER_MAJORITY_LOST, "two nodes are down"));
+    publishPhase(Phase.ABORTED, invalidity);
+  }
+
+  /** Stores on {@code recipients} that a round lost {@code lostCount} writes. */
+  void publishRound(int number, long lostCount, Collection<Endpoint> recipients) {
+    awaitStart();
+    RoundFindings findings =
+        new RoundFindings(
+            number,
+            /* finished= */ true,
+            WRITE_COUNT,
+            WRITE_COUNT,
+            0,
+            0,
+            new LossBounds(lostCount, lostCount),
+            List.of(),
+            List.of(),
+            List.of());
+    recipients.forEach(
+        agent -> agents.apply(agent).recordRoundFindings(plan.attemptId(), findings).join());
+  }
+
+  void beginFault() {
+    awaitStart();
+    agents.apply(getAgent()).recordFaultStart(plan.attemptId()).join();
   }
 
   void finishAttempt(long lostCount) throws IOException {

@@ -8,15 +8,16 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.apache.commons.io.FileUtils;
 import org.lossmeter.agent.AgentOptions;
 import org.lossmeter.agent.attempt.Attempt;
 import org.lossmeter.agent.service.AgentService;
@@ -42,14 +43,18 @@ final class SimulatedFleet implements AutoCloseable {
   private final Path directory;
   private final Credentials credentials;
   private final EventLoopGroup group = EventLoops.createGroup(4, "simulated-agents");
-  private final Map<Endpoint, AgentApi> services = new LinkedHashMap<>();
+  private final Map<Endpoint, AgentApi> services =
+      Collections.synchronizedMap(new LinkedHashMap<>());
   private final Map<Endpoint, RpcServer> servers = new HashMap<>();
-  private final List<AttemptRegistry> registries = new ArrayList<>();
+  private final Map<Path, AttemptRegistry> registries = new HashMap<>();
+  private final int coresPerAgent;
   private final List<SimulatedController> controllers = new CopyOnWriteArrayList<>();
 
   private final Map<Path, String> failingMethods = new ConcurrentHashMap<>();
+  private volatile Set<String> methodsFailingEverywhere = Set.of();
 
   SimulatedFleet(Path directory, int agentCount, int coresPerAgent) throws IOException {
+    this.coresPerAgent = coresPerAgent;
     this.directory = Files.createDirectories(directory);
     Credentials.generate(directory.resolve("credentials"));
     credentials = Credentials.load(directory.resolve("credentials"));
@@ -78,7 +83,7 @@ final class SimulatedFleet implements AutoCloseable {
   }
 
   int countStoredAttempts() {
-    return registries.stream().mapToInt(registry -> registry.listAttempts().size()).sum();
+    return registries.values().stream().mapToInt(registry -> registry.listAttempts().size()).sum();
   }
 
   /** Cuts {@code agent} off from the coordinator. Simulated controllers still reach it. */
@@ -91,8 +96,26 @@ final class SimulatedFleet implements AutoCloseable {
     failingMethods.put(directory.resolve("agent-" + agentIndex), methodName);
   }
 
+  void failCallsEverywhere(String... methodNames) {
+    methodsFailingEverywhere = Set.of(methodNames);
+  }
+
   void reconnectAgent(Endpoint agent) throws IOException {
     startServer(services.get(agent), agent.port());
+  }
+
+  /** Replaces every agent with a new one, which stops its attempts and has only its files. */
+  void restartAgents(boolean keepFiles) throws IOException {
+    List<Endpoint> agents = listAgents();
+    agents.forEach(this::disconnectAgent);
+    stopAttempts();
+    for (int index = 0; index < agents.size(); index++) {
+      Path dataDirectory = directory.resolve("agent-" + index);
+      if (!keepFiles) {
+        FileUtils.deleteDirectory(dataDirectory.toFile());
+      }
+      startServer(createService(dataDirectory, coresPerAgent), agents.get(index).port());
+    }
   }
 
   @Override
@@ -104,7 +127,7 @@ final class SimulatedFleet implements AutoCloseable {
 
   /** Stops every attempt, as the expiry of its lease does. */
   void stopAttempts() throws IOException {
-    for (AttemptRegistry registry : registries) {
+    for (AttemptRegistry registry : registries.values()) {
       for (Attempt attempt : registry.listAttempts()) {
         attempt.stopAttempt(/* keepData= */ false);
       }
@@ -123,7 +146,7 @@ final class SimulatedFleet implements AutoCloseable {
             service);
     Endpoint agent = new Endpoint(HOST, server.getPort());
     servers.put(agent, server);
-    services.putIfAbsent(agent, service);
+    services.put(agent, service);
   }
 
   private AgentApi createService(Path dataDirectory, int cores) throws IOException {
@@ -141,7 +164,7 @@ final class SimulatedFleet implements AutoCloseable {
             false,
             Long.MAX_VALUE);
     AttemptRegistry registry = new AttemptRegistry(options, group);
-    registries.add(registry);
+    registries.put(dataDirectory, registry);
     AgentApi service = new AgentService(options, registry);
     return (AgentApi)
         Proxy.newProxyInstance(
@@ -149,6 +172,7 @@ final class SimulatedFleet implements AutoCloseable {
             new Class<?>[] {AgentApi.class},
             (proxy, method, arguments) ->
                 method.getName().equals(failingMethods.get(dataDirectory))
+                        || methodsFailingEverywhere.contains(method.getName())
                     ? CompletableFuture.failedFuture(new IOException("No space left on device"))
                     : switch (method.getName()) {
                       case "prepareAttempt" ->

@@ -1,0 +1,47 @@
+package org.lossmeter.coordinator.attempt;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.Optional;
+import org.lossmeter.coordinator.fleet.StoredAttempt;
+import org.lossmeter.recording.Invalidity;
+import org.lossmeter.recording.Recording;
+import org.lossmeter.recording.RecordingReader;
+import org.lossmeter.report.TrialAnalyzer;
+import org.lossmeter.report.TrialFiles;
+import org.lossmeter.report.TrialReport;
+import org.lossmeter.result.TrialResult;
+
+/** Collects what a machine delivers after an attempt's invalid recording was written. */
+public final class LateFindings {
+  private LateFindings() {}
+
+  /**
+   * Adds the findings on {@code agents}, and the reason for an abort that no coordinator saw, to
+   * the recording in {@code attemptDirectory}. Returns the new result if that recording lacked any.
+   */
+  public static Optional<TrialResult> amendRecording(
+      Path attemptDirectory, StoredAttempt stored, AttemptAgents agents) throws IOException {
+    AttemptDirectory directory = new AttemptDirectory(attemptDirectory);
+    if (directory.hasCommittedRecording()) {
+      return Optional.empty();
+    }
+    Path recordingDirectory = attemptDirectory.resolve(TrialFiles.RECORDING);
+    Recording recording = RecordingReader.read(recordingDirectory);
+    Invalidity recorded = Objects.requireNonNull(recording.trial().invalidity());
+    new PublishedFindings(attemptDirectory)
+        .copyNewVersions(agents.pollStatuses().values(), agents::listRoundFindings);
+    Invalidity reason = recorded;
+    if (stored.abort() != null && directory.readAbort().isEmpty() && !recorded.beforeFault()) {
+      reason = stored.abort();
+    }
+    if (PublishedFindings.addFindings(attemptDirectory, reason).equals(recorded)) {
+      return Optional.empty();
+    }
+    directory.writeInvalidRecording(AttemptInfo.of(stored.plan()), reason, recording.events());
+    TrialResult result = TrialAnalyzer.analyze(recordingDirectory);
+    TrialReport.write(attemptDirectory, result);
+    return Optional.of(result);
+  }
+}

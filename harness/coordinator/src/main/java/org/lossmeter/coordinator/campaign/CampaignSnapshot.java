@@ -1,0 +1,164 @@
+package org.lossmeter.coordinator.campaign;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.coordinator.attempt.AttemptDirectory;
+import org.lossmeter.coordinator.attempt.AttemptInfo;
+import org.lossmeter.report.AttemptReader;
+import org.lossmeter.report.CampaignFiles;
+import org.lossmeter.report.CampaignResult;
+import org.lossmeter.report.SummaryCache;
+import org.lossmeter.report.TrialFiles;
+import org.lossmeter.result.AttemptSummary;
+import org.lossmeter.result.TrialSummary;
+import org.lossmeter.rules.campaign.AttemptRules;
+import org.lossmeter.rules.campaign.Pooling;
+
+/**
+ * Everything that a campaign's directory shows. {@code campaign.json} lags behind the attempts'
+ * directories while the campaign runs, after its coordinator was killed, and in a partial copy.
+ *
+ * @param result {@code campaign.json} with the recordings and findings that it omits
+ * @param omissions one line for each attempt without a recording whose findings {@code
+ *     campaign.json} omits
+ * @param problems one line for each attempt whose evidence is missing; {@code result} is then no
+ *     answer
+ */
+public record CampaignSnapshot(
+    CampaignResult published,
+    CampaignResult result,
+    List<String> omissions,
+    List<String> problems) {
+
+  public static CampaignSnapshot read(Path campaignDirectory) throws IOException {
+    // A running coordinator writes progress.json after the findings that it names.
+    Set<String> shownDirectories = CampaignProgress.listDirectoriesWithFindings(campaignDirectory);
+    CampaignResult published = CampaignFiles.read(campaignDirectory);
+    Collector collector = new Collector(campaignDirectory, published, shownDirectories);
+    for (String directory : listOpenDirectories(campaignDirectory, published, shownDirectories)) {
+      collector.addDirectory(directory);
+    }
+    List<TrialSummary> trials = List.copyOf(collector.trialsById.values());
+    CampaignResult result =
+        trials.equals(published.trials())
+            ? published
+            : CampaignResult.of(published.campaigns(), published.settings(), trials);
+    return new CampaignSnapshot(published, result, collector.omissions, collector.problems);
+  }
+
+  /** Returns the unlisted attempts, and the invalid ones that a coordinator may have reopened. */
+  private static Set<String> listOpenDirectories(
+      Path campaignDirectory, CampaignResult published, Set<String> shownDirectories)
+      throws IOException {
+    Set<String> directories = new TreeSet<>(shownDirectories);
+    for (Path directory : AttemptKey.listDirectories(campaignDirectory)) {
+      directories.add(campaignDirectory.relativize(directory).toString());
+    }
+    for (TrialSummary trial : published.trials()) {
+      trial.attempts().stream()
+          .filter(attempt -> attempt.counts() != null || !trial.pending())
+          .forEach(attempt -> directories.remove(attempt.directory()));
+    }
+    return directories;
+  }
+
+  private static final class Collector {
+    final Map<String, TrialSummary> trialsById = new LinkedHashMap<>();
+    final List<String> omissions = new ArrayList<>();
+    final List<String> problems = new ArrayList<>();
+    private final Path campaignDirectory;
+    private final Set<String> shownDirectories;
+
+    Collector(Path campaignDirectory, CampaignResult published, Set<String> shownDirectories) {
+      this.campaignDirectory = campaignDirectory;
+      this.shownDirectories = shownDirectories;
+      published.trials().forEach(trial -> trialsById.put(trial.trialId(), trial));
+    }
+
+    void addDirectory(String name) throws IOException {
+      Path directory = campaignDirectory.resolve(name);
+      AttemptInfo info = AttemptInfo.readFrom(directory).orElse(null);
+      // The findings are deleted after the recording has arrived, so they are read first.
+      AttemptSummary findings = null;
+      boolean hasFindings = false;
+      try {
+        hasFindings = new AttemptDirectory(directory).hasFindings();
+        if (hasFindings && info != null) {
+          findings =
+              AttemptReader.summarizeUnrecorded(
+                  campaignDirectory,
+                  directory,
+                  new AttemptDirectory(directory).analyzeFindings(info));
+        }
+      } catch (IOException | UncheckedIOException e) {
+        if (!TrialFiles.hasOutcome(directory)) {
+          problems.add(name + ": round-findings is unreadable: " + e.getMessage());
+          return;
+        }
+      }
+      boolean hasOutcome = TrialFiles.hasOutcome(directory);
+      if (!hasFindings && !hasOutcome && shownDirectories.contains(name)) {
+        problems.add(name + ": progress.json shows findings, but their files are missing");
+      } else if (info != null) {
+        addAttempt(name, info, findings, hasOutcome ? readRecording(directory) : null);
+      } else if (hasFindings || hasOutcome) {
+        problems.add(name + ": the attempt has results but no attempt.json");
+      }
+    }
+
+    private AttemptSummary readRecording(Path directory) throws IOException {
+      Optional<SummaryCache.Entry> cached = SummaryCache.findEntry(campaignDirectory, directory);
+      return cached.isPresent()
+          ? cached.get().summary()
+          : AttemptReader.readSummary(campaignDirectory, directory);
+    }
+
+    private void addAttempt(
+        String name,
+        AttemptInfo info,
+        @Nullable AttemptSummary findings,
+        @Nullable AttemptSummary recorded) {
+      TrialSummary trial = trialsById.get(AttemptKey.findTrialId(info));
+      if (trial == null
+          || !trial.campaignId().equals(CampaignIdentity.parseLabels(info.labels()).campaignId())) {
+        problems.add(name + ": the attempt belongs to another campaign");
+        return;
+      }
+      if (recorded != null && recorded.recordingDigest() == null) {
+        problems.add(name + ": the recording is damaged: " + recorded.reasonDetails().get(0));
+        return;
+      }
+      List<AttemptSummary> attempts = new ArrayList<>(trial.attempts());
+      if (recorded != null) {
+        attempts.add(recorded);
+      }
+      if (findings != null && addsEvidence(findings, recorded)) {
+        attempts.add(findings);
+        omissions.add(
+            name
+                + ": campaign.json omits the findings of this unfinished attempt; wait for a running campaign, or continue a stopped one with --resume");
+      }
+      trialsById.put(
+          trial.trialId(),
+          Pooling.mergeCopies(List.of(trial.withAttempts(attempts).withPending(true))).get(0));
+    }
+
+    /** An invalid recording lacks the findings that a returning machine delivered after it. */
+    private static boolean addsEvidence(
+        AttemptSummary findings, @Nullable AttemptSummary recorded) {
+      return recorded == null
+          ? !AttemptRules.isReplaceable(findings)
+          : recorded.counts() == null
+              && KnownFindings.countLost(findings) > KnownFindings.countLost(recorded);
+    }
+  }
+}

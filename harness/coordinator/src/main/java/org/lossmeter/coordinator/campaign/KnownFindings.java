@@ -1,0 +1,71 @@
+package org.lossmeter.coordinator.campaign;
+
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.lossmeter.control.CampaignMarker;
+import org.lossmeter.report.view.ProfileView;
+import org.lossmeter.result.AttemptSummary;
+import org.lossmeter.result.Expectation;
+import org.lossmeter.rules.campaign.AttemptRules;
+
+/**
+ * What any coordinator of a campaign has seen against zero loss, by attempt ID. A result that lacks
+ * one of these findings is no answer. No I/O; not thread-safe.
+ */
+final class KnownFindings {
+  private final Map<String, CampaignMarker.Finding> findings = new LinkedHashMap<>();
+
+  static CampaignMarker.Severity assessSeverity(AttemptSummary attempt) {
+    if (AttemptRules.hasMissingAck(attempt)) {
+      return CampaignMarker.Severity.MISSING_ACK;
+    }
+    if (AttemptRules.isUnresolved(attempt) || attempt.hasFailedCalibration()) {
+      return CampaignMarker.Severity.UNRESOLVED;
+    }
+    return attempt.evidence().rounds().uncovered() > 0
+        ? CampaignMarker.Severity.UNCOVERED
+        : CampaignMarker.Severity.NONE;
+  }
+
+  static long countLost(AttemptSummary attempt) {
+    return ProfileView.sumLossBounds(attempt).lower();
+  }
+
+  void addFinding(String attemptId, CampaignMarker.Finding finding) {
+    findings.merge(attemptId, finding, CampaignMarker.Finding::mergeWith);
+  }
+
+  /** The expected loss of a control or a calibration is no finding. */
+  void addAttempt(String trialId, Expectation expectation, AttemptSummary attempt) {
+    CampaignMarker.Severity severity = assessSeverity(attempt);
+    if (attempt.attemptId() != null
+        && severity != CampaignMarker.Severity.NONE
+        && (expectation == Expectation.ZERO_LOSS || attempt.hasFailedCalibration())) {
+      addFinding(
+          attempt.attemptId(), new CampaignMarker.Finding(trialId, severity, countLost(attempt)));
+    }
+  }
+
+  Map<String, CampaignMarker.Finding> getFindings() {
+    return Collections.unmodifiableMap(findings);
+  }
+
+  /**
+   * Returns the findings that {@code attempts} do not show. A valid result supersedes a finding.
+   */
+  Map<String, CampaignMarker.Finding> listOmitted(Collection<AttemptSummary> attempts) {
+    Map<String, CampaignMarker.Finding> omitted = new LinkedHashMap<>(findings);
+    for (AttemptSummary attempt : attempts) {
+      CampaignMarker.Finding finding = findings.get(attempt.attemptId());
+      if (finding != null
+          && (attempt.counts() != null
+              || (countLost(attempt) >= finding.lostCount()
+                  && assessSeverity(attempt).compareTo(finding.severity()) >= 0))) {
+        omitted.remove(attempt.attemptId());
+      }
+    }
+    return omitted;
+  }
+}

@@ -1,0 +1,104 @@
+package org.lossmeter.coordinator.campaign;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.lossmeter.common.UsageException;
+import org.lossmeter.control.CampaignMarker;
+import org.lossmeter.coordinator.fleet.Fleet;
+import org.lossmeter.coordinator.fleet.StoredAttempt;
+
+/**
+ * Decides which campaign on the agents, if any, {@code --resume} rebuilds in an empty directory.
+ */
+public final class UnfinishedCampaigns {
+  private UnfinishedCampaigns() {}
+
+  /**
+   * Returns the latest campaign of {@code outputDirectory} if it has not ended. Otherwise returns
+   * the latest of all if it is open and has lost its own directory; a nightly job must not continue
+   * the previous night.
+   */
+  public static Optional<CampaignIdentity> selectCampaign(
+      Fleet fleet,
+      Collection<StoredAttempt> attempts,
+      String planDigest,
+      Path outputDirectory,
+      Consumer<String> log)
+      throws IOException {
+    Map<String, CampaignMarker> markers =
+        new HashMap<>(CampaignMarkers.listMarkers(fleet, planDigest));
+    Set<String> storedIds = new HashSet<>();
+    for (StoredAttempt attempt : attempts) {
+      CampaignIdentity identity = CampaignIdentity.parseLabels(attempt.plan().labels());
+      if (identity.planDigest().equals(planDigest)) {
+        storedIds.add(identity.campaignId());
+        markers.putIfAbsent(identity.campaignId(), createPlaceholder(identity));
+      }
+    }
+    // With every agent reachable, a campaign without attempts was pruned or never started one.
+    boolean agentMissing = fleet.listAgents().stream().anyMatch(fleet::isLost);
+    Predicate<CampaignMarker> rebuildable =
+        marker ->
+            marker.status() != CampaignMarker.Status.ENDED
+                && (storedIds.contains(marker.campaignId())
+                    || (agentMissing && !marker.findings().isEmpty()));
+    Comparator<CampaignMarker> byAge = Comparator.comparingLong(CampaignMarker::generation);
+    String path = outputDirectory.toRealPath().toString();
+    Optional<CampaignMarker> own =
+        markers.values().stream()
+            .filter(marker -> marker.outputDirectory().equals(path))
+            .max(byAge)
+            .filter(rebuildable);
+    CampaignMarker marker =
+        own.or(() -> markers.values().stream().max(byAge).filter(rebuildable)).orElse(null);
+    if (marker == null) {
+      return Optional.empty();
+    }
+    CampaignIdentity identity = CampaignIdentity.parseLabels(marker.labels());
+    if (own.isEmpty()
+        && (marker.status() == CampaignMarker.Status.EXPIRED
+            || hasIdleDirectory(marker, identity))) {
+      log.accept(
+          "The campaign of %s is unfinished; --resume with --output %s continues it."
+              .formatted(identity.startedAt(), marker.outputDirectory()));
+      return Optional.empty();
+    }
+    return Optional.of(identity);
+  }
+
+  /**
+   * Stands for the marker of a campaign whose attempts reached an agent that its marker did not.
+   */
+  private static CampaignMarker createPlaceholder(CampaignIdentity identity) {
+    return new CampaignMarker(
+        identity.campaignId(),
+        identity.planDigest(),
+        identity.toLabels(),
+        "",
+        Instant.parse(identity.startedAt()).toEpochMilli(),
+        CampaignMarker.Status.OPEN,
+        Map.of());
+  }
+
+  /** A locked directory has a coordinator, which the rebuild replaces. */
+  private static boolean hasIdleDirectory(CampaignMarker marker, CampaignIdentity identity) {
+    Path directory = Path.of(marker.outputDirectory());
+    try {
+      return directory.isAbsolute()
+          && CampaignIdentity.readFrom(directory).equals(Optional.of(identity))
+          && !OutputLock.isLocked(directory);
+    } catch (IOException | UsageException unreadable) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,142 @@
+package org.lossmeter.systemtests.campaign;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.common.Endpoint;
+import org.lossmeter.recording.Invalidity;
+import org.lossmeter.recording.Reason;
+import org.lossmeter.result.Verdict;
+import org.lossmeter.systemtests.LossmeterProcess;
+
+/** Loses a campaign's output directory, and rebuilds it from the agents. */
+@Tag("extended")
+class CampaignRebuildTest extends SimulatedCampaignFixture {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void unresolvedAttemptOutlastsTheAgentsRestart(boolean collected) throws Exception {
+    fixture.writeCampaign(2, 0, LOAD);
+    LossmeterProcess first = startNight("out");
+    SimulatedController controller = awaitNextController();
+    controller.beginFault();
+    if (!collected) {
+      first.killProcess();
+    }
+    controller.abortAttempt(new Invalidity(Reason.FINAL_READ_FAILED, "the table is missing"));
+    if (collected) {
+      awaitNextController();
+      first.killProcess();
+    }
+    deleteDirectory("out");
+    fleet.restartAgents(/* keepFiles= */ true);
+
+    LossmeterProcess second = startNight("out");
+    awaitNextController().finishAttempt(0);
+
+    second.awaitExit(5);
+    assertThat(fixture.readVerifiedResult("out").totals().unresolvedAttempts()).isOne();
+    assertThat(fixture.runCommand(5, "report", "out", "--bound=99%"))
+        .contains("Profile safe: not yet", "final_read_failed");
+  }
+
+  @Test
+  void campaignThatASignalStoppedIsRebuilt() throws Exception {
+    fixture.writeCampaign(2, 0, LOAD);
+    LossmeterProcess first = startNight("out");
+    awaitNextController().finishAttempt(7);
+    awaitNextController();
+    first.getHandle().destroy();
+    first.awaitExit(3);
+
+    assertRebuiltWithLoss();
+  }
+
+  @Test
+  void campaignThatItsDeadlineStoppedAfterALossIsRebuilt() throws Exception {
+    fixture.writeCampaign(2, 0, LOAD);
+    LossmeterProcess first = startNight("out");
+    awaitNextController().finishAttempt(7);
+    awaitNextController();
+    first.getHandle().destroy();
+    first.awaitExit(3);
+    fixture.startCampaign("out", "--resume", "--deadline=1s").awaitExit(3);
+    Files.move(directory.resolve("out"), directory.resolve("archived"));
+    assertThat(fixture.startCampaign("next", "--resume", "--deadline=1s").awaitExit(5).readStderr())
+        .contains("Starting campaign");
+    Files.move(directory.resolve("archived"), directory.resolve("out"));
+
+    assertRebuiltWithLoss();
+  }
+
+  @Test
+  void agentThatMissedTheResumeDoesNotEndTheCampaign() throws Exception {
+    fixture.writeCampaign(2, 0, LOAD);
+    fixture.startCampaign("out", "--deadline=1s").awaitExit(5);
+    Endpoint stale = fleet.listAgents().get(0);
+    fleet.disconnectAgent(stale);
+    LossmeterProcess first = startNight("out");
+    awaitNextController().finishAttempt(7);
+    awaitNextController();
+    first.killProcess();
+    fleet.stopAttempts();
+    fleet.reconnectAgent(stale);
+
+    assertRebuiltWithLoss();
+  }
+
+  @Test
+  void rebuildIsRefusedWhileEveryAgentWithTheLossIsUnreachable() throws Exception {
+    fixture.writeCampaign(1, 0, LOAD);
+    LossmeterProcess first = startNight("out");
+    SimulatedController controller = awaitNextController();
+    controller.publishRound(1, 7, controller.getPlan().getAgents());
+    fixture.awaitFinding(first, "out");
+    first.killProcess();
+    controller.finishAttempt(7);
+    deleteDirectory("out");
+    controller.getPlan().getAgents().forEach(fleet::disconnectAgent);
+
+    assertThat(startNight("out").awaitExit(2).readStderr())
+        .contains(controller.getPlan().attemptId(), "lost 7 acknowledged writes");
+
+    for (Endpoint agent : controller.getPlan().getAgents()) {
+      fleet.reconnectAgent(agent);
+    }
+    startNight("out").awaitExit(3);
+    assertThat(fixture.readVerdicts("out")).containsExactly(List.of(Verdict.LOSS));
+  }
+
+  @Test
+  void backupFromBeforeALossIsNotResumed() throws Exception {
+    fixture.writeCampaign(1, 0, LOAD);
+    fixture.startCampaign("out", "--deadline=1s").awaitExit(5);
+    copyDirectory("out", "backup");
+    LossmeterProcess campaign = startNight("out");
+    awaitNextController().finishAttempt(7);
+    campaign.awaitExit(3);
+
+    assertThat(
+            fixture.startCampaign("backup", "--resume", "--deadline=1s").awaitExit(2).readStderr())
+        .contains("lost 7 acknowledged writes");
+  }
+
+  private void assertRebuiltWithLoss() throws Exception {
+    String campaignId = fixture.readCampaignId("out");
+    deleteDirectory("out");
+
+    LossmeterProcess second = startNight("out");
+    second.waitUntil(() -> Files.exists(directory.resolve("out/identity.json")));
+    assertThat(fixture.readCampaignId("out")).isEqualTo(campaignId);
+    awaitNextController().finishAttempt(0);
+
+    second.awaitExit(3);
+    assertThat(fixture.readVerdicts("out"))
+        .containsExactly(List.of(Verdict.LOSS), List.of(Verdict.INVALID, Verdict.ZERO_LOSS));
+    assertThat(fleet.countStoredAttempts()).isZero();
+  }
+}

@@ -1,0 +1,151 @@
+package org.lossmeter.systemtests.campaign;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.lossmeter.common.Endpoint;
+import org.lossmeter.common.Json;
+import org.lossmeter.recording.Reason;
+import org.lossmeter.report.CampaignResult;
+import org.lossmeter.systemtests.LossmeterProcess;
+
+/** Reads campaigns whose {@code campaign.json} lags behind their attempts' directories. */
+@Tag("extended")
+class UnfinishedCampaignTest extends SimulatedCampaignFixture {
+  /** One clean round gives a bound of 95%. */
+  private static final String BOUND = "--bound=96%";
+
+  @Test
+  void everyCommandCountsTheLossOfAKilledCampaignOnce() throws Exception {
+    fixture.writeCampaign(1, 0, LOAD);
+    LossmeterProcess clean = startNight("clean");
+    awaitNextController().finishAttempt(0);
+    clean.awaitExit(0);
+    assertThat(fixture.runCommand(0, "report", "clean", BOUND)).contains("Profile safe: yes");
+
+    LossmeterProcess campaign = startNight("out");
+    SimulatedController controller = awaitNextController();
+    assertThat(fixture.runCommand(5, "report", "clean", "out", BOUND))
+        .contains("Profile safe: not yet", "unfinished attempt");
+    controller.publishRound(1, 7, controller.getPlan().getAgents());
+    fixture.awaitFinding(campaign, "out");
+    assertThat(readPooledLoss("clean", "out")).isEqualTo(7);
+    campaign.killProcess();
+
+    assertThat(readPooledLoss("clean", "out")).isEqualTo(7);
+    assertThat(fixture.readStatus("out")).contains("Profile safe: no");
+    assertThat(fixture.runCommand(4, "verify", "out")).contains("omits the findings", "--resume");
+
+    copyDirectory("out", "killed");
+    controller.finishAttempt(9);
+    startNight("out").awaitExit(3);
+    assertThat(readPooledLoss("killed", "clean", "out")).isEqualTo(9);
+    assertThat(readPooledLoss("out", "killed")).isEqualTo(9);
+    fixture.runCommand(0, "verify", "out");
+  }
+
+  @Test
+  void partialCopyOfAKilledCampaignIsRefused() throws Exception {
+    fixture.writeCampaign(1, 0, LOAD);
+    LossmeterProcess campaign = startNight("out");
+    SimulatedController controller = awaitNextController();
+    controller.publishRound(1, 7, controller.getPlan().getAgents());
+    fixture.awaitFinding(campaign, "out");
+    campaign.killProcess();
+    fleet.restartAgents(/* keepFiles= */ false);
+
+    copyDirectory("out", "copy");
+    Files.delete(fixture.findFirstAttempt("copy").resolve("attempt.json"));
+    assertRefused("copy", "no attempt.json");
+
+    FileUtils.deleteDirectory(fixture.findFirstAttempt("out").resolve("round-findings").toFile());
+    assertRefused("out", "progress.json shows");
+  }
+
+  @Test
+  void recordingThatCampaignJsonOmitsIsCountedOrRefused() throws Exception {
+    fixture.writeCampaign(1, 0, LOAD);
+    LossmeterProcess campaign = startNight("out");
+    SimulatedController controller = awaitNextController();
+    byte[] backup = Files.readAllBytes(directory.resolve("out/campaign.json"));
+    controller.finishAttempt(7);
+    campaign.awaitExit(3);
+    Files.write(directory.resolve("out/campaign.json"), backup);
+    Files.move(directory.resolve("out/trials"), directory.resolve("archive"));
+    Files.createSymbolicLink(directory.resolve("out/trials"), Path.of("../archive"));
+
+    assertThat(fixture.readStatus("out"))
+        .contains("Profile safe: no", "lost 7 acknowledged writes");
+    assertThat(fixture.runCommand(4, "verify", "out")).contains("not listed in campaign.json");
+
+    Path attempt = fixture.findFirstAttempt("out");
+    Files.delete(attempt.resolve("recording/SHA256SUMS"));
+    Files.delete(attempt.resolve("result.json"));
+    assertRefused("out", "is damaged");
+    assertThat(attempt.resolve("recording/outcomes.csv")).content().contains("acknowledged");
+  }
+
+  @Test
+  void resumeDeletesTheReportsOfTheEarlierRun() throws Exception {
+    fixture.writeCampaign(1, 0, LOAD);
+    fixture.startCampaign("out", "--deadline=1s").awaitExit(5);
+    assertThat(directory.resolve("out/report.html")).exists();
+
+    startNight("out");
+    awaitNextController();
+
+    assertThat(directory.resolve("out")).isDirectoryNotContaining("glob:**/{report.*,junit.xml}");
+  }
+
+  @Test
+  void returningMachineAddsItsFindingsToAnAttemptThatAlreadyHasOne() throws Exception {
+    fixture.writeCampaign(2, 0, LOAD);
+    LossmeterProcess campaign = startNight("out");
+    SimulatedController first = awaitNextController();
+    Endpoint isolated = first.getPlan().getProcess("ledger-1").agent();
+    first.publishRound(1, 7, first.getPlan().getAgents());
+    fixture.awaitFinding(campaign, "out");
+    fleet.disconnectAgent(isolated);
+    first.publishRound(2, 5, List.of(isolated));
+    first.abortAttempt();
+    SimulatedController second = awaitNextController();
+    campaign.awaitStderr(isolated + " is lost");
+    fleet.reconnectAgent(isolated);
+    campaign.awaitStderr(isolated + " is reachable");
+    second.finishAttempt(0);
+
+    campaign.awaitExit(3);
+    CampaignResult result = fixture.readVerifiedResult("out");
+    assertThat(result.totals().lossBounds().lower()).isEqualTo(12);
+    assertThat(result.trials().get(0).attempts().get(0).reasons())
+        .containsExactly(Reason.LEDGER_MAJORITY_LOST);
+  }
+
+  private void assertRefused(String output, String expectedCause) throws IOException {
+    for (String command : List.of("status", "report", "verify")) {
+      assertThat(fixture.runCommand(4, command, output))
+          .contains(expectedCause)
+          .doesNotContain("Profile safe");
+    }
+    assertThat(startNight(output).awaitExit(2).readStderr()).contains(expectedCause);
+  }
+
+  /** Also checks that the answer is no. */
+  private long readPooledLoss(String... outputs) throws IOException {
+    List<String> arguments = new ArrayList<>(List.of("report", BOUND, "--format=json"));
+    arguments.addAll(List.of(outputs));
+    JsonNode report =
+        Json.getMapper()
+            .readTree(new LossmeterProcess(directory, arguments).awaitExit(3).readStdout());
+    assertThat(report.at("/profiles/0/answer").asText()).isEqualTo("no");
+    return report.at("/totals/loss_bounds/lower").asLong();
+  }
+}
