@@ -10,8 +10,9 @@ import org.jspecify.annotations.Nullable;
 import org.lossmeter.recording.cause.LossCause;
 
 /**
- * How long an attempt's writes were down, how fast they were, and why any were lost. No rule reads
- * it. The lists of times have one element per round, which is null if it was not measured.
+ * How long an attempt's writes were down, how fast they were, and why any were lost. Rules read
+ * only {@code observedSetup}. The lists of times have one element per round, which is null if it
+ * was not measured.
  *
  * @param writeDowntimeMillis the longest time without an ack to any client
  * @param totalDowntimeMillis the sum of all such times in the round

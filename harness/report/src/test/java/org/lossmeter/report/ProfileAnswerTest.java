@@ -208,4 +208,23 @@ class ProfileAnswerTest {
     pool.addCampaign(campaign.directory, campaign.build());
     return pool.buildReport(TARGET_BOUND);
   }
+
+  @ParameterizedTest
+  @CsvSource({"async,NOT_YET", "semi-sync,YES"})
+  void asyncProfileGetsNoYesAlthoughItLostNothing(
+      String mode, Answer expected, @TempDir Path parent) throws IOException {
+    SyntheticCampaign night =
+        new SyntheticCampaign(parent, 1)
+            .planTrial("tested", Expectation.ZERO_LOSS, "replication.mode=" + mode)
+            .addAttempts(SyntheticAttempt.CLEAN);
+    CampaignPool pool = new CampaignPool(parent);
+    pool.addCampaign(night.directory, night.build());
+
+    ProfileAnswer answer = pool.buildReport(0.96).result().profiles().get(0);
+
+    assertThat(answer.answer()).isEqualTo(expected);
+    assertThat(answer.nightsNeeded()).isNull();
+    assertThat(answer.explanation().contains("waits for no replica"))
+        .isEqualTo(expected == Answer.NOT_YET);
+  }
 }

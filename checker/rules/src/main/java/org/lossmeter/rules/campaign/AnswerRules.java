@@ -7,6 +7,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.result.Answer;
+import org.lossmeter.result.ObservedSetup;
 import org.lossmeter.result.ProfileFinding;
 import org.lossmeter.result.ProfileFinding.Kind;
 import org.lossmeter.result.ProfileSummary;
@@ -17,11 +18,18 @@ import org.lossmeter.result.TrialSummary;
  *
  * @param profiles all of the campaign's profiles, including controls and calibrations
  * @param targetBound the highest loss probability bound that a yes allows, for each fault
+ * @param asyncSettingsDigests the settings that state async replication, for recordings without an
+ *     observed one
  */
-public record AnswerRules(List<ProfileSummary> profiles, double targetBound) {
+public record AnswerRules(
+    List<ProfileSummary> profiles, double targetBound, Set<String> asyncSettingsDigests) {
   /** The findings that no further attempt can remove. */
   private static final Set<Kind> PERMANENT =
       Set.of(Kind.LOSS, Kind.UNRESOLVED_ATTEMPTS, Kind.CALIBRATION_FAILED);
+
+  public AnswerRules(List<ProfileSummary> profiles, double targetBound) {
+    this(profiles, targetBound, Set.of());
+  }
 
   public Answer decideAnswer(ProfileSummary profile) {
     if (profile.listAttempts().stream().anyMatch(AttemptRules::hasMissingAck)) {
@@ -63,8 +71,23 @@ public record AnswerRules(List<ProfileSummary> profiles, double targetBound) {
   /** Returns whether further clean attempts can give a yes, which needs every server setting. */
   public boolean canReachYes(ProfileSummary profile) {
     return profile.isUnderTest()
+        && !runsAsync(profile)
         && (profile.servers() == null || profile.servers().listUnknownSettings().isEmpty())
         && listFindings(profile).stream().noneMatch(finding -> PERMANENT.contains(finding.kind()));
+  }
+
+  /**
+   * A primary that waits for no replica can lose acks in any failover, whatever its rounds found.
+   */
+  public boolean runsAsync(ProfileSummary profile) {
+    List<ObservedSetup> setups =
+        profile.listAttempts().stream()
+            .flatMap(attempt -> Stream.ofNullable(attempt.diagnosis().observedSetup()))
+            .toList();
+    return setups.isEmpty()
+        ? profile.trials().stream()
+            .anyMatch(trial -> asyncSettingsDigests.contains(trial.settingsDigest()))
+        : setups.stream().anyMatch(setup -> setup.replication().waitCount() == 0);
   }
 
   /** Returns whether an unfinished attempt may have found what rules out a yes. */
@@ -85,19 +108,13 @@ public record AnswerRules(List<ProfileSummary> profiles, double targetBound) {
 
   /**
    * Returns whether {@code control}, a control or a calibration, must pass before {@code profile}
-   * gets a yes. One that finished no trial has no effect, unless nothing of its kind has passed in
-   * the profile's campaigns.
+   * gets a yes. One that finished no trial has not passed, and affects the campaigns that planned
+   * it.
    */
-  private boolean isAwaitedControl(ProfileSummary profile, ProfileSummary control) {
-    if (!lacksExpectedLoss(control)) {
-      return false;
-    }
-    return control.listAttempts().stream().anyMatch(AttemptRules::isComplete)
-        || (sharesCampaign(profile, control)
-            && profiles.stream()
-                .filter(other -> other.expectation() == control.expectation())
-                .filter(other -> sharesCampaign(profile, other))
-                .allMatch(AnswerRules::lacksExpectedLoss));
+  private static boolean isAwaitedControl(ProfileSummary profile, ProfileSummary control) {
+    return lacksExpectedLoss(control)
+        && (sharesCampaign(profile, control)
+            || control.listAttempts().stream().anyMatch(AttemptRules::isComplete));
   }
 
   private static boolean lacksExpectedLoss(ProfileSummary profile) {

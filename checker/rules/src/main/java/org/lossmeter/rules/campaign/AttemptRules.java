@@ -10,6 +10,7 @@ import org.lossmeter.recording.observation.Observations;
 import org.lossmeter.result.AttemptEvidence;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.Counts;
+import org.lossmeter.result.Expectation;
 import org.lossmeter.result.RoundTally;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.result.Verdict;
@@ -40,7 +41,16 @@ public final class AttemptRules {
     return AttemptEvidence.of(result, faultBegan, stoppedByHarness, rounds, measuredRate);
   }
 
-  /** Returns whether the attempt's trial needs no rerun. */
+  /**
+   * Returns whether the attempt's trial needs no rerun. A loss decides a profile under test even in
+   * an invalid attempt, but only a valid one passes a control or a calibration.
+   */
+  public static boolean completesTrial(AttemptSummary attempt, Expectation expectation) {
+    return isComplete(attempt)
+        || (expectation == Expectation.ZERO_LOSS && attempt.evidence().rounds().withLoss() > 0);
+  }
+
+  /** Returns whether the attempt is valid, and found a loss or has enough conclusive rounds. */
   public static boolean isComplete(AttemptSummary attempt) {
     RoundTally rounds = attempt.evidence().rounds();
     return attempt.verdict().isConclusive()

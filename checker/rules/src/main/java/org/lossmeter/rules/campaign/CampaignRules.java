@@ -57,7 +57,10 @@ public final class CampaignRules {
         Lists.countMatches(
             trials,
             trial ->
-                trial.pending() || trial.attempts().stream().noneMatch(AttemptRules::isComplete));
+                trial.pending()
+                    || trial.attempts().stream()
+                        .noneMatch(
+                            attempt -> AttemptRules.completesTrial(attempt, trial.expectation())));
     return Stream.of(
             new ProfileFinding(Kind.LOSS, underTest ? totals.countWithLoss() : 0),
             new ProfileFinding(

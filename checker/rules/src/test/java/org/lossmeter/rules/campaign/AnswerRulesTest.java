@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.recording.observation.ReplicationObservation;
 import org.lossmeter.result.Answer;
 import org.lossmeter.result.CalibrationOutcome.Status;
 import org.lossmeter.result.Expectation;
@@ -218,13 +219,28 @@ class AnswerRulesTest {
   }
 
   @Test
-  void unstartedControlIsAwaitedUntilAnotherHasPassed() {
+  void unstartedControlIsAwaitedUntilItHasPassed() {
     campaign.addTrial("unstarted", Expectation.LOSS, List.of()).assertResult(INCONCLUSIVE, NOT_YET);
     campaign.campaignId = "unrelated";
     campaign
         .addTrial("control", Expectation.LOSS, List.of(Attempt::loseWrites))
         .assertResult(INCONCLUSIVE, NOT_YET);
-    campaign.addCleanTrial().assertResult(INCONCLUSIVE, YES);
+    campaign.addCleanTrial().assertResult(INCONCLUSIVE, NOT_YET);
+    campaign
+        .addTrial("unstarted", Expectation.LOSS, List.of(Attempt::loseWrites))
+        .assertResult(INCONCLUSIVE, YES);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"async,0,NOT_YET", "semi-sync,0,NOT_YET", "semi-sync,1,YES"})
+  void primaryThatWasObservedToWaitForNoReplicaGetsNoYes(
+      String mode, int waitCount, Answer expected) {
+    campaign
+        .addTrial(
+            attempt ->
+                attempt.replication =
+                    new ReplicationObservation(mode, waitCount, "never", "fsync", null))
+        .assertResult(ZERO_LOSS, expected);
   }
 
   @Test

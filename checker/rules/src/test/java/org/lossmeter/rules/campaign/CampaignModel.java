@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.lossmeter.recording.LossBounds;
+import org.lossmeter.recording.observation.ReplicationObservation;
 import org.lossmeter.result.Answer;
 import org.lossmeter.result.AttemptEvidence;
 import org.lossmeter.result.AttemptSummary;
@@ -16,6 +17,7 @@ import org.lossmeter.result.CampaignRow;
 import org.lossmeter.result.Counts;
 import org.lossmeter.result.Diagnosis;
 import org.lossmeter.result.Expectation;
+import org.lossmeter.result.ObservedSetup;
 import org.lossmeter.result.ProfileSummary;
 import org.lossmeter.result.RoundTally;
 import org.lossmeter.result.ServerSummary;
@@ -52,6 +54,7 @@ final class CampaignModel {
     String settingsDigest;
     ServerSummary servers = SERVERS;
     CalibrationOutcome.Status calibration;
+    ReplicationObservation replication;
 
     void loseWrites() {
       verdict = Verdict.LOSS;
@@ -138,7 +141,19 @@ final class CampaignModel {
               0,
               0,
               servers),
-          Diagnosis.NONE);
+          replication == null
+              ? Diagnosis.NONE
+              : new Diagnosis(
+                  List.of(),
+                  List.of(),
+                  List.of(),
+                  List.of(),
+                  List.of(),
+                  List.of(),
+                  List.of(),
+                  false,
+                  null,
+                  new ObservedSetup(replication, List.of())));
     }
   }
 

@@ -18,6 +18,7 @@ import org.lossmeter.control.CampaignMarker;
 import org.lossmeter.report.CampaignBuilder;
 import org.lossmeter.report.CampaignResult;
 import org.lossmeter.result.AttemptSummary;
+import org.lossmeter.result.Expectation;
 import org.lossmeter.result.Verdict;
 import org.lossmeter.rules.campaign.AttemptRules;
 
@@ -105,7 +106,7 @@ final class TrialQueue {
     entry.running.remove(key);
     runningProfiles.remove(key);
     entry.finished.put(key, summary);
-    entry.needsAttempt = needsAttempt(entry.finished.values());
+    entry.needsAttempt = needsAttempt(entry.finished.values(), entry.trial.expectation());
     rates.recordAttempt(entry.trial, summary);
     findings.addAttempt(key.trialId(), entry.trial.expectation(), summary);
   }
@@ -156,11 +157,11 @@ final class TrialQueue {
     return entry.needsAttempt && entry.running.isEmpty();
   }
 
-  private boolean needsAttempt(Collection<AttemptSummary> attempts) {
+  private boolean needsAttempt(Collection<AttemptSummary> attempts, Expectation expectation) {
     long endedCount =
         attempts.stream().filter(attempt -> !attempt.evidence().interrupted()).count();
     long degradedCount = attempts.stream().filter(TrialQueue::isDegradedBeforeFault).count();
-    return attempts.stream().noneMatch(AttemptRules::isComplete)
+    return attempts.stream().noneMatch(attempt -> AttemptRules.completesTrial(attempt, expectation))
         && endedCount - Math.min(degradedCount, MAX_REQUEUE_COUNT) <= maxReruns;
   }
 

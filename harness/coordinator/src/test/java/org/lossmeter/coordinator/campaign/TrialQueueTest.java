@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.recording.LossBounds;
 import org.lossmeter.result.AttemptEvidence;
 import org.lossmeter.result.RoundTally;
 import org.lossmeter.result.Verdict;
@@ -110,5 +113,35 @@ class TrialQueueTest {
     queue.recordResult(
         new AttemptKey(TRIAL_ID, number, "id" + number),
         AttemptSummaries.createSummary(verdict, evidence));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"zero_loss,0", "loss,1"})
+  void lossInAnInvalidAttemptCompletesOnlyATrialUnderTest(
+      String expectation, int expectedQueuedCount) {
+    TrialQueue trials =
+        new TrialQueue(
+            CampaignPlanTest.loadPlan(
+                "{faults: [pause], profiles: {a: {expect: " + expectation + "}}}"));
+    AttemptEvidence evidence =
+        new AttemptEvidence(
+            false,
+            0,
+            true,
+            true,
+            false,
+            new RoundTally(3, 1, 1, 0, 0, 0, 0, 0, 0),
+            new LossBounds(7, 7),
+            0,
+            null,
+            0,
+            0,
+            null);
+
+    trials.recordResult(
+        new AttemptKey("0001-a-pause", 1, "id"),
+        AttemptSummaries.createSummary(Verdict.INVALID, evidence));
+
+    assertThat(trials.countQueuedTrials()).isEqualTo(expectedQueuedCount);
   }
 }

@@ -160,6 +160,9 @@ record AnswerText(ProfileView view) {
     }
     ProfileSummary profile = view.getProfile();
     AnswerRules rules = view.getForecast().rules();
+    if (rules.runsAsync(profile)) {
+      return "Its primary waits for no replica, which rules out a yes.";
+    }
     if (!rules.canReachYes(profile)) {
       return "The findings rule out a yes, and further nights do not change that.";
     }

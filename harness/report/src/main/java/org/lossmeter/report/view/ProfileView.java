@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.StringJoiner;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.recording.LossBounds;
@@ -23,6 +24,7 @@ import org.lossmeter.result.TrialSummary;
 import org.lossmeter.rules.campaign.AnswerRules;
 import org.lossmeter.rules.campaign.AttemptRules;
 import org.lossmeter.rules.campaign.Pooling;
+import org.lossmeter.settings.ReplicationMode;
 
 /** The wording of one profile's result, which all formats share. It decides nothing. */
 public final class ProfileView {
@@ -47,7 +49,20 @@ public final class ProfileView {
             sharedSettings.put(digest, RecordedSettings.computeDigestWithoutFault(settings)));
     List<ProfileSummary> profiles =
         Pooling.groupProfiles(trials, digest -> sharedSettings.getOrDefault(digest, digest));
-    AnswerRules rules = new AnswerRules(profiles, targetBound);
+    AnswerRules rules =
+        new AnswerRules(
+            profiles,
+            targetBound,
+            settingsByDigest.entrySet().stream()
+                .filter(
+                    entry ->
+                        entry
+                            .getValue()
+                            .at("/replication/mode")
+                            .asText()
+                            .equals(ReplicationMode.ASYNC.getLabel()))
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet()));
     return profiles.stream()
         .map(
             profile ->
