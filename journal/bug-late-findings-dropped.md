@@ -1,6 +1,6 @@
 # A returning machine's findings were dropped
 
-**Found by:** a reading of the code (by a model).
+**Found by:** a reading of the code (by a model), and an independent tester (a model) of the operator's tools.
 
 **Symptom.** An invalid attempt had lost 7 writes, and a machine that returned held 5 more from a later round. The campaign reported 7
 and deleted that machine's files.

@@ -42,13 +42,25 @@ public record CampaignMarker(
     MISSING_ACK
   }
 
-  /** {@code lostCount} is the attempt's lower loss bound. */
-  public record Finding(String trialId, Severity severity, long lostCount) {
+  /**
+   * What one attempt has shown.
+   *
+   * @param lostCount the attempt's lower loss bound
+   * @param revision grows with the evidence, which can also withdraw a running attempt's finding
+   */
+  public record Finding(String trialId, Severity severity, long lostCount, long revision) {
+    /** The revision of a recording that the attempt's controller committed. */
+    public static final long FINAL_REVISION = Long.MAX_VALUE;
+
     public Finding mergeWith(Finding other) {
+      if (revision != other.revision) {
+        return revision > other.revision ? this : other;
+      }
       return new Finding(
           trialId,
           Collections.max(List.of(severity, other.severity)),
-          Math.max(lostCount, other.lostCount));
+          Math.max(lostCount, other.lostCount),
+          revision);
     }
   }
 

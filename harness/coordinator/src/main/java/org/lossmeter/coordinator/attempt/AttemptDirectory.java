@@ -8,14 +8,17 @@ import java.util.Optional;
 import org.apache.commons.io.FileUtils;
 import org.lossmeter.common.DurableFiles;
 import org.lossmeter.common.Event;
+import org.lossmeter.control.CampaignMarker;
 import org.lossmeter.recording.DamagedRecordingException;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RecordingReader;
 import org.lossmeter.recording.RecordingWriter;
+import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.report.TrialAnalyzer;
 import org.lossmeter.report.TrialFiles;
+import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.rules.trial.InvalidityRules;
 
@@ -46,6 +49,22 @@ public record AttemptDirectory(Path path) {
     RecordingWriter.commit(
         staged, RecordingWriter.writeFiles(Recording.createInvalid(trial, events), staged));
     installRecording(staged);
+  }
+
+  /** Returns a number that grows with every revision of a round. */
+  public static long sumRevisions(List<RoundFindings> rounds) {
+    return rounds.stream().mapToLong(RoundFindings::revision).sum();
+  }
+
+  /**
+   * Returns the {@link CampaignMarker.Finding#revision} of the recording behind {@code summary}.
+   */
+  public long readRevision(AttemptSummary summary) throws IOException {
+    if (summary.counts() != null || hasCommittedRecording()) {
+      return CampaignMarker.Finding.FINAL_REVISION;
+    }
+    return sumRevisions(
+        PublishedFindings.addFindings(path, InvalidityRules.UNFINISHED).roundFindings());
   }
 
   /** Returns why a coordinator ended the attempt, if one has decided that. */

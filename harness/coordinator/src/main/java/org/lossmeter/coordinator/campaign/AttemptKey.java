@@ -29,11 +29,18 @@ record AttemptKey(String trialId, int number, String attemptId) {
   private static final String TRIAL_LABEL = "trial";
   private static final String NUMBER_LABEL = "attempt";
 
+  /** Marks an attempt that ran without an inventory, whose agent had a loopback address. */
+  static final String LOCAL_AGENT_LABEL = "local_agent";
+
   static AttemptKey of(AttemptInfo info) {
     return new AttemptKey(
         Objects.requireNonNull(info.labels().get(TRIAL_LABEL)),
         Integer.parseInt(info.labels().get(NUMBER_LABEL)),
         info.attemptId());
+  }
+
+  static boolean hasLocalAgent(AttemptInfo info) {
+    return info.labels().containsKey(LOCAL_AGENT_LABEL);
   }
 
   static @Nullable String findTrialId(AttemptInfo info) {

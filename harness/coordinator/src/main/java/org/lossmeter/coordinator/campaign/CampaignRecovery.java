@@ -77,10 +77,12 @@ final class CampaignRecovery {
                         attempt ->
                             queue
                                 .getFindings()
-                                .addAttempt(trial.trialId(), trial.expectation(), attempt)));
+                                .addAttempt(trial.trialId(), trial.expectation(), attempt, 0)));
     ResumeCheck.requireShownFindings(context.directory(), stored.keySet());
     Map<Path, AttemptInfo> infos =
         ResumeCheck.readAttempts(context.directory(), context.identity());
+    infos.forEach(
+        (directory, info) -> ResumeCheck.requireAgents(directory, info, context.getFleet()));
     Files.createDirectories(context.directory().resolve(AttemptKey.TRIALS_DIRECTORY_NAME));
     DurableFiles.sync(context.directory());
     infos
@@ -93,7 +95,7 @@ final class CampaignRecovery {
             attempts, entry -> restoreSummary(entry.getKey(), entry.getValue()));
     for (int index = 0; index < attempts.size(); index++) {
       context.retention().restoreDecision(attempts.get(index).getKey());
-      queue.recordResult(AttemptKey.of(attempts.get(index).getValue()), summaries.get(index));
+      running.recordResult(AttemptKey.of(attempts.get(index).getValue()), summaries.get(index));
     }
     markers.loadFindings();
     Map<String, CampaignMarker.Finding> unavailable = queue.listOmittedFindings();
@@ -216,7 +218,7 @@ final class CampaignRecovery {
       Optional<TrialResult> result =
           LateFindings.amendRecording(directory, attempt, createAgents(attempt));
       if (result.isPresent()) {
-        queue.recordResult(
+        running.recordResult(
             key, SummaryCache.addResult(context.directory(), directory, result.get()));
       }
     }

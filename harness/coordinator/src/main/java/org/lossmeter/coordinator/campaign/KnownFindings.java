@@ -1,7 +1,6 @@
 package org.lossmeter.coordinator.campaign;
 
 import java.util.Collection;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.lossmeter.control.CampaignMarker;
@@ -37,26 +36,36 @@ final class KnownFindings {
     findings.merge(attemptId, finding, CampaignMarker.Finding::mergeWith);
   }
 
-  /** The expected loss of a control or a calibration is no finding. */
-  void addAttempt(String trialId, Expectation expectation, AttemptSummary attempt) {
-    CampaignMarker.Severity severity = assessSeverity(attempt);
+  /**
+   * The expected loss of a control or a calibration is no finding.
+   *
+   * @param revision see {@link AttemptDirectory#readRevision}; unused if {@code attempt} has counts
+   */
+  void addAttempt(String trialId, Expectation expectation, AttemptSummary attempt, long revision) {
     if (attempt.attemptId() != null
-        && severity != CampaignMarker.Severity.NONE
         && (expectation == Expectation.ZERO_LOSS || attempt.hasFailedCalibration())) {
       addFinding(
-          attempt.attemptId(), new CampaignMarker.Finding(trialId, severity, countLost(attempt)));
+          attempt.attemptId(),
+          new CampaignMarker.Finding(
+              trialId,
+              assessSeverity(attempt),
+              countLost(attempt),
+              attempt.counts() == null ? revision : CampaignMarker.Finding.FINAL_REVISION));
     }
   }
 
+  /** Returns a copy of the findings that no later evidence has withdrawn, oldest first. */
   Map<String, CampaignMarker.Finding> getFindings() {
-    return Collections.unmodifiableMap(findings);
+    Map<String, CampaignMarker.Finding> standing = new LinkedHashMap<>(findings);
+    standing.values().removeIf(finding -> finding.severity() == CampaignMarker.Severity.NONE);
+    return standing;
   }
 
   /**
    * Returns the findings that {@code attempts} do not show. A valid result supersedes a finding.
    */
   Map<String, CampaignMarker.Finding> listOmitted(Collection<AttemptSummary> attempts) {
-    Map<String, CampaignMarker.Finding> omitted = new LinkedHashMap<>(findings);
+    Map<String, CampaignMarker.Finding> omitted = getFindings();
     for (AttemptSummary attempt : attempts) {
       CampaignMarker.Finding finding = findings.get(attempt.attemptId());
       if (finding != null

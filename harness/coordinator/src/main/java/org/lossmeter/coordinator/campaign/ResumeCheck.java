@@ -7,12 +7,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
+import org.lossmeter.common.Endpoint;
+import org.lossmeter.common.Lists;
 import org.lossmeter.common.Numbers;
 import org.lossmeter.common.UsageException;
+import org.lossmeter.common.fact.ProcessKind;
 import org.lossmeter.control.CampaignMarker;
 import org.lossmeter.coordinator.attempt.AttemptDirectory;
 import org.lossmeter.coordinator.attempt.AttemptInfo;
+import org.lossmeter.coordinator.fleet.Fleet;
 import org.lossmeter.recording.file.Manifest;
 import org.lossmeter.report.CampaignFiles;
 import org.lossmeter.report.TrialFiles;
@@ -111,6 +116,33 @@ final class ResumeCheck {
       }
     }
     return infos;
+  }
+
+  /** Checks that this run asks the agents on which an unfinished attempt may have a recording. */
+  static void requireAgents(Path attemptDirectory, AttemptInfo info, Fleet fleet) {
+    if (TrialFiles.hasOutcome(attemptDirectory)) {
+      return;
+    }
+    boolean ranLocally = AttemptKey.hasLocalAgent(info);
+    List<String> ledgerAgents =
+        info.settings().createProcessGraph().listProcesses(ProcessKind.LEDGER).stream()
+            .map(info.placement()::get)
+            .toList();
+    Set<String> inventory =
+        fleet.listAgents().stream().map(Endpoint::toString).collect(Collectors.toSet());
+    // A recording is on a majority of the ledger's machines.
+    boolean hasMajority =
+        2 * Lists.countMatches(ledgerAgents, inventory::contains) > ledgerAgents.size();
+    if (ranLocally != fleet.isLocal() || !(ranLocally || hasMajority)) {
+      throw new UsageException(
+          "cannot resume: the unfinished attempt %s ran %s, and a rerun could hide a loss; %s"
+              .formatted(
+                  attemptDirectory,
+                  ranLocally
+                      ? "on this machine"
+                      : "on the agents " + new TreeSet<>(info.placement().values()),
+                  ranLocally ? "omit --inventory" : "pass the same --inventory"));
+    }
   }
 
   private static boolean hasEvidence(Path attemptDirectory) throws IOException {

@@ -16,6 +16,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.control.CampaignMarker;
+import org.lossmeter.coordinator.attempt.AttemptDirectory;
 import org.lossmeter.coordinator.attempt.AttemptInfo;
 import org.lossmeter.coordinator.attempt.AttemptPlans;
 import org.lossmeter.coordinator.attempt.AttemptRunner;
@@ -61,6 +62,9 @@ final class RunningAttempts implements AutoCloseable {
     int number = queue.getNextAttemptNumber(trial.id());
     Map<String, String> labels = AttemptKey.createLabels(context.identity(), trial, number);
     labels.putAll(context.attemptLabels());
+    if (context.getFleet().isLocal()) {
+      labels.put(AttemptKey.LOCAL_AGENT_LABEL, "true");
+    }
     submitAttempt(
         AttemptPlans.createInfo(trial.createAttemptSettings(number), labels, placement),
         placement,
@@ -114,7 +118,10 @@ final class RunningAttempts implements AutoCloseable {
                 .addFinding(
                     key.attemptId(),
                     new CampaignMarker.Finding(
-                        key.trialId(), CampaignMarker.Severity.MISSING_ACK, lostCount));
+                        key.trialId(),
+                        CampaignMarker.Severity.MISSING_ACK,
+                        lostCount,
+                        AttemptDirectory.sumRevisions(rounds)));
           }
         });
   }
@@ -128,7 +135,7 @@ final class RunningAttempts implements AutoCloseable {
     try {
       Completion completion = future.get();
       runners.remove(completion.key());
-      queue.recordResult(completion.key(), completion.summary());
+      recordResult(completion.key(), completion.summary());
       return Optional.of(completion);
     } catch (ExecutionException e) {
       if (e.getCause() instanceof IOException cause) {
@@ -136,6 +143,14 @@ final class RunningAttempts implements AutoCloseable {
       }
       throw new IllegalStateException("an attempt's thread failed", e.getCause());
     }
+  }
+
+  /** Records the {@code summary} of the recording in the attempt's directory in the queue. */
+  void recordResult(AttemptKey key, AttemptSummary summary) throws IOException {
+    queue.recordResult(
+        key,
+        summary,
+        new AttemptDirectory(key.resolveDirectory(context.directory())).readRevision(summary));
   }
 
   /** Leaves unfinished attempts to their agents, from which a resumed campaign adopts them. */

@@ -100,15 +100,20 @@ final class TrialQueue {
     runningProfiles.put(key, getTrial(key.trialId()).profile());
   }
 
-  /** Records an attempt's result, or replaces it. */
+  /** Records the result of an attempt whose findings have no revision. */
   void recordResult(AttemptKey key, AttemptSummary summary) {
+    recordResult(key, summary, 0);
+  }
+
+  /** Records an attempt's result, or replaces it. */
+  void recordResult(AttemptKey key, AttemptSummary summary, long revision) {
     Entry entry = getEntry(key.trialId());
     entry.running.remove(key);
     runningProfiles.remove(key);
     entry.finished.put(key, summary);
     entry.needsAttempt = needsAttempt(entry.finished.values(), entry.trial.expectation());
     rates.recordAttempt(entry.trial, summary);
-    findings.addAttempt(key.trialId(), entry.trial.expectation(), summary);
+    findings.addAttempt(key.trialId(), entry.trial.expectation(), summary, revision);
   }
 
   KnownFindings getFindings() {

@@ -36,7 +36,8 @@ class InterruptedCampaignTest {
               CampaignProgress.readFrom(directory.resolve("out"))
                   .filter(progress -> !progress.findings().isEmpty())
                   .isPresent());
-      assertThat(fixture.readStatus("out")).containsPattern("attempt-1-\\w+: [1-9][\\d,]* lost in");
+      assertThat(fixture.readStatus("out"))
+          .containsPattern("attempt-1-\\w+: (at least )?[1-9][\\d,]* lost in");
       campaign.getHandle().destroy();
 
       assertThat(campaign.awaitExit(3).readStdout()).contains("Profile default: no");

@@ -54,6 +54,7 @@ final class SimulatedController {
   private final AttemptPlan plan;
   private final Function<Endpoint, AgentApi> agents;
   private final Path recordingDirectory;
+  private int revision;
 
   SimulatedController(
       AttemptPlan plan, Function<Endpoint, AgentApi> agents, Path recordingDirectory) {
@@ -85,16 +86,17 @@ final class SimulatedController {
     awaitStart();
     RoundFindings findings =
         new RoundFindings(
-            number,
-            /* finished= */ true,
-            WRITE_COUNT,
-            WRITE_COUNT,
-            0,
-            0,
-            new LossBounds(lostCount, lostCount),
-            List.of(),
-            List.of(),
-            List.of());
+                number,
+                /* finished= */ true,
+                WRITE_COUNT,
+                WRITE_COUNT,
+                0,
+                0,
+                new LossBounds(lostCount, lostCount),
+                List.of(),
+                List.of(),
+                List.of())
+            .withRevision(++revision);
     recipients.forEach(
         agent -> agents.apply(agent).recordRoundFindings(plan.attemptId(), findings).join());
   }

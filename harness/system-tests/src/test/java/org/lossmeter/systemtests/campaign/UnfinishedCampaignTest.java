@@ -8,6 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -127,6 +129,46 @@ class UnfinishedCampaignTest extends SimulatedCampaignFixture {
     assertThat(result.totals().lossBounds().lower()).isEqualTo(12);
     assertThat(result.trials().get(0).attempts().get(0).reasons())
         .containsExactly(Reason.LEDGER_MAJORITY_LOST);
+  }
+
+  @Test
+  void lossThatALaterRevisionWithdrawsDoesNotBlockTheCampaign() throws Exception {
+    fixture.writeCampaign(1, 1, LOAD);
+    LossmeterProcess campaign = startNight("out");
+    SimulatedController first = awaitNextController();
+    first.publishRound(1, 7, first.getPlan().getAgents());
+    fixture.awaitFinding(campaign, "out");
+    first.publishRound(1, 0, first.getPlan().getAgents());
+    first.abortAttempt();
+    awaitNextController().finishAttempt(0);
+
+    campaign.awaitExit(0);
+    startNight("out").awaitExit(0);
+  }
+
+  @Test
+  void resumeNeedsTheAgentsOfAnUnfinishedAttempt() throws Exception {
+    fixture.writeCampaign(1, 0, LOAD);
+    LossmeterProcess campaign = startNight("out");
+    SimulatedController controller = awaitNextController();
+    campaign.killProcess();
+    controller.finishAttempt(7);
+    List<Endpoint> others = new ArrayList<>(fleet.listAgents());
+    others.removeAll(controller.getPlan().getAgents());
+    Files.write(directory.resolve("others.yaml"), Json.toBytes(Map.of("hosts", others)));
+    String[] resume = {"campaign", "campaign.yaml", "--output=out", "--resume", "--deadline=1s"};
+
+    assertThat(fixture.runCommand(2, resume)).contains("the same --inventory");
+    assertThat(
+            fixture.runCommand(
+                2,
+                Stream.concat(
+                        Stream.of(resume),
+                        Stream.of("--inventory=others.yaml", "--credentials=fleet/credentials"))
+                    .toArray(String[]::new)))
+        .contains("the same --inventory");
+
+    startNight("out").awaitExit(3);
   }
 
   private void assertRefused(String output, String expectedCause) throws IOException {
