@@ -10,6 +10,9 @@ public interface WriteListener {
    */
   void onReply(Outcome outcome);
 
+  /** Called if a pooler has moved the connection: {@code node} sent the replies that follow. */
+  default void onNodeChange(String node) {}
+
   /** Called before the acks of each commit, by a database with transactions. */
   default void onCommit() {}
 

@@ -23,6 +23,8 @@ import org.postgresql.util.PSQLException;
  * It counts as acknowledged, because that is how an application sees it.
  */
 final class PostgresqlDialect implements SqlDialect {
+  private static final String SERVER_IDENTITY =
+      "extract(epoch FROM pg_postmaster_start_time())::text";
   private static final String READ_ONLY_SQL_STATE = "25006";
   private static final String UNIQUE_VIOLATION_SQL_STATE = "23505";
 
@@ -149,6 +151,11 @@ final class PostgresqlDialect implements SqlDialect {
 
   @Override
   public String queryServerIdentity(SqlSession session) throws SQLException {
-    return session.queryText("SELECT extract(epoch FROM pg_postmaster_start_time())::text");
+    return session.queryText("SELECT " + SERVER_IDENTITY);
+  }
+
+  @Override
+  public String getIdentityClause() {
+    return " RETURNING " + SERVER_IDENTITY;
   }
 }

@@ -124,4 +124,28 @@ class PostgresqlDialectTest {
           NODE_1, () -> (key, keyOffset, keyLength, value, valueOffset, valueLength) -> {});
     }
   }
+
+  /** A function of the same name gives the INSERT another server's identity, as a pooler would. */
+  @Test
+  void ackBehindAnEndpointIsCreditedToTheServerOfItsInsert() throws Exception {
+    DatabaseLogin login =
+        new DatabaseLogin(PostgresqlConnector.USER, cluster.getContext().plan().token());
+    AdapterContext attached = cluster.createAttachedContext(login, "database.endpoint=" + NODE_1);
+    primary.executeStatement(PostgresqlDialect.formatCreateTable(attached.plan()));
+    primary.executeStatement(
+        """
+        CREATE FUNCTION public.pg_postmaster_start_time() RETURNS timestamptz RETURN
+          CASE WHEN current_query() LIKE 'INSERT%%' THEN 'epoch'::timestamptz + '%s seconds'
+          ELSE pg_catalog.pg_postmaster_start_time() END;
+        ALTER ROLE lossmeter SET search_path = public, pg_catalog
+        """
+            .formatted(cluster.getAdmin().getStatus(NODE_2).processIdentity()));
+
+    try (LoadSession pooled = new LoadSession(attached)) {
+      RecordingListener listener = pooled.sendWrite(NODE_1, "moved");
+
+      await().atMost(TIMEOUT).until(() -> listener.getCalls().contains("ACKNOWLEDGED"));
+      assertThat(listener.getCalls()).startsWith(NODE_2, "ACKNOWLEDGED");
+    }
+  }
 }

@@ -3,6 +3,7 @@ package org.lossmeter.adapters.sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.settings.TrialSettings;
@@ -40,6 +41,14 @@ public interface SqlDialect {
 
   /** Returns a text that no other server returns, however the session reached this one. */
   String queryServerIdentity(SqlSession session) throws SQLException;
+
+  /**
+   * Returns the clause with which an INSERT returns {@link #queryServerIdentity} for each row, or
+   * null if the database has none.
+   */
+  default @Nullable String getIdentityClause() {
+    return null;
+  }
 
   /** Returns whether {@code error} says that a row with the same unique key is committed. */
   boolean isDuplicateKey(SQLException error);

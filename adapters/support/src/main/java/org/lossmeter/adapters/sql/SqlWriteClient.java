@@ -85,7 +85,11 @@ public final class SqlWriteClient implements WriteClient {
     startThread(
         () -> {
           connection.runSession(
-              node, session -> locateNode(node, session), dialer.getPlan().settings(), connected);
+              node,
+              session -> locateNode(node, session),
+              this::resolveIdentity,
+              dialer.getPlan().settings(),
+              connected);
           openConnections.remove(connection);
         });
     return connected;
@@ -94,11 +98,7 @@ public final class SqlWriteClient implements WriteClient {
   private String locateNode(String peer, SqlSession session) throws SQLException, IOException {
     AttemptPlan plan = dialer.getPlan();
     if (plan.settings().database().endpoint() != null) {
-      try {
-        return resolver.resolveNode(dialect.queryServerIdentity(session)).join();
-      } catch (CompletionException e) {
-        throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
-      }
+      return resolveIdentity(dialect.queryServerIdentity(session));
     }
     if (plan.getProcess(peer).role() == Role.DATABASE) {
       return peer;
@@ -112,6 +112,14 @@ public final class SqlWriteClient implements WriteClient {
             () ->
                 new PermanentSetupException(
                     peer + " leads to " + address + ", which is no database node"));
+  }
+
+  private String resolveIdentity(String identity) throws IOException {
+    try {
+      return resolver.resolveNode(identity).join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
+    }
   }
 
   private void startThread(Runnable task) {

@@ -31,9 +31,6 @@ import org.slf4j.LoggerFactory;
 final class SqlWriteConnection implements WriteConnection {
   private static final Logger LOGGER = LoggerFactory.getLogger(SqlWriteConnection.class);
 
-  /** A pooler can move a client's connection to another server without closing it. */
-  private static final long NODE_CHECK_INTERVAL_NANOS = 250_000_000;
-
   /** Returns the name of the node that serves a session. */
   interface NodeLocator {
     String locateNode(SqlSession session) throws SQLException, IOException;
@@ -148,6 +145,7 @@ final class SqlWriteConnection implements WriteConnection {
   void runSession(
       String node,
       NodeLocator locator,
+      NodeTracker.IdentityResolver resolver,
       TrialSettings settings,
       CompletableFuture<WriteConnection> connected) {
     ProvidedSocketFactory.setThreadProvider(loadConnection);
@@ -162,25 +160,26 @@ final class SqlWriteConnection implements WriteConnection {
       if (!dialect.isPrimary(session)) {
         throw new SQLException(node + " is not a primary");
       }
-      answeringNode = locator.locateNode(session);
+      String firstNode = locator.locateNode(session);
+      answeringNode = firstNode;
+      NodeTracker tracker =
+          new NodeTracker(
+              session,
+              dialect,
+              settings.database().endpoint() == null ? null : resolver,
+              firstNode);
       dialect.prepareLoadSession(session, settings);
       canceller = dialect.createCanceller(session, connectionSource);
       // The worker enforces load.timeout.
       connection.setNetworkTimeout(Runnable::run, 0);
       statement.setEscapeProcessing(false);
       loop.execute(() -> connected.complete(this));
-      long checkedNanos = System.nanoTime();
+
       for (List<WriteQueue.Write> writes = awaitWrites();
           !writes.isEmpty();
           writes = awaitWrites()) {
-        if (settings.database().endpoint() != null
-            && System.nanoTime() - checkedNanos > NODE_CHECK_INTERVAL_NANOS) {
-          checkedNanos = System.nanoTime();
-          if (!locator.locateNode(session).equals(answeringNode)) {
-            throw new SQLException("database.endpoint no longer leads to " + answeringNode);
-          }
-        }
-        commitWrites(statement, writes, socket);
+        tracker.confirmNode();
+        commitWrites(statement, writes, socket, tracker);
       }
     } catch (SQLException | IOException | InterruptedException | RuntimeException e) {
       LOGGER.debug("The load connection to {} ended", node, e);
@@ -210,13 +209,18 @@ final class SqlWriteConnection implements WriteConnection {
     return ending;
   }
 
-  private void commitWrites(Statement statement, List<WriteQueue.Write> writes, DriverSocket socket)
+  private void commitWrites(
+      Statement statement, List<WriteQueue.Write> writes, DriverSocket socket, NodeTracker tracker)
       throws SQLException {
     duplicateKey = false;
     // Stays if the driver throws an unchecked exception, which may hide a success.
     Outcome outcome = Outcome.UNCOVERED;
     try {
-      outcome = executeSteps(statement, workload.listSteps(writes), socket);
+      long startNanos = System.nanoTime();
+      outcome = executeSteps(statement, workload.listSteps(writes), socket, tracker);
+      if (outcome == Outcome.ACKNOWLEDGED) {
+        tracker.findNewNode(System.nanoTime() - startNanos).ifPresent(this::reportNodeChange);
+      }
     } finally {
       if (outcome != Outcome.ACKNOWLEDGED) {
         close();
@@ -233,13 +237,16 @@ final class SqlWriteConnection implements WriteConnection {
   }
 
   private Outcome executeSteps(
-      Statement statement, List<SqlWorkload.Step> steps, DriverSocket socket) throws SQLException {
+      Statement statement, List<SqlWorkload.Step> steps, DriverSocket socket, NodeTracker tracker)
+      throws SQLException {
     for (int index = 0; ; index++) {
       SqlWorkload.Step step = steps.get(index);
       boolean rowCountMatches = true;
       try {
         if (step.expectedRowCount() == SqlWorkload.ANY_ROW_COUNT) {
           statement.execute(step.sql());
+        } else if (step.insertsProbes()) {
+          rowCountMatches = tracker.executeInsert(statement, step.sql()) == step.expectedRowCount();
         } else {
           rowCountMatches = statement.executeUpdate(step.sql()) == step.expectedRowCount();
         }
@@ -274,6 +281,12 @@ final class SqlWriteConnection implements WriteConnection {
     return dialect.isServerError(error) || (!tlsFailed && socket.closeAndCheckInput())
         ? Outcome.UNANSWERED
         : Outcome.UNCOVERED;
+  }
+
+  /** A new connection repeats the checks of the session on that node. */
+  private void reportNodeChange(String node) {
+    stopSending();
+    loop.execute(() -> listener.onNodeChange(node));
   }
 
   private void reportOutcome(Outcome outcome, int rowCount) {

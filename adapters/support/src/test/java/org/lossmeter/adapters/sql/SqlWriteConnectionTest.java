@@ -51,6 +51,8 @@ class SqlWriteConnectionTest {
   private Socket server;
   private SqlWriteConnection connection;
   private volatile boolean inTransaction;
+  private volatile String servingNode = NODE;
+  private TrialSettings settings = SETTINGS;
 
   @AfterEach
   void closeResources() {
@@ -150,6 +152,26 @@ class SqlWriteConnectionTest {
     assertCalls("UNCOVERED", "closed");
   }
 
+  @Test
+  void creditsAHeldCommitToTheNodeThatThePoolerSentItTo() throws Exception {
+    settings =
+        SettingsLoader.load(
+            null,
+            List.of(
+                "database.type=postgresql",
+                "database.cluster=test",
+                "database.endpoint=pooler",
+                "fault.type=none"),
+            2);
+    startInsert(this::createDialedSocket);
+
+    Thread.sleep(300);
+    servingNode = "database-2";
+    server.getOutputStream().write(1);
+
+    assertCalls("database-2", "ACKNOWLEDGED", "closed");
+  }
+
   private void assertCalls(String... expectedCalls) {
     await().until(() -> listener.getCalls().contains("closed"));
     assertThat(listener.getCalls()).containsExactly(expectedCalls);
@@ -167,7 +189,11 @@ class SqlWriteConnectionTest {
             group.next(),
             listener);
     CompletableFuture<WriteConnection> connected = new CompletableFuture<>();
-    new Thread(() -> connection.runSession(NODE, session -> NODE, SETTINGS, connected)).start();
+    new Thread(
+            () ->
+                connection.runSession(
+                    NODE, session -> NODE, identity -> identity, settings, connected))
+        .start();
     connected.get();
     server = serverSocket.accept();
     sendRow();
@@ -231,12 +257,20 @@ class SqlWriteConnectionTest {
     return createProxy(
         SqlDialect.class,
         Map.of(
-            "getBinaryLiteralPrefix", () -> "x'",
-            "isPrimary", () -> true,
-            "createCanceller", () -> canceller,
-            "isRejection", () -> false,
-            "isServerError", () -> false,
-            "isInTransaction", () -> inTransaction));
+            "getBinaryLiteralPrefix",
+            () -> "x'",
+            "isPrimary",
+            () -> true,
+            "queryServerIdentity",
+            () -> servingNode,
+            "createCanceller",
+            () -> canceller,
+            "isRejection",
+            () -> false,
+            "isServerError",
+            () -> false,
+            "isInTransaction",
+            () -> inTransaction));
   }
 
   /** Every method that {@code methodsByName} omits returns null. */

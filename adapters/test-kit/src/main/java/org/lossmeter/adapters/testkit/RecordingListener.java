@@ -5,7 +5,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.lossmeter.adapter.WriteListener;
 import org.lossmeter.recording.Outcome;
 
-/** Records each outcome's name, and "closed", in order. */
+/** Records each outcome's name, each new node, and "closed", in order. */
 public final class RecordingListener implements WriteListener {
   private final List<String> calls = new CopyOnWriteArrayList<>();
 
@@ -16,6 +16,11 @@ public final class RecordingListener implements WriteListener {
   @Override
   public void onReply(Outcome outcome) {
     calls.add(outcome.name());
+  }
+
+  @Override
+  public void onNodeChange(String node) {
+    calls.add(node);
   }
 
   @Override

@@ -179,6 +179,12 @@ final class ClientConnection implements WriteListener {
   }
 
   @Override
+  public void onNodeChange(String newNode) {
+    node = newNode;
+    acknowledged = false;
+  }
+
+  @Override
   public void onCommit() {
     acks.recordCommit();
   }

@@ -56,7 +56,7 @@ final class SimulatedDatabase implements WriteClient {
   /** Like a socket, it closes asynchronously, so a reply can follow {@link #close}. */
   final class Connection implements WriteConnection {
     private final String node;
-    private final WriteListener listener;
+    final WriteListener listener;
     private final Deque<Write> queued = new ArrayDeque<>();
     private final Deque<Write> transmitted = new ArrayDeque<>();
     boolean writable = true;

@@ -191,6 +191,12 @@ class WorkerTest {
     simulated.startLoad();
     simulated.runTicks(100);
     assertThat(simulated.getStatus().acknowledgedByNode()).containsOnlyKeys("database-3");
+
+    simulated.database.connections.forEach(
+        connection -> connection.listener.onNodeChange("database-2"));
+    simulated.runTicks(100);
+    assertThat(simulated.getStatus().acknowledgedByNode())
+        .containsOnlyKeys("database-2", "database-3");
   }
 
   @ParameterizedTest
