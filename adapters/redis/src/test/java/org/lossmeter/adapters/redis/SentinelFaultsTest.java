@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.adapter.Adapters;
+import org.lossmeter.common.UsageException;
 import org.lossmeter.settings.SettingsLoader;
 import org.lossmeter.settings.TrialSettings;
 
@@ -39,5 +41,23 @@ class SentinelFaultsTest {
     assertThatCode(() -> SentinelFaults.validateSteps(settings))
         .as(preset)
         .doesNotThrowAnyException();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"power-cut", "disk-stall", "disk-full"})
+  void refusesDiskActionOnASentinel(String action) {
+    TrialSettings settings =
+        SettingsLoader.load(
+            null,
+            List.of(
+                "database.type=redis",
+                "failover.manager=sentinel",
+                "fault.steps=[{name: fault, action: %s, target: failover-manager}]"
+                    .formatted(action)),
+            2);
+
+    assertThatCode(() -> Adapters.validateSettings(settings))
+        .isInstanceOf(UsageException.class)
+        .hasMessageContainingAll(action, "failover.manager sentinel");
   }
 }

@@ -36,12 +36,16 @@ public final class ServerFaults {
 
   /** Returns the actions that the fault and the harness faults aim at database nodes. */
   public static Set<Action> listDatabaseActions(TrialSettings settings) {
+    return listActions(settings, Role.DATABASE);
+  }
+
+  private static Set<Action> listActions(TrialSettings settings, Role role) {
     TargetBinding binding = new TargetBinding(settings, Role.DATABASE.formatName(1));
     return listSteps(settings).stream()
         .filter(
             step ->
                 binding.resolveTargets(step).stream()
-                    .anyMatch(target -> binding.getRole(target) == Role.DATABASE))
+                    .anyMatch(target -> binding.getRole(target) == role))
         .map(FaultStep::action)
         .collect(Collectors.toCollection(() -> EnumSet.noneOf(Action.class)));
   }
@@ -55,6 +59,17 @@ public final class ServerFaults {
                 step.parameters() instanceof DiskActions.Wipe wipe
                     && wipe.wipe() == WipeMode.CORRUPT)) {
       throw new UsageException("wipe: corrupt" + refusal);
+    }
+    Set<Action> toolActions =
+        settings.failover().hasBuiltinManager()
+            ? Set.of()
+            : listActions(settings, Role.FAILOVER_MANAGER);
+    for (Action action : toolActions) {
+      if (UNSUPPORTED_ACTIONS.contains(action) || IMAGE_ACTIONS.contains(action)) {
+        throw new UsageException(
+            "the action %s on a process of failover.manager %s is not supported; use signal"
+                .formatted(action.getLabel(), settings.failover().manager()));
+      }
     }
     Set<Action> actions = listDatabaseActions(settings);
     for (Action action : actions) {
