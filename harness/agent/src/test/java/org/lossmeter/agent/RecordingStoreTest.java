@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -48,6 +49,22 @@ class RecordingStoreTest extends AgentFixture {
     Path fetched = directory.resolve("fetched");
     client.fetchRecording(ATTEMPT_ID, fetched).join();
     assertThat(RecordingReader.read(fetched).trial().invalidity().detail()).isEqualTo(detail);
+  }
+
+  @Test
+  void agentStartsBesideADamagedChecksumFile() throws IOException {
+    String checksums = stageRecording("damaged");
+    api.commitRecording(ATTEMPT_ID, checksums).join();
+    Files.write(
+        getDataDirectory().resolve(Path.of("attempts", ATTEMPT_ID, "recording", "SHA256SUMS")),
+        new byte[] {(byte) 0xb1},
+        StandardOpenOption.WRITE);
+
+    restartAgent();
+
+    assertThat(api.listAttempts().join()).hasSize(1);
+    assertThatThrownBy(client.fetchRecording(ATTEMPT_ID, directory.resolve("fetched"))::join)
+        .hasCauseInstanceOf(IOException.class);
   }
 
   @Test

@@ -3,6 +3,7 @@ package org.lossmeter.agent.attempt;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.RandomAccessFile;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -37,7 +38,10 @@ public final class AttemptFiles {
     DurableFiles.syncParent(directory);
     Path checksumsFile = resolveArea(FileArea.RECORDING).resolve(FileTransfer.CHECKSUMS_FILE);
     if (Files.exists(checksumsFile)) {
-      committedDigest = RecordingWriter.computeDigest(Files.readString(checksumsFile));
+      // Damaged bytes give another digest, which the reader of the recording reports.
+      committedDigest =
+          RecordingWriter.computeDigest(
+              new String(Files.readAllBytes(checksumsFile), StandardCharsets.UTF_8));
     }
   }
 
