@@ -20,6 +20,7 @@ import org.lossmeter.control.AgentClient;
 import org.lossmeter.control.Credentials;
 import org.lossmeter.network.EventLoops;
 import org.lossmeter.process.BlockingTasks;
+import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.Signal;
 import org.slf4j.LoggerFactory;
 
@@ -78,6 +79,18 @@ public final class LocalAgent implements AutoCloseable {
     return new LocalAgent(
         new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start(),
         credentials);
+  }
+
+  /**
+   * Runs the {@code cleanup_hook} of the attempts that an agent left running when it died. Another
+   * agent does that as it starts.
+   */
+  public static void cleanUpClusters(Path dataDirectory, @Nullable Path localConfigurationFile)
+      throws IOException {
+    if (LocalConfiguration.load(localConfigurationFile).clusters().values().stream()
+        .anyMatch(cluster -> cluster.cleanupHook() != null)) {
+      start(dataDirectory, localConfigurationFile).close();
+    }
   }
 
   public Endpoint getEndpoint() {

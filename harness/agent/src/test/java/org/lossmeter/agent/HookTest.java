@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +25,7 @@ class HookTest extends AgentFixture {
             """
         hooks:
           print: [printenv, LOSSMETER_TARGETS]
+          relative: [./hook, ./argument]
           fail: [sh, -c, exit 3]
           hang: [sh, -c, "echo $$; exec sleep 300"]
         """);
@@ -37,6 +39,17 @@ class HookTest extends AgentFixture {
     api.runHook(ATTEMPT_ID, "print", Map.of("targets", "a; $(echo b)")).join();
 
     assertThat(log).hasContent("a; $(echo b)");
+  }
+
+  @Test
+  void findsRelativeProgramBesideTheLocalConfiguration() throws IOException {
+    Files.setPosixFilePermissions(
+        Files.writeString(directory.resolve("hook"), "#!/bin/sh\necho \"$1\"\n"),
+        PosixFilePermissions.fromString("rwx------"));
+
+    api.runHook(ATTEMPT_ID, "relative", Map.of()).join();
+
+    assertThat(log).hasContent("./argument");
   }
 
   @Test

@@ -118,7 +118,7 @@ public final class TrialRun {
     options
         .log()
         .accept(
-            "The failed agent's logs and data files remain in "
+            "The failed agent's files remain in "
                 + directory.resolve(RunOptions.DATA_DIRECTORY_NAME)
                 + ".");
     return result;

@@ -2,6 +2,7 @@ package org.lossmeter.settings;
 
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -47,7 +48,7 @@ public record LocalConfiguration(
                 new LocalConfiguration(
                     readMap(
                         section, "binary_directories", directory -> resolvePath(file, directory)),
-                    readMap(section, "hooks", LocalConfiguration::readHook),
+                    readMap(section, "hooks", hook -> readHook(file, hook)),
                     readMap(
                         section,
                         "clusters",
@@ -136,14 +137,19 @@ public record LocalConfiguration(
                     : Map.of()));
   }
 
-  private static List<String> readHook(Value hook) {
+  private static List<String> readHook(Path file, Value hook) {
     List<String> arguments = hook.asList(MAX_LIST_SIZE, Value::asText);
     // No shell splits a command line, so a single value with a space is ambiguous.
     if (arguments.isEmpty() || (!hook.isSequence() && hook.asText().contains(" "))) {
       throw hook.createError(
           "must be a list of a program and its arguments, such as [/usr/local/bin/fence, --force]");
     }
-    return arguments;
+    // A program without a slash is looked up on PATH.
+    List<String> command = new ArrayList<>(arguments);
+    if (command.get(0).contains("/")) {
+      command.set(0, resolvePath(file, hook.asList(MAX_LIST_SIZE, argument -> argument).get(0)));
+    }
+    return command;
   }
 
   private static String readHookName(Value hook, Set<String> hookNames) {

@@ -101,7 +101,7 @@ public final class HookRunner {
     }
     PathUtils.createParentDirectories(logFile);
     builder.redirectErrorStream(true).redirectOutput(Redirect.appendTo(logFile.toFile()));
-    ProcessTree tree = ProcessTree.startTree(builder, /* hasDescendants= */ true, watchdog);
+    ProcessTree tree = ProcessTree.startGroup(builder, watchdog);
     startedHooks.add(tree);
     return tree;
   }

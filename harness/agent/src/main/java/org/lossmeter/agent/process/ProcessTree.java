@@ -29,6 +29,14 @@ final class ProcessTree {
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("process-parent", true));
 
   static final List<String> KILL_WITH_PARENT = List.of("setpriv", "--pdeathsig", "KILL");
+
+  /**
+   * timeout(1) leads a new process group. With a duration of 0 it starts no timer, so only the
+   * parent's death sends it the SIGALRM at which it kills the group.
+   */
+  private static final List<String> KILL_GROUP_WITH_PARENT =
+      List.of("setpriv", "--pdeathsig", "ALRM", "timeout", "--signal=KILL", "0");
+
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(3);
   private static final Logger LOGGER = LoggerFactory.getLogger(ProcessTree.class);
 
@@ -53,7 +61,19 @@ final class ProcessTree {
    */
   static ProcessTree startTree(
       ProcessBuilder builder, boolean hasDescendants, OrphanWatchdog watchdog) throws IOException {
-    builder.command(Stream.concat(KILL_WITH_PARENT.stream(), builder.command().stream()).toList());
+    return startCommand(KILL_WITH_PARENT, builder, hasDescendants, watchdog);
+  }
+
+  /** Like {@link #startTree}, for a command whose descendants nobody samples. */
+  static ProcessTree startGroup(ProcessBuilder builder, OrphanWatchdog watchdog)
+      throws IOException {
+    return startCommand(KILL_GROUP_WITH_PARENT, builder, /* hasDescendants= */ true, watchdog);
+  }
+
+  private static ProcessTree startCommand(
+      List<String> prefix, ProcessBuilder builder, boolean hasDescendants, OrphanWatchdog watchdog)
+      throws IOException {
+    builder.command(Stream.concat(prefix.stream(), builder.command().stream()).toList());
     try {
       return new ProcessTree(PARENT_THREAD.submit(builder::start).get(), hasDescendants, watchdog);
     } catch (ExecutionException | InterruptedException e) {

@@ -12,6 +12,10 @@ for registration in "$1"/*; do
     # shellcheck disable=SC2086
     set -- ${stat##*) }
     if [ "$identity" = "$boot_id.$pid.${20}" ]; then
+      # The third field after the name is the process group, which ends with its leader.
+      if [ "$3" = "$pid" ]; then
+        kill -s KILL -- "-$pid"
+      fi
       kill -s KILL "$pid"
     fi
   fi

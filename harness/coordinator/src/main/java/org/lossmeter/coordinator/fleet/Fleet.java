@@ -182,7 +182,13 @@ public final class Fleet implements Closeable {
     LocalAgent agent = LocalAgent.start(dataDirectory, options.localConfigurationFile());
     return new Fleet(
         Map.of(agent.getEndpoint(), agent.getClient()),
-        () -> stopLocalAgent(agent, dataDirectory),
+        () -> {
+          boolean exited = !agent.isAlive();
+          stopLocalAgent(agent, dataDirectory);
+          if (exited) {
+            LocalAgent.cleanUpClusters(dataDirectory, options.localConfigurationFile());
+          }
+        },
         agent,
         options.network(),
         log);

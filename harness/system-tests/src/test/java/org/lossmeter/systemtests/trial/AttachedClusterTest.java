@@ -6,8 +6,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -44,6 +46,7 @@ class AttachedClusterTest {
             cleanup_hook: restore
         hooks:
           restore: [sh, -c, 'sleep 1; echo "$LOSSMETER_CLUSTER" >>restored']
+          slow: [./slow-hook]
           kill: [sh, -c, kill -9 %d]
           promote:
             - sh
@@ -114,6 +117,34 @@ class AttachedClusterTest {
       trial.process.waitUntil(() -> !trial.process.getHandle().isAlive());
 
       assertThat(directory.resolve("restored")).hasContent("staging");
+    }
+  }
+
+  @Test
+  void deathOfTheLocalAgentEndsTheHooksChildAndRunsTheCleanupHook() throws Exception {
+    Path pidFile = directory.resolve("pids");
+    Files.setPosixFilePermissions(
+        Files.writeString(
+            directory.resolve("slow-hook"),
+            "#!/bin/sh\nsleep 300 &\necho $! >pids.tmp\nmv pids.tmp pids\nwait\n"),
+        PosixFilePermissions.fromString("rwx------"));
+    try (RunningTrial trial =
+        startTrial("fault.steps=[{name: fault, action: external, hook: slow, target: primary}]")) {
+      ProcessHandle agent = trial.awaitLoad().get("controller").parent().orElseThrow();
+      trial.process.waitUntil(() -> Files.exists(pidFile));
+      ProcessHandle child =
+          ProcessHandle.of(Long.parseLong(Files.readString(pidFile).strip())).orElseThrow();
+      agent.destroyForcibly();
+      trial.awaitResult(4);
+
+      // A zombie has no command.
+      boolean survived = child.info().command().isPresent();
+      child.destroyForcibly();
+      SoftAssertions.assertSoftly(
+          softly -> {
+            softly.assertThat(survived).as("the hook's child runs").isFalse();
+            softly.assertThat(directory.resolve("restored")).hasContent("staging");
+          });
     }
   }
 
