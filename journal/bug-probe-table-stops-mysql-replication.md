@@ -11,7 +11,8 @@ stopped the applier. The trial failed after three minutes, and the cluster's oth
 the statement's time, so a write that is stored twice is still read twice. Before its first write, set-up now confirms every
 replica's channel, and checks on every node the `SELECT` privilege, the filters, the packet, cache and connection limits, and the
 applier's `PRIVILEGE_CHECKS_USER`. A dry run makes the same checks of settings. No hook runs until the table has reached every
-replica without a delay. A promoted node that lacks the table now reads as empty, where its read used to fail.
+replica without a delay. A promoted node that lacks the table now reads as empty, where its read used to fail. The report names any
+filter that lets the probe data pass, because the result does not cover the writes that it excludes.
 
 **Cost.** Eight bytes per row, and an index on the identity.
 

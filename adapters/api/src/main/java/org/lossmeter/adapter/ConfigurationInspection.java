@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.lossmeter.recording.observation.ConfigurationObservation;
 import org.lossmeter.settings.ReplicationResolver;
 import org.lossmeter.settings.ReplicationSettings;
+import org.lossmeter.settings.ServerSizes;
 
 /**
  * What a trial's servers do under the user's configuration.
@@ -16,12 +17,22 @@ import org.lossmeter.settings.ReplicationSettings;
  * @param nodes by node name; empty for an attached cluster
  * @param detectionTimeout what the failover tool's files, or its vendor's default, make the default
  *     of {@code failover.detection_timeout}; null without such files
+ * @param sizes null if the configuration enlarges neither
  */
 public record ConfigurationInspection(
     ReplicationSettings replication,
     @Nullable String origin,
     Map<String, ConfigurationObservation> nodes,
-    @Nullable Duration detectionTimeout) {
+    @Nullable Duration detectionTimeout,
+    @Nullable ServerSizes sizes) {
+  public ConfigurationInspection(
+      ReplicationSettings replication,
+      @Nullable String origin,
+      Map<String, ConfigurationObservation> nodes,
+      @Nullable Duration detectionTimeout) {
+    this(replication, origin, nodes, detectionTimeout, null);
+  }
+
   public ConfigurationInspection(
       ReplicationSettings replication,
       @Nullable String origin,
@@ -30,6 +41,6 @@ public record ConfigurationInspection(
   }
 
   public ReplicationResolver.Resolution toResolution() {
-    return new ReplicationResolver.Resolution(replication, origin, detectionTimeout);
+    return new ReplicationResolver.Resolution(replication, origin, detectionTimeout, sizes);
   }
 }

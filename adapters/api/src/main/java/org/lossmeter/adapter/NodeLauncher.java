@@ -26,6 +26,11 @@ public interface NodeLauncher {
     throw new IOException("the adapter of " + node.name() + " cannot damage the tail of a log");
   }
 
+  /** Returns the offset after the header of {@code logFile}, which damage to its tail spares. */
+  default long findLogStart(Path logFile) throws IOException {
+    return 0;
+  }
+
   /** Returns the offset after the last record in the result of {@link #findLogFile}. */
   default long findLogEnd(Path logFile) throws IOException {
     return logFile.toFile().length();

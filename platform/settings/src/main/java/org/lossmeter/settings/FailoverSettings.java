@@ -1,5 +1,6 @@
 package org.lossmeter.settings;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Duration;
 import org.lossmeter.settings.topology.ManagerType;
 
@@ -10,6 +11,7 @@ public record FailoverSettings(
     boolean applyBacklog,
     boolean requireQuorum,
     boolean restartAsPrimary,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean toggleSemiSync,
     Duration detectionTimeout,
     Duration deadline,
     Duration settleTime) {

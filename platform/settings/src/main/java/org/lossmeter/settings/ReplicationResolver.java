@@ -17,7 +17,15 @@ public interface ReplicationResolver {
   record Resolution(
       ReplicationSettings replication,
       @Nullable String origin,
-      @Nullable Duration detectionTimeout) {}
+      @Nullable Duration detectionTimeout,
+      @Nullable ServerSizes sizes) {
+    public Resolution(
+        ReplicationSettings replication,
+        @Nullable String origin,
+        @Nullable Duration detectionTimeout) {
+      this(replication, origin, detectionTimeout, null);
+    }
+  }
 
   /** Throws a {@code UsageException} if the servers of {@code settings} cannot be measured. */
   Resolution resolveReplication(TrialSettings settings);

@@ -6,8 +6,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.ClusterObserver;
+import org.lossmeter.adapter.ConfigurationInspection;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapters.sql.ProbeTable;
@@ -90,7 +92,7 @@ final class AttachedMysqlAdmin implements ClusterObserver {
                 node,
                 session.queryText(startTimeQuery),
                 NodeControl.isWritable(session),
-                flavor.countApplied(session)));
+                flavor.queryApplied(session).countTransactions()));
   }
 
   @Override
@@ -117,23 +119,36 @@ final class AttachedMysqlAdmin implements ClusterObserver {
   }
 
   /** Runs the checks of {@link #initializeCluster} that depend on no passing state. */
-  SemiSyncRules inspectCluster() throws IOException {
+  ConfigurationInspection inspectCluster() throws IOException {
     String primary = findPrimary();
     probeBinaryLogs();
-    checkNodes(primary);
-    return checks.queryRules(primary);
+    List<String> filters = checkNodes(primary);
+    SemiSyncRules rules = checks.queryRules(primary);
+    return new ConfigurationInspection(
+        rules.deriveReplication(plan.settings().replication()),
+        ClusterChecks.describeVariables(rules)
+            + (filters.isEmpty()
+                ? ""
+                : "; the result does not cover writes that a filter excludes, and "
+                    + String.join(", ", filters)),
+        Map.of());
   }
 
-  private void checkNodes(String primary) throws IOException {
+  /** Returns the nodes' filters. */
+  private List<String> checkNodes(String primary) throws IOException {
+    List<String> filters = new ArrayList<>();
     for (String node : checks.listNodes()) {
       List<SqlRow> channels = node.equals(primary) ? List.of() : checks.queryClusterChannels(node);
       ServerVariables variables = checks.queryVariables(node);
-      pool.runUpdate(
-          node,
-          CREATE_TIMEOUT,
-          session ->
-              new AttachedNodeCheck(plan, flavor, node, session, variables).checkNode(channels));
+      filters.addAll(
+          pool.runQuery(
+              node,
+              CREATE_TIMEOUT,
+              session ->
+                  new AttachedNodeCheck(plan, flavor, node, session, variables)
+                      .checkNode(channels)));
     }
+    return filters;
   }
 
   private String findPrimary() throws IOException {

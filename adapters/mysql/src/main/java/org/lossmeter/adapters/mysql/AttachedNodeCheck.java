@@ -34,11 +34,12 @@ record AttachedNodeCheck(
   private static final int MAX_ACCOUNTS_PER_STATEMENT = 5_000;
 
   /**
-   * Throws a {@link PermanentSetupException} that names the first conflicting setting.
+   * Throws a {@link PermanentSetupException} that names the first conflicting setting. Returns the
+   * filters that let the probe data pass, but not all other data.
    *
    * @param channels those on which the node replicates from the cluster
    */
-  void checkNode(List<SqlRow> channels) throws SQLException, PermanentSetupException {
+  List<String> checkNode(List<SqlRow> channels) throws SQLException, PermanentSetupException {
     // Throws without the SELECT privilege.
     NodeSchema.hasTable(session, ProbeTable.forAttempt(plan.attemptId()).name());
     checkConnectionLimits();
@@ -50,13 +51,14 @@ record AttachedNodeCheck(
             .isEmpty()) {
       throw createRefusal("partition=OFF", "it cannot create the partitioned probe table");
     }
-    checkFilters(flavor.queryBinaryLogStatus(session));
+    List<String> filters = new ArrayList<>(checkFilters(flavor.queryBinaryLogStatus(session)));
     for (SqlRow channel : channels) {
-      checkFilters(channel);
+      filters.addAll(checkFilters(channel));
       if (flavor instanceof MysqlFlavor) {
         checkApplierAccount(channel.getText("Channel_Name"));
       }
     }
+    return filters;
   }
 
   /** Any node may have to serve every client. Behind an endpoint, a pooler may share sessions. */
@@ -118,7 +120,7 @@ record AttachedNodeCheck(
   }
 
   /** {@code status} is that of the binary log or of a channel. */
-  private void checkFilters(SqlRow status) throws PermanentSetupException {
+  private List<String> checkFilters(SqlRow status) throws PermanentSetupException {
     List<String> tables = new ArrayList<>(List.of(ProbeTable.forAttempt(plan.attemptId()).name()));
     if (plan.settings().load().workload() == WorkloadType.TRANSFER) {
       tables.add(AccountTable.forAttempt(plan.attemptId()).name());
@@ -132,6 +134,10 @@ record AttachedNodeCheck(
             "the tables of the database " + NodeSchema.DATABASE + " would not replicate");
       }
     }
+    return filters.options().stream()
+        .filter(option -> ReplicationFilters.isFilter(option.getVariableName()))
+        .map(option -> "%s has %s=%s".formatted(node, option.name(), option.value()))
+        .toList();
   }
 
   /** The documented privileges do not show the applier's account, so an unknown one passes. */

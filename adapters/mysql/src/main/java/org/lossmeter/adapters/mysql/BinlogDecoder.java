@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -41,10 +42,15 @@ final class BinlogDecoder {
   private static final int TABLE_MAP = 19;
   private static final int WRITE_ROWS_V1 = 23;
   private static final int WRITE_ROWS_V2 = 30;
+  private static final int MYSQL_PREVIOUS_GTIDS = 35;
   private static final int MYSQL_TRANSACTION_PAYLOAD = 40;
+  private static final int MARIADB_CHECKPOINT = 161;
+  private static final int MARIADB_GTID_LIST = 163;
   private static final int MARIADB_COMPRESSED_QUERY = 165;
   private static final int MARIADB_COMPRESSED_WRITE_ROWS = 166;
 
+  private static final Set<Integer> FILE_HEADER_TYPES =
+      Set.of(FORMAT_DESCRIPTION, MYSQL_PREVIOUS_GTIDS, MARIADB_CHECKPOINT, MARIADB_GTID_LIST);
   private static final Pattern ROW_LITERAL =
       Pattern.compile("\\(x'(\\p{XDigit}*+)',x'(\\p{XDigit}*+)'\\)");
 
@@ -61,6 +67,20 @@ final class BinlogDecoder {
 
   static int readEventLength(byte[] header) {
     return wrapBytes(header).getInt(LENGTH_OFFSET);
+  }
+
+  /** Returns the offset after the events that a server writes when it creates {@code file}. */
+  static long findHeaderEnd(InputStream file) throws IOException {
+    long offset = file.readNBytes(BinlogFileReader.FIRST_EVENT_OFFSET).length;
+    for (byte[] header = file.readNBytes(HEADER_BYTES);
+        header.length == HEADER_BYTES
+            && FILE_HEADER_TYPES.contains(Byte.toUnsignedInt(header[TYPE_OFFSET]));
+        header = file.readNBytes(HEADER_BYTES)) {
+      offset +=
+          HEADER_BYTES
+              + file.readNBytes(Math.max(0, readEventLength(header) - HEADER_BYTES)).length;
+    }
+    return offset;
   }
 
   /** Returns the file offset up to which every event has been decoded. */

@@ -99,7 +99,9 @@ record BinlogReader(AdapterContext context, SqlConnector connector) {
               return new Listing(queryAttachedFiles(node, session), true);
             }
             NodeControl control = NodeControl.queryControl(session);
-            return new Listing(queryFiles(session, control.logIdentity()), control.logReset());
+            return new Listing(
+                queryFiles(session, control.logIdentity()),
+                control.logReset() || !NodeControl.logsReplicatedWrites(session));
           });
     }
   }

@@ -68,8 +68,7 @@ final class ClusterChecks implements AutoCloseable {
             primary,
             MysqlInspection.MAX_INITIAL_WAIT.plus(STATUS_TIMEOUT),
             session -> {
-              // Both servers log this statement although it changes nothing.
-              session.executeStatement("DROP TABLE IF EXISTS replication_check");
+              session.executeStatement(NodeSchema.EMPTY_COMMIT);
               return SemiSyncStatus.queryStatus(session);
             });
     if (semiSync != (after.confirmedCommitCount() > before.confirmedCommitCount())) {

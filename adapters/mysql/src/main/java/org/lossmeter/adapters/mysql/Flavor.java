@@ -20,6 +20,12 @@ interface Flavor {
   /** Returns the install program's options, apart from the data directory. */
   List<String> listInstallOptions(String scriptPath);
 
+  /** Returns a crash-safe engine, with a log of its own if the server has such an engine. */
+  String getControlEngine();
+
+  /** Returns a SQL expression whose value changes whenever the applier commits. */
+  String getApplierProgressSql();
+
   /** Returns the table of global status variables. */
   String getStatusTable();
 
@@ -47,11 +53,6 @@ interface Flavor {
   /** Returns the transactions that the node has committed. */
   GtidPosition queryApplied(SqlSession session) throws SQLException;
 
-  /** Returns the number of committed transactions, also on a replica that does not log them. */
-  default long countApplied(SqlSession session) throws SQLException {
-    return queryApplied(session).countTransactions();
-  }
-
   /** Returns the complete transactions in the relay log, given {@code SHOW REPLICA STATUS}. */
   GtidPosition parseReceived(SqlRow replicaStatus) throws SQLException;
 
@@ -77,7 +78,7 @@ interface Flavor {
   /** Returns false for a session that would log under an earlier term's GTID source. */
   boolean usesCurrentGtidSource(SqlSession session) throws SQLException;
 
-  /** Returns the server's notation for every transaction in or before its binary log. */
+  /** Returns the server's notation for every transaction that it has committed. */
   String queryLoggedGtids(SqlSession session) throws SQLException;
 
   /** Deletes the binary log, and declares the result of {@link #queryLoggedGtids} as applied. */

@@ -20,6 +20,9 @@ final class LoadSessions {
   /** The same without one. */
   private static final Duration MISSING_REPLICA_TIMEOUT = Duration.ofSeconds(2);
 
+  private static final String BLOCKED_COMMIT =
+      "state LIKE '%semi-sync ACK%' AND info LIKE 'COMMIT%' AND time_ms > 200";
+
   private LoadSessions() {}
 
   static void registerSession(SqlSession session, ProbeTable table) throws SQLException {
@@ -60,9 +63,19 @@ final class LoadSessions {
     return killSessions(session, "IS_USED_LOCK(CONCAT(?, '.', id)) = id", table.name());
   }
 
-  /** Closes every connection of a started server's load account, registered or not. */
-  static void closeAccountConnections(SqlSession session) throws SQLException {
-    killSessions(session, "user = ?", NodeSchema.LOAD_USER);
+  /**
+   * Closes every connection of a started server's load account, registered or not. On MariaDB, a
+   * session can come to lead a commit group between a listing and its kill; see {@link
+   * #querySessions}. So one statement kills all, unless a blocked COMMIT keeps the listing valid.
+   */
+  static void closeAccountConnections(SqlSession session, Flavor flavor) throws SQLException {
+    if (flavor instanceof MariadbFlavor
+        && querySessions(session, "user = ? AND " + BLOCKED_COMMIT, NodeSchema.LOAD_USER)
+            .isEmpty()) {
+      session.executeStatement("KILL CONNECTION USER " + NodeSchema.LOAD_USER);
+    } else {
+      killSessions(session, "user = ?", NodeSchema.LOAD_USER);
+    }
   }
 
   /**
@@ -78,11 +91,6 @@ final class LoadSessions {
         timeout,
         SQLTimeoutException::new,
         () -> Collections.disjoint(running, session.queryRows(sql, NodeSchema.LOAD_USER)));
-  }
-
-  static boolean hasAccountConnections(SqlSession session) throws SQLException {
-    return !querySessions(session, "user = ? AND command <> 'Killed'", NodeSchema.LOAD_USER)
-        .isEmpty();
   }
 
   /**

@@ -31,6 +31,16 @@ final class MariadbFlavor implements Flavor {
   }
 
   @Override
+  public String getControlEngine() {
+    return "Aria";
+  }
+
+  @Override
+  public String getApplierProgressSql() {
+    return "IF(@@log_slave_updates, @@gtid_binlog_pos, @@gtid_slave_pos)";
+  }
+
+  @Override
   public String getStatusTable() {
     return "information_schema.global_status";
   }
@@ -77,22 +87,19 @@ final class MariadbFlavor implements Flavor {
         .replace("Replica", "Slave");
   }
 
+  /** Without {@code log_slave_updates}, only {@code gtid_slave_pos} follows the applier. */
   @Override
   public GtidPosition queryApplied(SqlSession session) throws SQLException {
-    return GtidPosition.parseMariadbList(session.queryText("SELECT @@gtid_binlog_pos"));
+    SqlRow row =
+        session.queryRow(
+            "SELECT @@gtid_binlog_pos AS logged, IF(@@log_slave_updates, '', @@gtid_slave_pos) AS unlogged");
+    return GtidPosition.parseMariadbList(row.getText("logged"))
+        .extendTo(GtidPosition.parseMariadbList(row.getText("unlogged")));
   }
 
   @Override
   public GtidPosition parseReceived(SqlRow replicaStatus) throws SQLException {
     return GtidPosition.parseMariadbList(replicaStatus.getText("Gtid_IO_Pos"));
-  }
-
-  /** Without {@code log_slave_updates}, only {@code gtid_slave_pos} follows the applier. */
-  @Override
-  public long countApplied(SqlSession session) throws SQLException {
-    return queryApplied(session)
-        .extendTo(GtidPosition.parseMariadbList(session.queryText("SELECT @@gtid_slave_pos")))
-        .countTransactions();
   }
 
   /**
@@ -177,7 +184,8 @@ final class MariadbFlavor implements Flavor {
 
   @Override
   public String queryLoggedGtids(SqlSession session) throws SQLException {
-    return session.queryText("SELECT @@gtid_binlog_state");
+    // A started server's domain has one writer, so its last GTID is its whole state.
+    return queryApplied(session).formatList();
   }
 
   @Override

@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.ClusterAdmin;
 import org.lossmeter.adapter.NodeStatus;
+import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapters.ClusterBootstrap;
 import org.lossmeter.adapters.ReplicaCatchUp;
 import org.lossmeter.adapters.sql.SqlConnector;
@@ -30,6 +31,7 @@ import org.lossmeter.settings.TrialSettings;
  */
 final class MysqlClusterAdmin implements ClusterAdmin {
   private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration ROTATION_TIMEOUT = Duration.ofSeconds(60);
 
   private final AdapterContext context;
   private final Flavor flavor;
@@ -37,6 +39,7 @@ final class MysqlClusterAdmin implements ClusterAdmin {
   private final ClusterChecks checks;
   private final boolean restrictsConfirmations;
   private final boolean awaitsReplicaSet;
+  private final boolean keepsSourceFlag;
   private final Map<String, String> fencedProcessIdentities = new ConcurrentHashMap<>();
 
   MysqlClusterAdmin(AdapterContext context, Flavor flavor) {
@@ -50,6 +53,7 @@ final class MysqlClusterAdmin implements ClusterAdmin {
     restrictsConfirmations =
         mode != ReplicationMode.ASYNC && new SettingsOptions(settings, flavor).usesReplicaSet();
     awaitsReplicaSet = restrictsConfirmations && mode == ReplicationMode.SYNC;
+    keepsSourceFlag = new SettingsOptions(settings, flavor).keepsSourceFlagOnReplicas();
   }
 
   @Override
@@ -127,7 +131,10 @@ final class MysqlClusterAdmin implements ClusterAdmin {
           long baseSequence = flavor.queryApplied(session).getSequence(source);
           control.storeRole(
               session, role, control.history().appendTerm(term, source, baseSequence));
+          new SourceFlag(session).completePromotion(flavor, keepsSourceFlag);
           NodeControl.storeDraining(session, false);
+          // No probe has been written since RESET REPLICA, which syncs MySQL's log itself.
+          NodeControl.syncTable(session);
           session.executeStatement("SET GLOBAL read_only = OFF");
         });
   }
@@ -199,6 +206,12 @@ final class MysqlClusterAdmin implements ClusterAdmin {
 
   @Override
   public void restoreReplication(String primary) throws IOException {
+    long tornCount = new TransferCheck(context).countTornAccounts(primary);
+    if (tornCount > 0) {
+      // The rounds end here, so that the final read records this primary's accounts.
+      throw new PermanentSetupException(
+          primary + " has accounts that differ from its stored transfers: " + tornCount);
+    }
     FailoverSettings failover = context.plan().settings().failover();
     List<String> replicas =
         checks.listNodes().stream().filter(node -> !node.equals(primary)).toList();
@@ -210,6 +223,7 @@ final class MysqlClusterAdmin implements ClusterAdmin {
           NodeControl control = NodeControl.queryControl(session);
           control.storeRole(
               session, control.role().adoptPrimary(term, primary, replicas), control.history());
+          NodeControl.syncTable(session);
         });
     for (String replica : replicas) {
       changeReplication(
@@ -228,6 +242,20 @@ final class MysqlClusterAdmin implements ClusterAdmin {
     }
     ReplicaCatchUp.awaitReplicas(this, failover, primary, replicas);
     pool.runUpdate(primary, COMMAND_TIMEOUT, session -> updateWaitCount(session, replicas));
+    for (String node : checks.listNodes()) {
+      pool.runUpdate(node, ROTATION_TIMEOUT, this::rotateVulnerableLog);
+    }
+  }
+
+  /**
+   * Limits a lost or damaged tail to the next round's transactions. Older ones may be in no peer's
+   * binary log, because a restore deletes logs. A rotation syncs the file that it closes.
+   */
+  private void rotateVulnerableLog(SqlSession session) throws SQLException {
+    if (!session.queryText("SELECT @@sync_binlog").equals("1")
+        || ReplicaRewind.hasWipeStep(context.plan().settings())) {
+      session.executeStatement("FLUSH LOCAL BINARY LOGS");
+    }
   }
 
   private void updateWaitCount(SqlSession session, List<String> replicaSet) throws SQLException {

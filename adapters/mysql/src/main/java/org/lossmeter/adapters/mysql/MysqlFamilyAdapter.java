@@ -43,6 +43,9 @@ abstract class MysqlFamilyAdapter implements DatabaseAdapter {
 
   private static final int PAYLOAD_COPIES = 3;
 
+  /** An empty buffer pool takes up to this fraction of its size for descriptors and hash tables. */
+  private static final int CACHE_OVERHEAD_DIVISOR = 12;
+
   /** A replica that syncs each relay log event confirms few more commits per second. */
   private static final long MAX_SYNCED_COMMIT_RATE = 200;
 
@@ -81,7 +84,8 @@ abstract class MysqlFamilyAdapter implements DatabaseAdapter {
     ServerFaults.validateFaults(settings);
     new SettingsOptions(settings, flavor).formatChannelOptions();
     if (settings.failover().restartAsPrimary()) {
-      throw createRefusal("failover.restart_as_primary", "every node restarts read-only");
+      throw createRefusal(
+          "failover.restart_as_primary", "read_only in the server files decides that");
     }
     if (settings.load().sql() != null
         && settings.fault().count() > 1
@@ -134,10 +138,12 @@ abstract class MysqlFamilyAdapter implements DatabaseAdapter {
     LoadSettings load = settings.load();
     int bytesPerWrite =
         DISK_OVERHEAD_BYTES_PER_WRITE + PAYLOAD_COPIES * load.computeMaxPayloadBytes();
+    long dataBytes = load.computeWriteCount() * bytesPerWrite;
+    long cacheBytes = settings.database().resolveSizes().cacheBytes();
     return new ResourceEstimate(
         IDLE_CORES + load.getPeakRate() * CORE_SECONDS_PER_WRITE,
-        RESIDENT_BYTES,
-        INSTALLED_BYTES + load.computeWriteCount() * bytesPerWrite);
+        RESIDENT_BYTES + cacheBytes / CACHE_OVERHEAD_DIVISOR + Math.min(cacheBytes, dataBytes),
+        INSTALLED_BYTES + dataBytes);
   }
 
   @Override
@@ -184,7 +190,7 @@ abstract class MysqlFamilyAdapter implements DatabaseAdapter {
 
   @Override
   public List<LossCause> listPossibleCauses(TrialSettings settings, ServerObservation server) {
-    return MysqlLossCauses.listCauses(flavor, server);
+    return MysqlLossCauses.listCauses(flavor, settings, server);
   }
 
   @Override

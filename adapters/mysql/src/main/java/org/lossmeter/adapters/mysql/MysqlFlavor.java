@@ -31,6 +31,16 @@ final class MysqlFlavor implements Flavor {
   }
 
   @Override
+  public String getControlEngine() {
+    return "InnoDB";
+  }
+
+  @Override
+  public String getApplierProgressSql() {
+    return "@@GLOBAL.gtid_executed";
+  }
+
+  @Override
   public String getStatusTable() {
     return "performance_schema.global_status";
   }

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.ConfigurationInspection;
 import org.lossmeter.adapter.PermanentSetupException;
@@ -20,6 +21,7 @@ import org.lossmeter.recording.observation.ConfigurationObservation;
 import org.lossmeter.settings.ConfigurationFiles;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.Role;
+import org.lossmeter.settings.ServerSizes;
 import org.lossmeter.settings.TrialSettings;
 
 /** Finds out how a trial's servers replicate, before any of them is started or changed. */
@@ -64,21 +66,33 @@ final class MysqlInspection {
       }
     }
     refuseStepsWithoutPlugin(settings, variables.values());
+    if (rules.countAwaitedReplicas(nodes.get(0)) > 0) {
+      UnsafeOptions.refuseNodeWithoutBinaryLog(observations);
+    }
     return new ConfigurationInspection(
         rules.deriveReplication(settings.replication()),
         origin.isEmpty() ? null : origin,
-        observations);
+        observations,
+        /* detectionTimeout= */ null,
+        findLargestSizes(optionsByFiles.values()));
+  }
+
+  private static @Nullable ServerSizes findLargestSizes(Collection<ServerOptions> nodes) {
+    ServerSizes largest = ServerSizes.NONE;
+    for (ServerOptions node : nodes) {
+      ServerSizes sizes = node.computeSizes();
+      largest =
+          new ServerSizes(
+              Math.max(largest.cacheBytes(), sizes.cacheBytes()),
+              Math.max(largest.preallocatedBytes(), sizes.preallocatedBytes()));
+    }
+    return largest.equals(ServerSizes.NONE) ? null : largest;
   }
 
   static ConfigurationInspection inspectAttachedCluster(AdapterContext context, Flavor flavor)
       throws IOException {
-    TrialSettings settings = context.plan().settings();
     try (AttachedMysqlAdmin admin = new AttachedMysqlAdmin(context, flavor)) {
-      SemiSyncRules rules = admin.inspectCluster();
-      return new ConfigurationInspection(
-          rules.deriveReplication(settings.replication()),
-          ClusterChecks.describeVariables(rules),
-          Map.of());
+      return admin.inspectCluster();
     } catch (PermanentSetupException e) {
       throw new UsageException(String.valueOf(e.getMessage()), e);
     } finally {

@@ -10,6 +10,7 @@ import org.lossmeter.adapters.sql.SqlLossCauses;
 import org.lossmeter.recording.cause.LossCause;
 import org.lossmeter.recording.cause.LossMechanism;
 import org.lossmeter.recording.observation.ServerObservation;
+import org.lossmeter.settings.TrialSettings;
 
 /** How MySQL and MariaDB lose writes, beyond what all replicated databases share. */
 final class MysqlLossCauses {
@@ -29,12 +30,15 @@ final class MysqlLossCauses {
           Long.toString(ServerOptions.MAX_FALLBACK_MILLIS),
           "rpl_semi_sync_source_wait_point",
           "AFTER_SYNC",
+          ServerVariables.LOG_UPDATES,
+          "ON",
           ServerVariables.SYNC_RELAY_LOG,
           "1");
 
   private MysqlLossCauses() {}
 
-  static List<LossCause> listCauses(Flavor flavor, ServerObservation server) {
+  static List<LossCause> listCauses(
+      Flavor flavor, TrialSettings settings, ServerObservation server) {
     Map<String, String> variables = server.settings();
     List<LossCause> causes = new ArrayList<>();
     if (flavor instanceof MariadbFlavor) {
@@ -68,6 +72,9 @@ final class MysqlLossCauses {
               "database.settings." + waitName + "=ON",
               "replication.fallback_timeout=never"));
     }
+    if (settings.database().cluster() == null) {
+      causes.addAll(listRoleCauses(flavor, settings, server));
+    }
     List<String> unsynced =
         Stream.of("innodb_flush_log_at_trx_commit", "sync_binlog")
             .filter(name -> !variables.getOrDefault(name, "1").equals("1"))
@@ -83,8 +90,75 @@ final class MysqlLossCauses {
               "Set " + String.join(" and ", unsynced) + " to 1.",
               unsynced.stream().map(name -> "database.settings." + name + "=1").toList()));
     }
-    causes.add(LossCause.ofUnsafeSettings(listSafeValues(flavor, variables)));
+    Map<String, String> safeValues = listSafeValues(flavor, variables);
+    // The servers report these as safe only because the trial changed them.
+    Map.of(
+            flavor.translateName(ServerVariables.LOG_UPDATES),
+            "ON",
+            "default_storage_engine",
+            "InnoDB")
+        .forEach(
+            (name, value) -> {
+              if (isAdded(server, name)) {
+                safeValues.put(name, value);
+              }
+            });
+    causes.add(LossCause.ofUnsafeSettings(safeValues));
+    return causes.stream().map(cause -> applyStatedSpelling(cause, settings)).toList();
+  }
+
+  /** An override in another spelling would not replace an entry of {@code database.settings}. */
+  private static LossCause applyStatedSpelling(LossCause cause, TrialSettings settings) {
+    List<String> overrides = new ArrayList<>();
+    for (String override : cause.overrides()) {
+      String[] parts = override.split("=", 2);
+      overrides.add(
+          settings.database().settings().keySet().stream()
+                  .map(name -> LossCause.SERVER_SETTING_PREFIX + name)
+                  .filter(
+                      key ->
+                          ServerVariables.normalizeName(key)
+                              .equals(ServerVariables.normalizeName(parts[0])))
+                  .findFirst()
+                  .orElse(parts[0])
+              + "="
+              + parts[1]);
+    }
+    return new LossCause(
+        cause.mechanism(), cause.observed(), cause.inferred(), cause.remedy(), overrides);
+  }
+
+  /** Returns what a started server's options make of a promotion and a restart. */
+  private static List<LossCause> listRoleCauses(
+      Flavor flavor, TrialSettings settings, ServerObservation server) {
+    List<LossCause> causes = new ArrayList<>();
+    ServerVariables variables = ServerVariables.normalizeNames(server.settings());
+    if (new SettingsOptions(settings, flavor).keepsSourceFlagOnReplicas()
+        && variables.getText(ServerVariables.TIMEOUT).matches("\\d+")
+        && SourceFlag.canFallBack(variables)) {
+      causes.add(
+          LossCause.of(
+              LossMechanism.FALLBACK,
+              "The semi-sync source flag is set for replicas too, and a promoted node had already fallen back to async replication.",
+              "A replica's applier waits for a replica of its own and times out, so the node is async at its promotion.",
+              "Have the failover tool keep the semi-sync source flag off on replicas.",
+              "failover.toggle_semi_sync=true"));
+    }
+    if (isAdded(server, "read_only") && settings.database().configuration() != null) {
+      causes.add(
+          LossCause.of(
+              LossMechanism.RESTARTED_PRIMARY,
+              "",
+              "",
+              "Add read_only = ON to the server files, and let the failover tool choose the primary."));
+    }
     return causes;
+  }
+
+  /** Returns whether the trial changed the option {@code name} of the user's files. */
+  private static boolean isAdded(ServerObservation server, String name) {
+    return List.of(server.settings().getOrDefault("configuration.added", "").split(" ", -1))
+        .contains(name);
   }
 
   /**

@@ -1,12 +1,15 @@
 package org.lossmeter.adapters.mysql;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.lossmeter.adapter.RestoreRequest;
@@ -14,22 +17,30 @@ import org.lossmeter.adapters.server.ServerDirectory;
 import org.lossmeter.adapters.server.ServerPrograms;
 import org.lossmeter.adapters.server.ServerRecovery;
 import org.lossmeter.adapters.server.ServerSetup;
-import org.lossmeter.common.Polling;
 import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.settings.ProcessConfiguration;
 import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.TrialSettings;
 
 /** Creates a node's data directory and option file. No system-wide option file is read. */
-record MysqlServerSetup(Flavor flavor) implements ServerSetup {
+final class MysqlServerSetup implements ServerSetup {
   private static final String DATA_DIRECTORY = "data";
   private static final String OPTION_FILE = "my.cnf";
   private static final String INIT_SCRIPT = "init.sql";
+  private static final String RESTART_SCRIPT = "restart.sql";
+  private static final String SOCKET_FILE = "server.sock";
   private static final String INSTALL_SCRIPT = "install.sql";
 
   /** The options that cannot change after the installation. */
   private static final List<String> INSTALL_OPTIONS =
       List.of("innodb_page_size", "lower_case_table_names");
+
+  private final Flavor flavor;
+  private final Set<String> restoringDirectories = ConcurrentHashMap.newKeySet();
+
+  MysqlServerSetup(Flavor flavor) {
+    this.flavor = flavor;
+  }
 
   @Override
   public List<String> prepareServer(ProcessConfiguration node, ServerDirectory directory)
@@ -43,11 +54,24 @@ record MysqlServerSetup(Flavor flavor) implements ServerSetup {
               new ServerProgram(server, flavor),
               ServerPrograms.loadConfiguration(node).findFiles(settings, node.name()));
       installServer(node, directory, options.variables());
-      directory.writeFile(INIT_SCRIPT, NodeSchema.formatInitScript(node.plan()));
+      String script = NodeSchema.formatInitScript(node.plan());
+      directory.writeFile(
+          INIT_SCRIPT, script + NodeSchema.formatRoleScript(flavor, options.variables(), false));
+      directory.writeFile(
+          RESTART_SCRIPT,
+          script
+              + NodeSchema.formatRoleScript(
+                  flavor, options.variables(), options.restartsWritable()));
       directory.writeFile(OPTION_FILE, formatOptionFile(options, deriveIdentity(node, directory)));
     }
+    // MySQL exits if another process has reused the PID in a killed server's lock file.
+    directory.deleteRecursively(DATA_DIRECTORY + "/" + SOCKET_FILE + ".lock");
+    String script =
+        restoringDirectories.contains(node.dataDirectory()) ? INIT_SCRIPT : RESTART_SCRIPT;
     return List.of(
-        server.toString(), "--defaults-file=" + directory.resolveServerPath(OPTION_FILE));
+        server.toString(),
+        "--defaults-file=" + directory.resolveServerPath(OPTION_FILE),
+        "--init-file=" + directory.resolveServerPath(script));
   }
 
   @Override
@@ -55,16 +79,15 @@ record MysqlServerSetup(Flavor flavor) implements ServerSetup {
 
     try (MysqlClusterAdmin admin = new MysqlClusterAdmin(request.context(), flavor);
         ReplicaRewind rewind = new ReplicaRewind(request, admin, flavor)) {
-      Polling.Condition<IOException> recovered =
-          () -> !admin.getStatus(request.node().name()).processIdentity().isEmpty();
+
       try {
-        ServerRecovery.startServer(request.process(), recovered);
+        startReadOnly(request, admin);
       } catch (IOException damage) {
         request.reportObservation(
             RestoreObservation.Kind.UNREADABLE, 0, "the server does not start on its files");
         request.stopForRebuild(damage);
         directory.deleteRecursively(OPTION_FILE);
-        ServerRecovery.startServer(request.process(), recovered);
+        startReadOnly(request, admin);
         directory.syncImage();
       }
       rewind.rewindReplica(directory.isDamaged());
@@ -76,6 +99,26 @@ record MysqlServerSetup(Flavor flavor) implements ServerSetup {
     return directory.listFiles(DATA_DIRECTORY, "binlog\\.\\d+").stream()
         .findFirst()
         .orElseThrow(() -> new IOException("the node has no binary log"));
+  }
+
+  /** MariaDB does not start without the header events. */
+  @Override
+  public long findLogStart(Path logFile) throws IOException {
+    try (InputStream log = Files.newInputStream(logFile)) {
+      return BinlogDecoder.findHeaderEnd(log);
+    }
+  }
+
+  /** A restore is no part of the measurement, so it must not start a second primary. */
+  private void startReadOnly(RestoreRequest request, MysqlClusterAdmin admin) throws IOException {
+    restoringDirectories.add(request.node().dataDirectory());
+    try {
+      ServerRecovery.startServer(
+          request.process(),
+          () -> !admin.getStatus(request.node().name()).processIdentity().isEmpty());
+    } finally {
+      restoringDirectories.remove(request.node().dataDirectory());
+    }
   }
 
   private void installServer(
@@ -91,7 +134,10 @@ record MysqlServerSetup(Flavor flavor) implements ServerSetup {
     command.add("--datadir=" + directory.resolveServerPath(DATA_DIRECTORY));
     command.addAll(flavor.listInstallOptions(directory.resolveServerPath(INSTALL_SCRIPT)));
     INSTALL_OPTIONS.forEach(name -> command.add("--" + name + "=" + variables.getText(name)));
-    directory.writeFile(INSTALL_SCRIPT, NodeSchema.formatInstallScript(node.plan()));
+    directory.writeFile(
+        INSTALL_SCRIPT,
+        NodeSchema.formatInstallScript(node.plan(), flavor)
+            + NamedTimeZone.formatScript(variables));
     directory.runProgram(command);
   }
 
@@ -108,9 +154,9 @@ record MysqlServerSetup(Flavor flavor) implements ServerSetup {
     options.put("port", Integer.toString(process.address().port()));
     options.put("datadir", directory.resolveServerPath(DATA_DIRECTORY));
     options.put("tmpdir", directory.resolveServerPath(""));
-    options.put("init_file", directory.resolveServerPath(INIT_SCRIPT));
+
     // Relative to the data directory, because a socket's path is limited to 107 bytes.
-    options.put("socket", "server.sock");
+    options.put("socket", SOCKET_FILE);
     if (node.plan().settings().database().tls()) {
       options.put("require_secure_transport", "ON");
       options.put("ssl_cert", directory.resolveServerPath(ServerDirectory.CERTIFICATE_FILE));

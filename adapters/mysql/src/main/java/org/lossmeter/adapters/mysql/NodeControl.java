@@ -3,16 +3,18 @@ package org.lossmeter.adapters.mysql;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.Set;
+import org.lossmeter.adapters.sql.IdentityIndex;
 import org.lossmeter.adapters.sql.SqlRow;
 import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.adapters.sql.TermRecord;
 import org.lossmeter.common.Json;
+import org.lossmeter.recording.IdentitySet;
 
 /**
  * A node's {@code read_only} flag and the single row of its unreplicated control table.
  *
  * @param applyStalled whether a fault holds the applier, which no role change may then start
- * @param draining whether a demotion has withdrawn the node from new clients
+ * @param draining false only from a promotion until a demotion withdraws the node from new clients
  * @param restoring whether the table may not match the node's GTIDs, because a restore is
  *     incomplete
  * @param logIdentity changes whenever the names of the binary log files start again
@@ -65,13 +67,36 @@ record NodeControl(
   static void storeRestoreStart(SqlSession session) throws SQLException {
     storeFlag(session, "restoring", true);
     session.executeStatement("UPDATE node_control SET log_identity = UUID(), log_reset = 1");
+    syncTable(session);
+  }
+
+  /** {@code indexCursor} lists the node's rows, which its deleted binary log no longer does. */
+  static void storeRestoreEnd(SqlSession session, String indexCursor) throws SQLException {
+    session.executeStatement("SET SESSION sql_log_bin = 0");
+    session.executeStatement("REPLACE INTO restored_rows VALUES (1, ?)", indexCursor);
+    storeFlag(session, "restoring", false);
+    syncTable(session);
+  }
+
+  /** Returns the rows of the last {@link #storeRestoreEnd}. */
+  static IdentitySet queryRestoredRows(SqlSession session) throws SQLException {
+    return IdentityIndex.parseCursor(
+        session.queryText("SELECT COALESCE((SELECT index_cursor FROM restored_rows), '')"));
+  }
+
+  /**
+   * Makes MySQL's table durable under any {@code innodb_flush_log_at_trx_commit}; MariaDB's always
+   * is. This syncs the probes too, so a failover may call it only directly after the server has
+   * synced them itself.
+   */
+  static void syncTable(SqlSession session) throws SQLException {
     session.executeStatement("FLUSH LOCAL ENGINE LOGS");
   }
 
-  /** Also makes the restored rows durable. */
-  static void storeRestoreEnd(SqlSession session) throws SQLException {
-    storeFlag(session, "restoring", false);
-    session.executeStatement("FLUSH LOCAL ENGINE LOGS");
+  /** Returns whether the node's binary log also holds the transactions that it replicates. */
+  static boolean logsReplicatedWrites(SqlSession session) throws SQLException {
+    return ServerVariables.queryVariables(session, "SHOW GLOBAL VARIABLES LIKE 'log_%_updates'")
+        .isEnabled(ServerVariables.LOG_UPDATES);
   }
 
   /** Returns whether a new client may write to the node. */
@@ -79,7 +104,10 @@ record NodeControl(
     return !readOnly && !draining;
   }
 
-  /** Replaces this row durably. Throws if another session changed the role since it was read. */
+  /**
+   * Replaces this row; see {@link #syncTable}. Throws if another session changed the role since it
+   * was read.
+   */
   void storeRole(SqlSession session, TermRecord newRole, TermHistory newHistory)
       throws SQLException, IOException {
     session.executeStatement("SET SESSION sql_log_bin = 0");
@@ -92,8 +120,6 @@ record NodeControl(
     if (!session.queryText("SELECT ROW_COUNT()").equals("1")) {
       throw new SQLException("the role changed while " + newRole + " was being stored");
     }
-    // The commit alone is not durable if database.settings lowers innodb_flush_log_at_trx_commit.
-    session.executeStatement("FLUSH LOCAL ENGINE LOGS");
   }
 
   private static boolean isOff(String value) {

@@ -2,6 +2,8 @@ package org.lossmeter.adapters.mysql;
 
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapters.sql.AccountTable;
 import org.lossmeter.adapters.sql.ProbeTable;
@@ -19,6 +21,9 @@ final class NodeSchema {
 
   /** The probe table is partitioned by a checksum byte, so that it can be read in parallel. */
   static final int PARTITION_COUNT = 8;
+
+  /** Both servers log this statement although it changes nothing. */
+  static final String EMPTY_COMMIT = "DROP TABLE IF EXISTS replication_check";
 
   /** MySQL's limit for a replication password. */
   private static final int MAX_PASSWORD_LENGTH = 32;
@@ -39,7 +44,8 @@ final class NodeSchema {
   static void prepareWorkload(AdapterContext context, Flavor flavor, String primary)
       throws IOException {
     SqlWorkload.of(context, new MysqlDialect(flavor, context.plan()))
-        .prepareDatabase(MysqlConnector.forAdmin(context), primary);
+        .prepareDatabase(
+            MysqlConnector.forAdmin(context), MysqlConnector.forLoad(context), primary);
   }
 
   /**
@@ -79,7 +85,7 @@ final class NodeSchema {
    * Returns the script that creates the tables. It is part of the installation, which the launcher
    * syncs, because MariaDB does not sync a partitioned table's definition.
    */
-  static String formatInstallScript(AttemptPlan plan) {
+  static String formatInstallScript(AttemptPlan plan, Flavor flavor) {
     return """
         CREATE DATABASE %1$s;
         USE %1$s;
@@ -87,15 +93,17 @@ final class NodeSchema {
         %3$s;
         CREATE TABLE node_control (
           id INT PRIMARY KEY, process_identity TEXT, term_record TEXT, term_history MEDIUMTEXT,
-          apply_stalled INT NOT NULL DEFAULT 0, draining INT NOT NULL DEFAULT 0,
+          apply_stalled INT NOT NULL DEFAULT 0, draining INT NOT NULL DEFAULT 1,
           restoring INT NOT NULL DEFAULT 0, log_identity TEXT, log_reset INT NOT NULL DEFAULT 0,
-          suspended_source_flag VARCHAR(3) NOT NULL DEFAULT ''
-        ) ENGINE = InnoDB;
+          suspended_source_flag VARCHAR(3) NOT NULL DEFAULT '', suspended_timeout TEXT, replica_progress TEXT
+        ) ENGINE = %4$s;
+        CREATE TABLE restored_rows (id INT PRIMARY KEY, index_cursor LONGTEXT) ENGINE = InnoDB;
         """
         .formatted(
             DATABASE,
             formatProbeTable(plan, false, ""),
-            AccountTable.forAttempt(plan.attemptId()).formatCreateTable());
+            AccountTable.forAttempt(plan.attemptId()).formatCreateTable(),
+            flavor.getControlEngine());
   }
 
   /** Returns the script that the server runs at every start, before it serves connections. */
@@ -107,9 +115,9 @@ final class NodeSchema {
         CREATE USER IF NOT EXISTS %2$s IDENTIFIED BY '%4$s';
         CREATE USER IF NOT EXISTS %3$s IDENTIFIED BY '%4$s';
         GRANT ALL ON *.* TO %2$s;
-        GRANT SELECT, INSERT, UPDATE, DELETE, EXECUTE ON %1$s.* TO %3$s;
+        GRANT SELECT, INSERT, UPDATE, DELETE, EXECUTE, CREATE TEMPORARY TABLES ON *.* TO %3$s;
         INSERT INTO %1$s.node_control (id, process_identity, log_identity) VALUES (1, UUID(), UUID())
-          ON DUPLICATE KEY UPDATE process_identity = UUID(), apply_stalled = 0, suspended_source_flag = '';
+          ON DUPLICATE KEY UPDATE process_identity = UUID(), apply_stalled = 0;
         COMMIT;
         """
         .formatted(DATABASE, ADMIN_USER, LOAD_USER, derivePassword(plan));
@@ -126,5 +134,38 @@ final class NodeSchema {
       }
       throw e;
     }
+  }
+
+  /**
+   * Returns the end of the init script. It suspends the {@link SourceFlag}, unless the node resumes
+   * the primary's role.
+   *
+   * @param writable whether a node resumes that role if it had it and was not demoted
+   */
+  static String formatRoleScript(Flavor flavor, ServerVariables configured, boolean writable) {
+    String table = DATABASE + ".node_control";
+    List<String> statements = new ArrayList<>();
+    statements.add(
+        "SELECT %s AND NOT draining, CAST(JSON_EXTRACT(term_record, '$.term') AS UNSIGNED) INTO @resumes, @term FROM %s LIMIT 1"
+            .formatted(writable, table));
+    if (configured.hasVariable(ServerVariables.SOURCE_ENABLED)) {
+      statements.add(
+          "UPDATE %s SET suspended_source_flag = IF(@resumes, '', '%s'), suspended_timeout = NULL, replica_progress = IF(@resumes, NULL, %s) WHERE id = 1"
+              .formatted(
+                  table,
+                  configured.getText(ServerVariables.SOURCE_ENABLED),
+                  flavor.getApplierProgressSql()));
+      statements.add(
+          "SET GLOBAL %1$s = (@resumes AND @@GLOBAL.%1$s)"
+              .formatted(configured.getServerName(ServerVariables.SOURCE_ENABLED)));
+    }
+    statements.add("COMMIT");
+    if (configured.hasVariable("gtid_domain_id")) {
+      statements.add("SET GLOBAL gtid_domain_id = IF(@resumes, @term, 0)");
+    }
+    if (writable) {
+      statements.add("SET GLOBAL read_only = (NOT @resumes)");
+    }
+    return String.join(";\n", statements) + ";\n";
   }
 }

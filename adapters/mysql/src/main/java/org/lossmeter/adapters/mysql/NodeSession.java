@@ -18,8 +18,8 @@ record NodeSession(String node, SqlSession session, Flavor flavor) {
     NodeControl control = NodeControl.queryControl(session);
     ReplicationState replication = queryReplication();
     Position synced = control.history().computePosition(replication.received());
-    boolean primary =
-        control.isPrimary() || (!control.readOnly() && LoadSessions.hasAccountConnections(session));
+    // A node that is being demoted stays the primary until read_only is set, and so changes once.
+    boolean primary = !control.readOnly();
     long pendingCount = primary ? countPendingCommits() : 0;
     return new NodeStatus(
         node,
@@ -48,11 +48,12 @@ record NodeSession(String node, SqlSession session, Flavor flavor) {
   void stopAcknowledging() throws SQLException, IOException {
     stopReceiver();
     boolean writable = NodeControl.isWritable(session);
+    // A former primary that started read-only must not be writable after its next restart.
+    NodeControl.storeDraining(session, true);
     if (writable) {
-      NodeControl.storeDraining(session, true);
-      LoadSessions.closeAccountConnections(session);
+      LoadSessions.closeAccountConnections(session, flavor);
     }
-    new SourceFlag(session).suspendFlag();
+    new SourceFlag(session).suspendFlag(flavor);
     if (writable) {
       session.executeStatement(
           "SET @previous_timeout = @@lock_wait_timeout, SESSION lock_wait_timeout = 1");

@@ -24,6 +24,8 @@ final class OptionResolver {
 
   private static final int ADMINISTRATIVE_SESSIONS = 200;
   static final String OWN_ORIGIN = "lossmeter";
+  static final SettingChange ADDED_BINARY_LOG =
+      SettingChange.createRequired("log_bin", "OFF", "ON");
   private static final String SEMI_SYNC_PREFIX = "rpl_semi_sync_";
 
   private final TrialSettings settings;
@@ -47,13 +49,22 @@ final class OptionResolver {
     OptionResolver resolver = new OptionResolver(settings, server);
     List<ServerOption> serverSettings =
         new SettingsOptions(settings, server.flavor()).listServerSettings();
-    if (settings.database().configuration() == null) {
-      resolver.addDefaults(serverSettings);
+    List<ServerOption> fileOptions = List.of();
+    boolean hasFiles = settings.database().configuration() != null;
+    if (hasFiles) {
+      fileOptions = resolver.addFiles(files);
     } else {
-      resolver.addFiles(files);
+      resolver.addDefaults(serverSettings);
     }
     serverSettings.forEach(resolver::addServerSetting);
-    resolver.addRequiredOptions();
+    ServerVariables configured = server.resolveVariables(resolver.options);
+    UnsafeOptions unsafeOptions = new UnsafeOptions(fileOptions, configured);
+    boolean semiSyncFiles = hasFiles && unsafeOptions.isSemiSync();
+    if (semiSyncFiles) {
+      unsafeOptions.refuseOptions();
+    }
+    NamedTimeZone.findZone(configured);
+    resolver.addRequiredOptions(configured, semiSyncFiles);
     server.validateOptions(resolver.options);
     ServerVariables variables = server.resolveVariables(resolver.options);
     return new ServerOptions(
@@ -63,6 +74,11 @@ final class OptionResolver {
             .toList(),
         resolver.options,
         variables,
+        hasFiles
+            && !configured.isEnabled("read_only")
+            && ServerOption.findLast(fileOptions, "offline_mode")
+                .filter(option -> option.value() == null || ServerVariables.isOn(option.value()))
+                .isEmpty(),
         resolver.changes);
   }
 
@@ -74,11 +90,13 @@ final class OptionResolver {
     }
     options.addAll(new SettingsOptions(settings, flavor).listReplicationOptions());
     Map<String, String> defaults = new TreeMap<>(flavor.getDefaultOptions());
+    defaults.put(flavor.translateName("skip_replica_start"), "ON");
     serverSettings.forEach(option -> defaults.remove(option.name()));
     defaults.forEach((name, value) -> setOwnOption(name, value, vendorDefaults));
   }
 
-  private void addFiles(ConfigurationFiles files) {
+  /** Returns every option of {@code files}, under its unabbreviated name. */
+  private List<ServerOption> addFiles(ConfigurationFiles files) {
     List<ServerOption> fileOptions = OptionFiles.readOptions(server, files);
     List<ServerOption> expanded = fileOptions.stream().map(isolation::expandName).toList();
     for (ClusterPlugin plugin : ClusterPlugin.values()) {
@@ -89,6 +107,7 @@ final class OptionResolver {
     changes.addAll(isolation.listChanges());
     ReplicationFilters.of(expanded, flavor, server.resolveVariables(options))
         .requireReplicated(files.schema());
+    return expanded;
   }
 
   private static void refuseClusterPlugin(List<ServerOption> fileOptions, ClusterPlugin plugin) {
@@ -124,8 +143,7 @@ final class OptionResolver {
             setting.origin()));
   }
 
-  private void addRequiredOptions() {
-    ServerVariables configured = server.resolveVariables(options);
+  private void addRequiredOptions(ServerVariables configured, boolean semiSyncFiles) {
     if (configured.isEnabled("require_secure_transport") && !settings.database().tls()) {
       throw new UsageException("require_secure_transport is ON, so database.tls must be true");
     }
@@ -133,22 +151,26 @@ final class OptionResolver {
       throw new UsageException("innodb_read_only is ON, so the server can store no write");
     }
     Map<String, String> required = new TreeMap<>(flavor.getRequiredOptions());
-    // Any node may become the source of the others.
-    required.put(flavor.translateName("log_replica_updates"), "ON");
-    // A node takes no role until the failover manager gives it one.
+    if (!semiSyncFiles) {
+      // Without it, a promoted node cannot send a replica what it lacks, which can lose writes.
+      required.put(flavor.translateName(ServerVariables.LOG_UPDATES), "ON");
+    }
+    // Clients find the primary by this variable. See ServerOptions.restartsWritable.
     required.put("read_only", "ON");
-    required.put(flavor.translateName("skip_replica_start"), "ON");
     required.put("default_storage_engine", "InnoDB");
-    if (!hasUserOption("max_connections")) {
-      required.put(
-          "max_connections",
-          Integer.toString(
-              SESSIONS_PER_CLIENT * settings.load().clients() + ADMINISTRATIVE_SESSIONS));
+    long sessionCount =
+        (long) SESSIONS_PER_CLIENT * settings.load().clients() + ADMINISTRATIVE_SESSIONS;
+    for (String name : List.of("max_connections", "max_user_connections")) {
+      // 0 means that there is no limit.
+      long limit = configured.getCount(name);
+      if (limit != 0 && limit < sessionCount) {
+        required.put(name, Long.toString(sessionCount));
+      }
     }
     required.forEach((name, value) -> setOwnOption(name, value, configured));
     replaceOption(new ServerOption("log_bin", ServerOptions.BINARY_LOG_NAME, OWN_ORIGIN));
     if (configured.getText("log_bin").equals("OFF")) {
-      changes.add(SettingChange.createRequired("log_bin", "OFF", "ON"));
+      changes.add(ADDED_BINARY_LOG);
     }
     recordRoleChanges(configured);
   }
@@ -164,7 +186,10 @@ final class OptionResolver {
           SettingChange.createRequired(
               configured.getServerName(ServerVariables.SOURCE_ENABLED),
               "ON",
-              "OFF while the node is a replica"));
+              new SettingsOptions(settings, flavor).keepsSourceFlagOnReplicas()
+                      && SourceFlag.canFallBack(configured)
+                  ? "OFF while the node is a replica, and fallen back at its promotion"
+                  : "OFF while the node is a replica"));
     }
   }
 

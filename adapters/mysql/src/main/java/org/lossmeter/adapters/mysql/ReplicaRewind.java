@@ -3,6 +3,9 @@ package org.lossmeter.adapters.mysql;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapter.RestoreRequest;
@@ -16,6 +19,8 @@ import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.RowCollector;
 import org.lossmeter.recording.RowScan;
 import org.lossmeter.recording.observation.RestoreObservation.Kind;
+import org.lossmeter.settings.Action;
+import org.lossmeter.settings.TrialSettings;
 
 /**
  * Makes a running node equal to the primary under load, and reports each damage and repair. A node
@@ -57,7 +62,9 @@ final class ReplicaRewind implements AutoCloseable {
     IdentitySet reported = damaged ? new IdentitySet() : checkLoggedRows(cursor);
     long term = admin.getStatus(primary).term();
     boolean skipping = damaged || !canContinue(term);
-    if (skipping) {
+    if (!skipping) {
+      reportTornAccounts();
+    } else {
       request.reportObservation(Kind.REWOUND, 0, "its GTIDs were reset to those of " + primary);
       skipToPrimary();
       admin.repoint(node, term, primary);
@@ -68,10 +75,17 @@ final class ReplicaRewind implements AutoCloseable {
             .orElseThrow();
     if (!differences.isEmpty()) {
       if (!skipping) {
-        IdentitySet unlogged = differences.subtract(scanLog(primary, cursor));
+        // A wipe step can remove a row from the primary's log, so that no replica receives it.
+        IdentitySet expected =
+            hasWipeStep(request.node().plan().settings())
+                ? differences.intersect(
+                    scanLog(primary, cursor).union(IdentityIndex.parseCursor(cursor.rows())))
+                : differences;
         reportMissingRows(
-            differences.subtract(unlogged).subtract(reported),
-            "its table lacks rows of transactions that it has applied");
+            expected.subtract(reported),
+            "its table lacks rows of "
+                + primary
+                + ", although it has applied that node's transactions");
       }
       request.reportObservation(
           Kind.ROWS_CORRECTED,
@@ -85,7 +99,21 @@ final class ReplicaRewind implements AutoCloseable {
       recomputeDerivedState();
     }
     if (skipping) {
-      pool.runUpdate(node, TIMEOUT, NodeControl::storeRestoreEnd);
+      String restoredRows = index.takeCursor(node, cursor.rows());
+      pool.runUpdate(node, TIMEOUT, session -> NodeControl.storeRestoreEnd(session, restoredRows));
+    }
+  }
+
+  static boolean hasWipeStep(TrialSettings settings) {
+    return settings.fault().steps().stream().anyMatch(step -> step.action() == Action.WIPE);
+  }
+
+  /** A diverged node is exempt, because logged rows overwrite the effects of its own transfers. */
+  private void reportTornAccounts() throws IOException {
+    long tornCount = new TransferCheck(request.context()).countTornAccounts(node);
+    if (tornCount > 0) {
+      request.reportObservation(
+          Kind.MISSING_ROWS, tornCount, "its accounts differ from its stored transfers");
     }
   }
 
@@ -95,7 +123,33 @@ final class ReplicaRewind implements AutoCloseable {
     if (pool.runQuery(node, TIMEOUT, NodeControl::isWritable)) {
       admin.repoint(node, admin.getStatus(primary).term(), primary);
     }
-    return reportMissingRows(scanLog(node, cursor), "its table lacks rows that its binary log has");
+    IdentitySet logged = scanLog(node, cursor);
+    IdentitySet claimed =
+        admin.getStatus(node).diskIncomplete()
+            ? logged
+            : logged.union(listOlderRows(cursor.rows(), logged));
+    return reportMissingRows(claimed, "its table lacks rows of transactions that it has applied");
+  }
+
+  /**
+   * Returns the rows that the node stored before those in {@code logged}: the rows that its last
+   * rewind left, and those of {@code cursor} with a later row of the same client. Omits the rows of
+   * a {@code cursor} that is valid on both nodes, because the restore then changes none of them.
+   */
+  private IdentitySet listOlderRows(String cursor, IdentitySet logged) throws IOException {
+    IdentitySet restored = pool.runQuery(node, TIMEOUT, NodeControl::queryRestoredRows);
+    IdentitySet older = IdentityIndex.parseCursor(cursor);
+    if (index.isCursorValid(node, cursor) && index.isCursorValid(primary, cursor)) {
+      return index.findRows(primary, restored.subtract(older)).valid();
+    }
+    IdentitySet applied = new IdentitySet();
+    IdentitySet later = logged.subtract(older);
+    older
+        .streamRanges()
+        .filter(range -> !later.getRanges(range.clientId()).isEmpty())
+        .forEach(
+            range -> applied.add(range.clientId(), range.firstSequence(), range.lastSequence()));
+    return index.findRows(primary, applied.union(restored)).valid();
   }
 
   private IdentitySet reportMissingRows(IdentitySet claimed, String detail) throws IOException {
@@ -128,10 +182,7 @@ final class ReplicaRewind implements AutoCloseable {
   }
 
   private IdentitySet subtractStoredRows(IdentitySet identities) throws IOException {
-    RowCollector rows = new RowCollector(index.attemptId());
-    index.readWhere(
-        node, identities.streamRanges().map(index::formatCondition).toList(), rows::createSink);
-    return identities.subtract(rows.finish().valid());
+    return identities.subtract(index.findRows(node, identities).valid());
   }
 
   /**
@@ -159,7 +210,25 @@ final class ReplicaRewind implements AutoCloseable {
         && status.applied().term() == term
         && replication.applying()
         && replication.lastError().isEmpty()
-        && replication.received().countMissingFrom(awaitCommits(primary)) == 0;
+        && replication.received().countMissingFrom(awaitCommits(primary)) == 0
+        && !lacksUnloggedTransactions(replication.applied());
+  }
+
+  /** Without {@code log_replica_updates}, the primary can send only those of its own term. */
+  private boolean lacksUnloggedTransactions(GtidPosition applied) throws IOException {
+    return pool.runQuery(
+        primary,
+        TIMEOUT,
+        session -> {
+          if (NodeControl.logsReplicatedWrites(session)) {
+            return false;
+          }
+          List<TermHistory.Entry> terms = NodeControl.queryControl(session).history().entries();
+          Map<String, GtidPosition.Gtid> earlier =
+              new HashMap<>(flavor.queryApplied(session).lastBySource());
+          earlier.remove(terms.get(terms.size() - 1).source());
+          return new GtidPosition(earlier).countMissingFrom(applied) > 0;
+        });
   }
 
   private void skipToPrimary() throws IOException {

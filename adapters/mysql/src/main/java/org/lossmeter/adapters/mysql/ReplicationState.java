@@ -45,8 +45,12 @@ record ReplicationState(
     return false;
   }
 
+  /** Omits the applier's message, which quotes the failed statement and its literals. */
   static String formatErrors(SqlRow status) throws SQLException {
-    return (status.getText("Last_SQL_Error") + " " + status.getText("Last_IO_Error")).strip();
+    long applierError = status.getLong("Last_SQL_Errno");
+    String applier =
+        applierError == 0 ? "" : "The applier stopped with error " + applierError + ". ";
+    return (applier + status.getText("Last_IO_Error")).strip();
   }
 
   /** Returns the number of transactions that are received but not applied. */

@@ -21,7 +21,7 @@ import org.lossmeter.settings.TrialSettings;
  */
 record SemiSyncRules(Map<String, ServerVariables> nodes, List<String> primaries) {
   /** A server's timeout of at least this length counts as {@code fallback_timeout: never}. */
-  private static final Duration MIN_INFINITE_TIMEOUT = Duration.ofDays(1);
+  static final Duration MIN_INFINITE_TIMEOUT = Duration.ofDays(1);
 
   private static final Duration IMMEDIATE_FALLBACK = Duration.ofMillis(1);
 
@@ -132,7 +132,11 @@ record SemiSyncRules(Map<String, ServerVariables> nodes, List<String> primaries)
   }
 
   private Duration getTimeout(String node) {
-    BigInteger millis = new BigInteger(getVariables(node).getText(ServerVariables.TIMEOUT));
+    return parseTimeout(getVariables(node));
+  }
+
+  static Duration parseTimeout(ServerVariables variables) {
+    BigInteger millis = new BigInteger(variables.getText(ServerVariables.TIMEOUT));
     return Duration.ofMillis(
         millis.min(BigInteger.valueOf(ServerOptions.MAX_FALLBACK_MILLIS)).longValue());
   }

@@ -3,6 +3,7 @@ package org.lossmeter.adapters.mysql;
 import java.util.List;
 import org.lossmeter.recording.observation.ConfigurationObservation;
 import org.lossmeter.recording.observation.SettingChange;
+import org.lossmeter.settings.ServerSizes;
 
 /**
  * The options of one started server, apart from its addresses and paths.
@@ -11,17 +12,34 @@ import org.lossmeter.recording.observation.SettingChange;
  * @param ignoredOptions the {@code loose} ones among them that the server does not know
  * @param allOptions the user's options and lossmeter's own, in the order of the option file
  * @param variables what the server makes of {@code allOptions}
+ * @param restartsWritable whether the user's files let a restarted primary accept writes
  */
 record ServerOptions(
     List<ServerOption> userOptions,
     List<ServerOption> ignoredOptions,
     List<ServerOption> allOptions,
     ServerVariables variables,
+    boolean restartsWritable,
     List<SettingChange> changes) {
   /** The largest timeout that MySQL accepts, about 49 days. */
   static final long MAX_FALLBACK_MILLIS = 0xFFFF_FFFFL;
 
   static final String BINARY_LOG_NAME = "binlog";
+
+  /** No vendor's default buffer pool or redo log is larger. */
+  private static final long DEFAULT_SIZE_BYTES = 128L << 20;
+
+  /** Returns what the buffer pool and the redo log have beyond the vendors' defaults. */
+  ServerSizes computeSizes() {
+    long logBytes =
+        Math.max(
+            variables.getCount("innodb_redo_log_capacity"),
+            variables.getCount("innodb_log_file_size")
+                * Math.max(1, variables.getCount("innodb_log_files_in_group")));
+    return new ServerSizes(
+        Math.max(0, variables.getCount("innodb_buffer_pool_size") - DEFAULT_SIZE_BYTES),
+        Math.max(0, logBytes - DEFAULT_SIZE_BYTES));
+  }
 
   ConfigurationObservation describeConfiguration() {
     return new ConfigurationObservation(

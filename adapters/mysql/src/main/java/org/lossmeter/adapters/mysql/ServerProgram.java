@@ -18,6 +18,8 @@ import org.lossmeter.common.UsageException;
 record ServerProgram(Path path, Flavor flavor) {
   private static final Pattern OPTION_NAME = Pattern.compile("(?m)^  (?:-., )?--([\\w-]+)");
   private static final Pattern VARIABLE_ROW = Pattern.compile("(?m)^([a-z][\\w-]*) +(.*)$");
+  private static final Pattern INVALID_VALUE =
+      Pattern.compile("\\[ERROR].*Error while setting value '.*' to '([\\w-]+)'");
   private static final Pattern UNKNOWN_OPTION =
       Pattern.compile("\\[ERROR].* unknown (?:variable|option) '(?:--)?([^=']*)");
 
@@ -97,14 +99,36 @@ record ServerProgram(Path path, Flavor flavor) {
             List.of(
                 path.toString(), "--no-defaults", "--datadir=/nonexistent", "--verbose", action));
     options.forEach(option -> command.add(option.formatArgument()));
+    String output;
     try {
-      return ServerPrograms.runProgram(command);
+      output = ServerPrograms.runProgram(command);
     } catch (IOException e) {
-      throw new UsageException(describeRefusal(options, extractOutput(e)), e);
+      // The cause quotes every value.
+      throw new UsageException(describeRefusal(options, extractOutput(e)));
     }
+    // An invalid option of a plug-in, such as InnoDB or semi-sync, only disables that plug-in.
+    if (INVALID_VALUE.matcher(output).find()) {
+      throw new UsageException(describeRefusal(options, output));
+    }
+    return output;
   }
 
   private String describeRefusal(List<ServerOption> options, String output) {
+    Matcher invalid = INVALID_VALUE.matcher(output);
+    if (invalid.find()) {
+      String name = OptionPolicy.INSTANCE.normalizeName(invalid.group(1));
+      List<ServerOption> candidates =
+          options.stream()
+              .filter(
+                  option -> option.getVariableName().equals(ServerVariables.normalizeName(name)))
+              .filter(option -> output.contains("value '" + option.value() + "'"))
+              .toList();
+      return "%s has a value that %s does not accept for '%s'"
+          .formatted(
+              candidates.isEmpty() ? "an option" : candidates.get(0),
+              flavor.getServerProgram(),
+              name);
+    }
     Matcher unknown = UNKNOWN_OPTION.matcher(output);
     if (!unknown.find()) {
       String errors =

@@ -24,6 +24,7 @@ record ServerVariables(Map<String, String> values, Map<String, String> serverNam
   static final String TIMEOUT = "rpl_semi_sync_source_timeout";
   static final String WAIT_NO_REPLICA = "rpl_semi_sync_source_wait_no_replica";
   static final String WAIT_COUNT = "rpl_semi_sync_source_wait_for_replica_count";
+  static final String LOG_UPDATES = "log_replica_updates";
   static final String SYNC_RELAY_LOG = "sync_relay_log";
 
   /** The variables that affect durability or replication and do not change with a node's role. */
@@ -41,7 +42,7 @@ record ServerVariables(Map<String, String> values, Map<String, String> serverNam
           "innodb_flush_log_at_trx_commit",
           "innodb_flush_method",
           "log_bin",
-          "log_replica_updates",
+          LOG_UPDATES,
           "relay_log_purge",
           "relay_log_recovery",
           "replica_net_timeout",

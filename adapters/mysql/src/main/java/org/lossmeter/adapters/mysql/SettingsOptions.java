@@ -87,6 +87,14 @@ record SettingsOptions(TrialSettings settings, Flavor flavor) {
                     ::contains);
   }
 
+  /** The user's own {@link SourceFlag} applies in every role, unless their tool toggles it. */
+  boolean keepsSourceFlagOnReplicas() {
+    return !settings.failover().toggleSemiSync()
+        && (settings.database().configuration() != null
+            || ServerOption.findLast(listServerSettings(), ServerVariables.SOURCE_ENABLED)
+                .isPresent());
+  }
+
   static long computeFallbackMillis(ReplicationSettings replication) {
     Duration timeout = replication.fallbackTimeout();
     return timeout == null

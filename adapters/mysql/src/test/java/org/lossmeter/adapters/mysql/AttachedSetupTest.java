@@ -23,6 +23,7 @@ import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.Adapters;
 import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapter.DatabaseLogin;
+import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapter.RowReader;
 import org.lossmeter.adapters.testkit.ServerCluster;
 import org.lossmeter.common.UsageException;
@@ -76,6 +77,23 @@ class AttachedSetupTest {
     executeStatements(NODE_3, filter.formatted("ignore_db", "scratch"), "START REPLICA");
     runWithRetries(this::attachCluster);
     assertThat(hasProbeTable(NODE_3)).isTrue();
+    AdapterContext context = cluster.createAttachedContext(getLogin());
+    assertThat(
+            Adapters.inspectConfiguration(context.plan().settings(), context.localConfiguration())
+                .origin())
+        .contains("database-3 has Replicate_Ignore_DB=scratch");
+
+    executeStatements(NODE_1, "CREATE TABLE orders (id INT)");
+    runWithRetries(
+        () -> executeStatements(NODE_3, "SET sql_log_bin = 0", "ALTER TABLE orders ADD token INT"));
+    executeStatements(NODE_1, "ALTER TABLE orders ADD token INT COMMENT 'hunter2'");
+    runWithRetries(
+        () ->
+            assertThatThrownBy(this::attachCluster)
+                .isInstanceOf(PermanentSetupException.class)
+                .hasMessageContaining(
+                    "database-3: not replicating. The applier stopped with error 1060")
+                .hasMessageNotContaining("hunter2"));
   }
 
   @Test

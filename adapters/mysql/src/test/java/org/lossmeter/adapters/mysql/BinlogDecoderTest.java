@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -11,6 +13,8 @@ import java.util.ArrayList;
 import java.util.List;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.recording.RowSink;
 
@@ -50,6 +54,20 @@ class BinlogDecoderTest {
     assertThatThrownBy(
             () -> decoder.decodeEvent(createEvent(16, endOffset + 100, new byte[XID_BYTES]), sink))
         .hasMessageContaining("expected an event at offset " + endOffset);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"15 35 33 15, 2", "15 163 161 162, 3", "15 163 161, 3"})
+  void fileHeaderEndsBeforeTheFirstTransaction(String eventTypes, int expectedEventCount)
+      throws IOException {
+    ByteArrayOutputStream file = new ByteArrayOutputStream();
+    file.writeBytes(new byte[START_OFFSET]);
+    for (String type : eventTypes.split(" ", -1)) {
+      file.writeBytes(createEvent(Integer.parseInt(type), 0, new byte[10]));
+    }
+
+    assertThat(BinlogDecoder.findHeaderEnd(new ByteArrayInputStream(file.toByteArray())))
+        .isEqualTo(START_OFFSET + expectedEventCount * (BinlogDecoder.HEADER_BYTES + 10L));
   }
 
   private static byte[] createEvent(int type, int endPosition, byte[] body) {

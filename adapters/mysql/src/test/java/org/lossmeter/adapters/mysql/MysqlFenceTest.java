@@ -2,12 +2,16 @@ package org.lossmeter.adapters.mysql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.lossmeter.adapters.testkit.ServerCluster.NODE_1;
 import static org.lossmeter.adapters.testkit.ServerCluster.NODE_2;
 import static org.lossmeter.adapters.testkit.ServerCluster.TIMEOUT;
 
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -19,6 +23,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.lossmeter.adapter.ClusterAdmin;
 import org.lossmeter.adapter.NodeStatus;
+import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.adapters.testkit.RecordingListener;
 import org.lossmeter.adapters.testkit.ServerCluster;
 
@@ -51,6 +56,57 @@ class MysqlFenceTest {
     assertThat(fence).succeedsWithin(TIMEOUT);
   }
 
+  /** A client's rejected connection must not look like another promotion. */
+  @Test
+  void nodeStaysThePrimaryUntilItsDemotionHasSetReadOnly(@TempDir Path directory)
+      throws IOException {
+    cluster.startCluster(directory, "mariadb");
+
+    MysqlStatements.executeStatements(
+        cluster, NODE_1, "SET sql_log_bin = 0", "UPDATE node_control SET draining = 1");
+
+    assertThat(cluster.getAdmin().getStatus(NODE_1).primary()).isTrue();
+    assertThat(cluster.getAdmin().fence(NODE_1, 2).primary()).isFalse();
+  }
+
+  @Test
+  void demotionAcknowledgesNoCommitOfAGroupThatFormsAfterItsListing(@TempDir Path directory)
+      throws Exception {
+    cluster.startCluster(
+        directory, "mariadb", "database.settings.rpl_semi_sync_master_wait_point=AFTER_SYNC");
+    cluster.getAdmin().fence(NODE_2, 2);
+    cluster.getAdmin().fence(ServerCluster.NODE_3, 2);
+    List<RecordingListener> replies = new ArrayList<>();
+    Deque<Runnable> senders = prepareWrites(replies);
+    MysqlStatements.executeStatements(
+        cluster,
+        NODE_1,
+        "SET GLOBAL binlog_commit_wait_count = 16, GLOBAL binlog_commit_wait_usec = 60000000");
+
+    MysqlStatements.runQuery(
+        cluster,
+        NODE_1,
+        session -> {
+          InvocationHandler handler =
+              (proxy, method, arguments) -> {
+                if (arguments != null && String.valueOf(arguments[0]).startsWith("KILL")) {
+                  sendInOrder(senders);
+                  // Lets the group start to wait, and the previous kill take its effect.
+                  Thread.sleep(200);
+                }
+                return method.invoke(session.connection(), arguments);
+              };
+          Object connection =
+              Proxy.newProxyInstance(
+                  getClass().getClassLoader(), new Class<?>[] {Connection.class}, handler);
+          new NodeSession(NODE_1, new SqlSession((Connection) connection), new MariadbFlavor())
+              .stopAcknowledging();
+          return true;
+        });
+
+    assertThat(replies).map(ServerCluster::awaitReply).doesNotContain("ACKNOWLEDGED");
+  }
+
   @Test
   void fenceAcknowledgesNoCommitOfAGroupThatWaitsForAReplica(@TempDir Path directory)
       throws Exception {
@@ -60,12 +116,24 @@ class MysqlFenceTest {
     admin.fence(NODE_2, 2);
     admin.fence(ServerCluster.NODE_3, 2);
     List<RecordingListener> replies = new ArrayList<>();
+    sendInOrder(prepareWrites(replies));
+
+    admin.fence(ServerCluster.NODE_1, 2);
+
+    assertThat(replies).map(ServerCluster::awaitReply).doesNotContain("ACKNOWLEDGED");
+  }
+
+  private Deque<Runnable> prepareWrites(List<RecordingListener> replies) {
     Deque<Runnable> senders = new ArrayDeque<>();
     for (int index = 0; index < 16; index++) {
       byte[] value = ("unreplicated-" + index).getBytes(StandardCharsets.UTF_8);
       replies.add(new RecordingListener());
       senders.push(cluster.prepareWrite(ServerCluster.NODE_1, value, value, replies.get(index)));
     }
+    return senders;
+  }
+
+  private void sendInOrder(Deque<Runnable> senders) {
     // The server lists the newest connection first, so that one must lead the group.
     for (int count = 1; !senders.isEmpty(); count++) {
       senders.pop().run();
@@ -83,9 +151,5 @@ class MysqlFenceTest {
                               .size()),
               Integer.valueOf(count)::equals);
     }
-
-    admin.fence(ServerCluster.NODE_1, 2);
-
-    assertThat(replies).map(ServerCluster::awaitReply).doesNotContain("ACKNOWLEDGED");
   }
 }

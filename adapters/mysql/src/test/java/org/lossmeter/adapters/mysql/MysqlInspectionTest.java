@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.adapter.Adapters;
 import org.lossmeter.adapter.ConfigurationInspection;
 import org.lossmeter.adapters.server.ServerPrograms;
@@ -23,6 +24,7 @@ import org.lossmeter.recording.observation.ConfigurationObservation;
 import org.lossmeter.recording.observation.SettingChange;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.ReplicationSettings;
+import org.lossmeter.settings.ServerSizes;
 import org.lossmeter.settings.TrialSettings;
 
 @Tag("extended")
@@ -101,6 +103,18 @@ class MysqlInspectionTest {
         "mariadb > main.slave_parallel_mode=aggressive > line 2: main.slave_parallel_mode applies to a named connection",
         "mariadb > sync_binlog_file=1 > line 2: sync_binlog_file is refused",
         "mysql > innodb_read_only > innodb_read_only is ON",
+        "mysql > "
+            + MYSQL_PLUGINS
+            + "|loose-rpl_semi_sync_source_wait_point=AFTER_SINC > line 4: loose-rpl_semi_sync_source_wait_point has a value that mysqld does not accept",
+        "mariadb > innodb_flush_method=O_DIREKT > line 2: innodb_flush_method has a value that mariadbd does not accept",
+        "mysql > " + MYSQL_PLUGINS + "|skip-log-bin > line 4: skip-log-bin disables the binary log",
+        "mariadb > "
+            + MARIADB_FLAGS
+            + "|default_storage_engine=MyISAM > default_storage_engine is MyISAM",
+        "mariadb > "
+            + MARIADB_FLAGS
+            + "|relay-log=/dev/shm/relay > line 4: relay-log is on a tmpfs",
+        "mariadb > default_time_zone=Europe/Atlantis > no known time zone",
         "mysql > require_secure_transport > database.tls must be true"
       })
   void unusableFileIsRefusedWithoutStartingAServer(
@@ -179,6 +193,68 @@ class MysqlInspectionTest {
                 "aria_sync_log_dir = NEVER",
                 "hot.key_buffer_size = 1M",
                 "# ignored by the server: loose-sync_relay_logs"));
+  }
+
+  @Test
+  void replicaWithoutTheBinaryLogOfItsPrimaryIsRefused() throws IOException {
+    ServerCluster.resolveSettings(LocalConfiguration.load(null), "mariadb");
+    writeConfiguration(MARIADB_FLAGS);
+    Files.writeString(directory.resolve("primary.cnf"), "[mysqld]\nlog_bin\n");
+    LocalConfiguration machine =
+        LocalConfiguration.load(
+            Files.writeString(
+                directory.resolve("local.yaml"),
+                "configurations: {team: {server: my.cnf, nodes: {database-1: {server: primary.cnf}}}}"));
+
+    assertThatThrownBy(
+            () -> ServerCluster.resolveSettings(machine, "mariadb", "database.configuration=team"))
+        .hasMessageContaining("log_bin is OFF on database-2");
+  }
+
+  @Test
+  void statedConnectionLimitsAreRaisedForTheLoad() throws IOException {
+    ConfigurationInspection inspection =
+        inspectFile("mariadb", "max_connections=151|max_user_connections=100", "load.clients=400");
+
+    assertThat(inspection.nodes().values())
+        .flatExtracting(ConfigurationObservation::changes)
+        .contains(
+            SettingChange.createRequired("max_connections", "151", "2200"),
+            SettingChange.createRequired("max_user_connections", "100", "2200"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"mysql, innodb_redo_log_capacity", "mariadb, innodb_log_file_size"})
+  void estimateIncludesTheBufferPoolAndTheRedoLog(String type, String logOption)
+      throws IOException {
+    LocalConfiguration machine =
+        writeConfiguration("innodb_buffer_pool_size=96G|" + logOption + "=64G");
+
+    TrialSettings settings =
+        ServerCluster.resolveSettings(machine, type, "database.configuration=team");
+
+    assertThat(settings.database().sizes())
+        .isEqualTo(new ServerSizes((96L << 30) - (128 << 20), (64L << 30) - (128 << 20)));
+    assertThat(Adapters.find(type).estimateNodeResources(settings).memoryBytes())
+        .isGreaterThan(8L << 30);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "licence=hunter2",
+        "binlog_format=hunter2",
+        "innodb_flush_method=hunter2",
+        "password=hunter2"
+      })
+  void refusalQuotesNoValue(String line) {
+    ServerCluster.resolveSettings(LocalConfiguration.load(null), "mariadb");
+
+    assertThatThrownBy(() -> inspectFile("mariadb", line))
+        .isInstanceOf(UsageException.class)
+        .hasMessageContaining("my.cnf, line 2")
+        .hasMessageNotContaining("hunter2")
+        .hasNoCause();
   }
 
   @Test

@@ -45,4 +45,28 @@ class MysqlProcedureTest {
         .isInstanceOf(PermanentSetupException.class)
         .hasMessageContaining("commits or rolls back");
   }
+
+  @Test
+  void setupTriesTheTransactionAsTheLoadRunsIt(@TempDir Path directory) throws IOException {
+    Path local =
+        Files.writeString(
+            directory.resolve("local.yaml"),
+            """
+        sql:
+          audit:
+            setup:
+              - CREATE DATABASE IF NOT EXISTS shop
+              - CREATE TABLE IF NOT EXISTS shop.audit (id INT)
+            transaction: ["INSERT INTO shop.audit VALUES (1)"]
+        """);
+    cluster.startConfiguredCluster(directory, local, "mariadb", "load.sql=audit");
+    assertThat(awaitReply(cluster.sendWrite(NODE_1, "a write to another schema")))
+        .isEqualTo("ACKNOWLEDGED");
+
+    MysqlStatements.executeStatements(
+        cluster, NODE_1, "REVOKE ALL PRIVILEGES, GRANT OPTION FROM " + NodeSchema.LOAD_USER);
+
+    assertThatThrownBy(cluster.getAdmin()::initializeCluster)
+        .isInstanceOf(PermanentSetupException.class);
+  }
 }

@@ -4,9 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.common.UsageException;
+import org.lossmeter.recording.cause.LossCause;
+import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.settings.SettingsLoader;
 import org.lossmeter.settings.TrialSettings;
 
@@ -35,6 +40,21 @@ class MysqlSettingsTest {
                 .fault()
                 .requiresFailover())
         .isEqualTo(expected);
+  }
+
+  @Test
+  void suggestedFixReplacesASettingInItsStatedSpelling() {
+    TrialSettings settings =
+        loadSettings(
+            "database.type=mariadb", "database.settings.rpl_semi_sync_source_timeout=1000");
+    ServerObservation server =
+        new ServerObservation(
+            "database-1", "10.11", new TreeMap<>(Map.of("rpl_semi_sync_master_timeout", "1000")));
+
+    assertThat(new MariadbAdapter().listPossibleCauses(settings, server))
+        .flatExtracting(LossCause::overrides)
+        .filteredOn(override -> override.matches(".*rpl_semi_sync_\\w+_timeout=.*"))
+        .containsOnly("database.settings.rpl_semi_sync_source_timeout=4294967295");
   }
 
   private static TrialSettings loadSettings(String... overrides) {

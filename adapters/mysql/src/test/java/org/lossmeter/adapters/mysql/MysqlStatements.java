@@ -1,17 +1,22 @@
 package org.lossmeter.adapters.mysql;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.awaitility.core.ThrowingRunnable;
 import org.lossmeter.adapter.AdapterContext;
+import org.lossmeter.adapter.ClusterAdmin;
 import org.lossmeter.adapter.DatabaseLogin;
 import org.lossmeter.adapter.RowReader;
+import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.sql.SqlSessionPool;
 import org.lossmeter.adapters.testkit.ServerCluster;
+import org.lossmeter.recording.ProbeCodec;
 
 /** Runs a test's own SQL as the administrator, on a new connection. */
 final class MysqlStatements {
@@ -64,5 +69,44 @@ final class MysqlStatements {
         .atMost(ServerCluster.TIMEOUT)
         .ignoreExceptionsInstanceOf(IOException.class)
         .untilAsserted(action);
+  }
+
+  /** Inserts the probe of client 1 with {@code sequence}. */
+  static void insertProbe(ServerCluster cluster, String node, long sequence) throws IOException {
+    executeStatements(cluster, node, formatProbeInsert(cluster, sequence));
+  }
+
+  static String formatProbeInsert(ServerCluster cluster, long sequence) {
+    byte[] key = {'k'};
+    byte[] value = new byte[ProbeCodec.HEADER_BYTES];
+    new ProbeCodec(cluster.getContext().plan().attemptId())
+        .encodeHeader(1, sequence, key, 0, key.length, value, 0, value.length);
+    return "INSERT INTO %s (%s, %s) VALUES (x'6b',x'%s')"
+        .formatted(
+            getTableName(cluster),
+            ProbeTable.KEY_COLUMN,
+            ProbeTable.VALUE_COLUMN,
+            HexFormat.of().formatHex(value));
+  }
+
+  static String getTableName(ServerCluster cluster) {
+    return ProbeTable.forAttempt(cluster.getContext().plan().attemptId()).name();
+  }
+
+  static void awaitRowCount(ServerCluster cluster, String node, int expectedCount) {
+    String query = "SELECT COUNT(*) FROM " + getTableName(cluster);
+    runWithRetries(
+        () ->
+            assertThat(queryText(cluster, node, query)).isEqualTo(Integer.toString(expectedCount)));
+  }
+
+  /** Does what the built-in manager does after the loss of the primary. */
+  static void failOver(ServerCluster cluster, long term, String successor, String replica)
+      throws IOException {
+    ClusterAdmin admin = cluster.getAdmin();
+    admin.fence(successor, term);
+    admin.fence(replica, term);
+    admin.promote(successor, term, List.of(replica), true);
+    admin.repoint(replica, term, successor);
   }
 }

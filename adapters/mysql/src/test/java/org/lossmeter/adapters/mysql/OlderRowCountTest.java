@@ -2,58 +2,62 @@ package org.lossmeter.adapters.mysql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.lossmeter.adapters.testkit.ServerCluster.NODE_1;
-import static org.lossmeter.adapters.testkit.ServerCluster.TIMEOUT;
+import static org.lossmeter.adapters.testkit.ServerCluster.NODE_2;
+import static org.lossmeter.adapters.testkit.ServerCluster.NODE_3;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.adapter.ClusterAdmin;
 import org.lossmeter.adapter.RowReader;
 import org.lossmeter.adapters.sql.ProbeTable;
-import org.lossmeter.adapters.sql.SqlSessionPool;
 import org.lossmeter.adapters.testkit.ServerCluster;
-import org.lossmeter.recording.ProbeCodec;
+import org.lossmeter.recording.observation.RestoreObservation;
 
 @Tag("extended")
 class OlderRowCountTest {
-  private static final byte[] KEY = {'k'};
 
   @RegisterExtension final ServerCluster cluster = new ServerCluster();
 
-  @Test
-  void lateRowDoesNotHideADeletedOne(@TempDir Path directory) throws IOException {
+  @BeforeEach
+  void startCluster(@TempDir Path directory) throws IOException {
     cluster.startCluster(directory, "mariadb", "replication.mode=async", "fault.count=2");
+  }
 
-    try (RowReader reader = cluster.createRowReader();
-        SqlSessionPool pool = new SqlSessionPool(MysqlConnector.forAdmin(cluster.getContext()))) {
+  @Test
+  void lateRowDoesNotHideADeletedOne() throws IOException {
+
+    try (RowReader reader = cluster.createRowReader()) {
       // The 60 gaps need more than one query.
       for (long sequence = 1; sequence <= 121; sequence += 2) {
-        insertProbe(pool, sequence);
+        insertProbe(sequence);
       }
       String cursor = reader.takeCursor(NODE_1, reader.takeCursor(NODE_1, RowReader.NO_CURSOR));
       assertThat(reader.countOlderRows(NODE_1, cursor)).hasValue(60);
 
-      insertProbe(pool, 118);
-      insertProbe(pool, 122);
+      insertProbe(118);
+      insertProbe(122);
       String delete =
           "DELETE FROM %s ORDER BY %s LIMIT 1".formatted(getTableName(), ProbeTable.VALUE_COLUMN);
-      pool.runUpdate(NODE_1, TIMEOUT, session -> session.executeStatement(delete));
+      MysqlStatements.executeStatements(cluster, NODE_1, delete);
 
       assertThat(reader.countOlderRows(NODE_1, cursor)).hasValue(59);
     }
   }
 
   @Test
-  void changedRowMakesTheCountUnknown(@TempDir Path directory) throws IOException {
-    cluster.startCluster(directory, "mariadb", "replication.mode=async", "fault.count=2");
-    try (RowReader reader = cluster.createRowReader();
-        SqlSessionPool pool = new SqlSessionPool(MysqlConnector.forAdmin(cluster.getContext()))) {
+  void changedRowMakesTheCountUnknown() throws IOException {
+    try (RowReader reader = cluster.createRowReader()) {
       String cursor = RowReader.NO_CURSOR;
       for (long sequence = 1; sequence <= 4; sequence++) {
-        insertProbe(pool, sequence);
+        insertProbe(sequence);
         cursor = reader.takeCursor(NODE_1, cursor);
       }
       assertThat(reader.countOlderRows(NODE_1, cursor)).hasValue(3);
@@ -61,27 +65,70 @@ class OlderRowCountTest {
       String update =
           "UPDATE %s SET %s = 'x' ORDER BY %s LIMIT 1"
               .formatted(getTableName(), ProbeTable.KEY_COLUMN, ProbeTable.VALUE_COLUMN);
-      pool.runUpdate(NODE_1, TIMEOUT, session -> session.executeStatement(update));
+      MysqlStatements.executeStatements(cluster, NODE_1, update);
 
       assertThat(reader.countOlderRows(NODE_1, cursor)).isEmpty();
     }
   }
 
-  private void insertProbe(SqlSessionPool pool, long sequence) throws IOException {
-    byte[] value = new byte[ProbeCodec.HEADER_BYTES];
-    new ProbeCodec(cluster.getContext().plan().attemptId())
-        .encodeHeader(1, sequence, KEY, 0, KEY.length, value, 0, value.length);
-    String insert =
-        "INSERT INTO %s (%s, %s) VALUES ('k', x'%s')"
-            .formatted(
-                getTableName(),
-                ProbeTable.KEY_COLUMN,
-                ProbeTable.VALUE_COLUMN,
-                HexFormat.of().formatHex(value));
-    pool.runUpdate(NODE_1, TIMEOUT, session -> session.executeStatement(insert));
+  @Test
+  void restoreReportsTheOlderRowsThatItCopies() throws IOException {
+    String cursor;
+    try (RowReader reader = cluster.createRowReader()) {
+      insertProbe(1);
+      insertProbe(2);
+      MysqlStatements.runWithRetries(() -> cluster.getAdmin().restoreReplication(NODE_1));
+      cursor = reader.takeCursor(NODE_1, RowReader.NO_CURSOR);
+      insertProbe(3);
+      MysqlStatements.runWithRetries(() -> cluster.getAdmin().restoreReplication(NODE_1));
+    }
+    MysqlStatements.executeStatements(
+        cluster,
+        NODE_2,
+        "SET sql_log_bin = 0",
+        "DELETE FROM %s ORDER BY %s LIMIT 2".formatted(getTableName(), ProbeTable.VALUE_COLUMN));
+
+    assertThat(cluster.restoreNode(NODE_2, NODE_1, cursor))
+        .filteredOn(observation -> observation.rowCount() == 2)
+        .extracting(RestoreObservation::kind)
+        .containsExactly(
+            RestoreObservation.Kind.MISSING_ROWS, RestoreObservation.Kind.ROWS_CORRECTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoreReportsMissingRowsThatNoBinaryLogHas(boolean diverged) throws IOException {
+    ClusterAdmin admin = cluster.getAdmin();
+    insertProbe(1);
+    insertProbe(2);
+    MysqlStatements.runWithRetries(() -> admin.restoreReplication(NODE_1));
+    for (String replica : List.of(NODE_2, NODE_3)) {
+      // The restore deletes the binary log of a node that does not replicate.
+      MysqlStatements.executeStatements(cluster, replica, "STOP REPLICA");
+      cluster.restoreNode(replica, NODE_1, RowReader.NO_CURSOR);
+    }
+    MysqlStatements.failOver(cluster, 2, NODE_2, NODE_3);
+    MysqlStatements.insertProbe(cluster, NODE_2, 3);
+    MysqlStatements.awaitRowCount(cluster, NODE_3, 3);
+    MysqlStatements.executeStatements(
+        cluster,
+        NODE_3,
+        diverged ? "DROP TABLE IF EXISTS errant_transaction" : "DO 0",
+        "SET sql_log_bin = 0",
+        "DELETE FROM %s ORDER BY %s LIMIT 2".formatted(getTableName(), ProbeTable.VALUE_COLUMN));
+
+    assertThat(cluster.restoreNode(NODE_3, NODE_2, RowReader.NO_CURSOR))
+        .filteredOn(observation -> observation.rowCount() == 2)
+        .extracting(RestoreObservation::kind)
+        .containsExactly(
+            RestoreObservation.Kind.MISSING_ROWS, RestoreObservation.Kind.ROWS_CORRECTED);
+  }
+
+  private void insertProbe(long sequence) throws IOException {
+    MysqlStatements.insertProbe(cluster, NODE_1, sequence);
   }
 
   private String getTableName() {
-    return ProbeTable.forAttempt(cluster.getContext().plan().attemptId()).name();
+    return MysqlStatements.getTableName(cluster);
   }
 }

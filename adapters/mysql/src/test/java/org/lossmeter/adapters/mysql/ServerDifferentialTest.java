@@ -56,8 +56,8 @@ class ServerDifferentialTest {
 
   @ParameterizedTest
   @CsvSource({
-    "mysql, read_only rpl_semi_sync_source_enabled skip_replica_start",
-    "mariadb, gtid_domain_id log_slave_updates read_only rpl_semi_sync_master_enabled skip_slave_start"
+    "mysql, read_only rpl_semi_sync_source_enabled",
+    "mariadb, gtid_domain_id read_only rpl_semi_sync_master_enabled"
   })
   void onlyIdentityAndListedChangesDiffer(
       String type, String expectedChanges, @TempDir Path directory) throws Exception {

@@ -67,6 +67,11 @@ public final class ServerLauncher implements NodeLauncher {
   }
 
   @Override
+  public long findLogStart(Path logFile) throws IOException {
+    return setup.findLogStart(logFile);
+  }
+
+  @Override
   public long findLogEnd(Path logFile) throws IOException {
     return setup.findLogEnd(logFile);
   }
@@ -137,7 +142,9 @@ public final class ServerLauncher implements NodeLauncher {
     if (!ServerFaults.listImageActions(settings).isEmpty()) {
       image = new DiskImage(dataDirectory.resolve("server.ext4"));
       image.createIfMissing(
-          SPARE_IMAGE_BYTES + 2 * adapter.estimateNodeResources(settings).diskBytes());
+          SPARE_IMAGE_BYTES
+              + settings.database().resolveSizes().preallocatedBytes()
+              + 2 * adapter.estimateNodeResources(settings).diskBytes());
     }
     return new ServerDirectory(dataDirectory.resolve("server"), image);
   }

@@ -32,6 +32,11 @@ public interface ServerSetup {
     throw new IOException("the adapter cannot damage the tail of a log");
   }
 
+  /** See {@link org.lossmeter.adapter.NodeLauncher#findLogStart}. */
+  default long findLogStart(Path logFile) throws IOException {
+    return 0;
+  }
+
   /** See {@link org.lossmeter.adapter.NodeLauncher#findLogEnd}. */
   default long findLogEnd(Path logFile) throws IOException {
     return Files.size(logFile);

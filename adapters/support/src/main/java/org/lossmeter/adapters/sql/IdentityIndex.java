@@ -153,6 +153,21 @@ public record IdentityIndex(
         : Optional.empty();
   }
 
+  /** Returns the result of {@link #readRows} without reading the later rows. */
+  public boolean isCursorValid(String node, String cursor) throws IOException {
+    IdentitySet highest = selectHighest(parseCursor(cursor));
+    RowScan found = findRows(node, highest);
+    return found.valid().equals(highest) && found.duplicates().isEmpty();
+  }
+
+  /** Checks the rows of {@code identities}. */
+  public RowScan findRows(String node, IdentitySet identities) throws IOException {
+    RowCollector rows = new RowCollector(attemptId);
+    readWhere(
+        node, identities.streamRanges().map(this::formatCondition).toList(), rows::createSink);
+    return rows.finish();
+  }
+
   /** Reads the rows that match the disjoint WHERE clauses in {@code conditions}. */
   public void readWhere(String node, List<String> conditions, Supplier<RowSink> sinks)
       throws IOException {
@@ -171,7 +186,8 @@ public record IdentityIndex(
         .formatted(expression, literalPrefix, start, end);
   }
 
-  private static IdentitySet parseCursor(String cursor) {
+  /** Returns the identities that were stored when {@code cursor} was taken. */
+  public static IdentitySet parseCursor(String cursor) {
     IdentitySet stored = new IdentitySet();
     cursor
         .lines()

@@ -71,16 +71,28 @@ public final class SqlWorkload {
    * without committing it. It may be repeated.
    */
   public void prepareDatabase(SqlConnector connector, String primary) throws IOException {
+    prepareDatabase(connector, connector, primary);
+  }
+
+  /** Tries the transaction in a new session of {@code loadConnector}, as the load will run it. */
+  public void prepareDatabase(SqlConnector connector, SqlConnector loadConnector, String primary)
+      throws IOException {
     if (!usesTransactions()) {
       return;
     }
-    try (SqlSessionPool pool = new SqlSessionPool(connector)) {
+    try (SqlSessionPool pool = new SqlSessionPool(connector);
+        SqlSessionPool loadPool = new SqlSessionPool(loadConnector)) {
       pool.runUpdate(
           primary,
           SETUP_TIMEOUT,
           session -> {
             workload.createTables(session);
             runUserStatements(session, "setup", userSql.setup());
+          });
+      loadPool.runUpdate(
+          primary,
+          SETUP_TIMEOUT,
+          session -> {
             session.executeStatement("START TRANSACTION");
             session.executeStatement(SET_SAVEPOINT);
             runUserStatements(session, "transaction", userSql.transaction());

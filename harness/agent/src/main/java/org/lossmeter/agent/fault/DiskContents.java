@@ -41,7 +41,12 @@ final class DiskContents {
         directories -> {
           if (step.wipe().damagesLogTail()) {
             Path log = launcher.findLogFile(process.getConfiguration());
-            return damageTail(directories, log.toFile(), launcher.findLogEnd(log), step);
+            return damageTail(
+                directories,
+                log.toFile(),
+                launcher.findLogStart(log),
+                launcher.findLogEnd(log),
+                step);
           }
           if (process.isNative() && step.wipe() != WipeMode.CORRUPT) {
             return launcher.replaceData(
@@ -53,13 +58,13 @@ final class DiskContents {
   }
 
   private static boolean damageTail(
-      ProcessFiles directories, File log, long endOffset, DiskActions.Wipe step)
+      ProcessFiles directories, File log, long startOffset, long endOffset, DiskActions.Wipe step)
       throws IOException {
-    if (endOffset == 0) {
+    if (endOffset <= startOffset) {
       return false;
     }
     new StorageControl(directories.runtimeDirectory()).clearSyncedLengths();
-    long position = Math.max(0, endOffset - Objects.requireNonNull(step.bytes()));
+    long position = Math.max(startOffset, endOffset - Objects.requireNonNull(step.bytes()));
     if (step.wipe() == WipeMode.CORRUPT_TAIL) {
       invertByte(log, position);
     } else {

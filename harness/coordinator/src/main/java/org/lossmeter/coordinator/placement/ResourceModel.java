@@ -68,7 +68,7 @@ public final class ResourceModel {
           };
       long writeDiskBytes =
           switch (role) {
-            case DATABASE -> nodeDiskBytes;
+            case DATABASE -> nodeDiskBytes + settings.database().resolveSizes().preallocatedBytes();
             case LEDGER -> Math.round(writeCount * estimateLedgerBytesPerWrite(settings));
             case WORKER, FAILOVER_MANAGER, CONTROLLER -> 0;
           };

@@ -40,7 +40,8 @@ public final class RecordedSettings {
 
   /** Settings that only lossmeter's own failover manager obeys. */
   private static final Pattern OWN_MANAGER_KEYS =
-      Pattern.compile("failover\\.(promotion|apply_backlog|require_quorum|restart_as_primary)");
+      Pattern.compile(
+          "failover\\.(promotion|apply_backlog|require_quorum|restart_as_primary|toggle_semi_sync)");
 
   private RecordedSettings() {}
 

@@ -49,8 +49,10 @@ record RestartedPrimary(RoundFacts round) {
    * Finds that {@code node} restarted after {@code afterMillis} and was writable without a check.
    */
   Optional<LossCause> findResumedRole(String node, long afterMillis) {
+    Optional<LossCause> specific = round.findAdapterCause(LossMechanism.RESTARTED_PRIMARY, node);
     boolean unchecked =
-        round.readSetting("failover.restart_as_primary").equals("true")
+        specific.isPresent()
+            || round.readSetting("failover.restart_as_primary").equals("true")
             || !round.hasBuiltinManager();
     return round
         .findRestart(node, round.endMillis())
@@ -68,7 +70,10 @@ record RestartedPrimary(RoundFacts round) {
                     LossMechanism.RESTARTED_PRIMARY,
                     "The old primary " + node + " restarted and was writable again.",
                     "The restarted node resumed its role without a comparison of its log with the other nodes'.",
-                    "Restart every node read-only, and let the failover tool choose the primary.",
+                    specific
+                        .map(LossCause::remedy)
+                        .orElse(
+                            "Restart every node read-only, and let the failover tool choose the primary."),
                     DiscardedCopies.listQuorumOverrides(round)));
   }
 

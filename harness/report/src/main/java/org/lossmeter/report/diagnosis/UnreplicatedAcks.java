@@ -39,6 +39,7 @@ record UnreplicatedAcks(RoundFacts round, String node, RoleObservation successor
     return findAsync()
         .or(this::findForcedShutdown)
         .or(this::findNoReplicaWait)
+        .or(this::findFallbackAtPromotion)
         .or(this::findFallback)
         .map(cause -> cause.addObservation(describeIsolation()));
   }
@@ -161,6 +162,22 @@ record UnreplicatedAcks(RoundFacts round, String node, RoleObservation successor
     return round
         .findAdapterCause(LossMechanism.NO_REPLICA_WAIT, node)
         .filter(cause -> ackedBeforeTimeout);
+  }
+
+  /** Finds a node that was promoted in this round, and had already fallen back by then. */
+  private Optional<LossCause> findFallbackAtPromotion() {
+    boolean fellBack =
+        round.listPromotions().stream()
+            .filter(promotion -> promotion.node().equals(node))
+            .anyMatch(
+                promotion ->
+                    round
+                        .streamLogLines(LossMechanism.FALLBACK, node)
+                        .anyMatch(
+                            event ->
+                                Math.abs(RoundFacts.getMillis(event) - promotion.millis())
+                                    <= 2 * POLL_DELAY_MILLIS));
+    return round.findAdapterCause(LossMechanism.FALLBACK, node).filter(cause -> fellBack);
   }
 
   /** A demotion also switches semi-sync off, so the timeout must have had time to expire. */

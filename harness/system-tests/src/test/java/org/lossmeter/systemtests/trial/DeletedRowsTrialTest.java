@@ -1,6 +1,7 @@
 package org.lossmeter.systemtests.trial;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -8,8 +9,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -61,6 +64,29 @@ class DeletedRowsTrialTest {
       statement.execute("SET SESSION sql_log_bin = 0");
       assertThat(statement.executeUpdate("DELETE FROM " + table + " ORDER BY probe_value LIMIT 20"))
           .isEqualTo(20);
+      if (queryText(statement, "SELECT @@read_only").matches("1|ON")) {
+        purgeBinaryLogs(statement);
+      }
+    }
+  }
+
+  /** Unless a restore happened to rewind the successor, the rows would still be in its log. */
+  private static void purgeBinaryLogs(Statement statement) throws SQLException {
+    statement.execute("FLUSH LOCAL BINARY LOGS");
+    String newestFile = queryText(statement, "SHOW MASTER STATUS");
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(
+            () -> {
+              statement.execute("PURGE BINARY LOGS TO '" + newestFile + "'");
+              return queryText(statement, "SHOW BINARY LOGS").equals(newestFile);
+            });
+  }
+
+  private static String queryText(Statement statement, String sql) throws SQLException {
+    try (ResultSet rows = statement.executeQuery(sql)) {
+      assertThat(rows.next()).isTrue();
+      return rows.getString(1);
     }
   }
 }

@@ -32,4 +32,19 @@ class MysqlFileTrialTest {
     assertThat(result.at("/counts/lost").asLong()).isPositive();
     assertThat(directory.resolve("out/recording/trial.json")).content().contains(expectedOrigin);
   }
+
+  @ParameterizedTest
+  @CsvSource({
+    "mysql, isolated-successor, failover.toggle_semi_sync=true",
+    "mariadb, writable-restart, Add read_only = ON"
+  })
+  void fileThatIsUnsafeInAnotherRoleLosesWrites(
+      String type, String name, String expectedFix, @TempDir Path directory) throws IOException {
+    JsonNode result =
+        MysqlCases.runCase(
+            directory, type, name, 3, "--local-config=" + MysqlCases.FILES.resolve("local.yaml"));
+
+    assertThat(result.at("/counts/lost").asLong()).isPositive();
+    assertThat(directory.resolve("out/report.html")).content().contains(expectedFix);
+  }
 }

@@ -79,6 +79,7 @@ public final class OverrideFormatter {
     if (FaultReader.isPreset(settings.fault().type()) || settings.fault().steps().isEmpty()) {
       values.remove("fault.steps");
     }
+    values.remove("database.sizes");
     if (values.remove("load.auto_rate") != null) {
       values.put("load.rate", TextNode.valueOf("auto"));
     }

@@ -48,6 +48,16 @@ public final class TrialReader {
       SettingsLayer layer, int cores, long defaultSeed, ReplicationResolver resolver) {
     TrialSettings stated = readWithReplication(layer, cores, defaultSeed, null);
     ReplicationResolver.Resolution resolution = resolver.resolveReplication(stated);
+    TrialSettings resolved = applyResolution(layer, cores, defaultSeed, stated, resolution);
+    return resolved.withDatabase(resolved.database().withSizes(resolution.sizes()));
+  }
+
+  private static TrialSettings applyResolution(
+      SettingsLayer layer,
+      int cores,
+      long defaultSeed,
+      TrialSettings stated,
+      ReplicationResolver.Resolution resolution) {
     Duration detection = resolution.detectionTimeout();
     if (resolution.replication().equals(stated.replication()) && detection == null) {
       return stated;
@@ -158,7 +168,8 @@ public final class TrialReader {
         section.findValue("database.cluster").map(Value::asText).orElse(null),
         section.findValue("database.endpoint").map(Value::asText).orElse(null),
         section.getBoolean("database.tls", false),
-        section.findValue("database.configuration").map(Value::asName).orElse(null));
+        section.findValue("database.configuration").map(Value::asName).orElse(null),
+        /* sizes= */ null);
   }
 
   /** Names every refused entry of {@code database.settings} in one error. */
@@ -266,6 +277,7 @@ public final class TrialReader {
         section.getBoolean("failover.apply_backlog", true),
         section.getBoolean("failover.require_quorum", true),
         section.getBoolean("failover.restart_as_primary", false),
+        section.getBoolean("failover.toggle_semi_sync", false),
         detection,
         deadline,
         section
