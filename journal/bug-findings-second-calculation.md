@@ -34,3 +34,9 @@ waits for one. The rules held about 80 bytes per client and round on synthetic r
 
 `PublishedFindingsTest` scripts each input, and `RoundFindingsRevisionTest` covers the merge. `FindingsChecker` adds four
 invariants to the trial simulation. With the former controller, 37 of about the first 1,250 seeds violated them.
+
+## Stored attempts
+
+An invalid attempt of format 3 has only its published findings. `RepeatedFindings` counts each listed write once, which corrects the
+fixture `repeated-findings` from 20,279 to 12,260 (`Format3Test`). A discarded read and a low upper bound cannot be corrected
+without the reads.

@@ -120,6 +120,18 @@ class SupervisionTest extends AgentFixture {
   }
 
   @Test
+  void leavesTheEndOfADurationFromThePromotionToTheController() {
+    long pid = startShell().get(0).pid();
+    FaultStep timed = replaceField(STOP, "duration", "50ms");
+
+    applyFault("pause", replaceField(timed, "duration_from", "promotion"));
+
+    await().during(OBSERVATION_PERIOD).until(() -> readState(pid) == 'T');
+    api.revertFaults(ATTEMPT_ID, "pause").join();
+    waitUntil(() -> readState(pid) == 'S');
+  }
+
+  @Test
   void linkRuleIgnoresStoppedProcessAndReachesItsSuccessor() {
     startAttempt(LEDGER);
     awaitIncarnation(1);

@@ -45,6 +45,7 @@ final class LoadPhase {
   private final RoundSequence rounds;
   private final Consumer<ProcessReport> processListener;
   private boolean running;
+  private boolean publishingFailure;
 
   /** What the controller observed until {@code endMillis}, when the load could stop. */
   record Report(RoundSequence.End end, List<StepObservation> harnessSteps, long endMillis) {}
@@ -53,7 +54,9 @@ final class LoadPhase {
   record Result(
       TrialSettings settings, Report report, List<RoundReport> rounds, LoadObservation totalLoad) {}
 
-  /** {@code processListener} gets a report when the load starts. */
+  /**
+   * {@code processListener} gets a report when the load starts, and after a failure of the rounds.
+   */
   LoadPhase(
       TrialContext context,
       RecordingPort recording,
@@ -72,10 +75,10 @@ final class LoadPhase {
   /**
    * Returns the failures that interrupt the load, except those that followed a missed failover. It
    * returns none while an agent is silent, because that one may have failed first and disturbed an
-   * earlier round.
+   * earlier round, or while a failure of the rounds is unpublished, because an abort would drop it.
    */
   List<UnplannedFault> listInterruptingFaults() {
-    if (context.processWatch().hasSilentAgent()) {
+    if (publishingFailure || context.processWatch().hasSilentAgent()) {
       return List.of();
     }
     return context.processWatch().listFaults().stream()
@@ -184,6 +187,7 @@ final class LoadPhase {
     if (failure == null) {
       return Futures.createCompleted();
     }
+    publishingFailure = true;
     return context
         .processWatch()
         .awaitRepliesOrLosses()
@@ -192,7 +196,9 @@ final class LoadPhase {
             findings ->
                 findings.hasFinding()
                     ? CompletableFuture.allOf(context.agents().recordRoundFindings(findings))
-                    : Futures.createCompleted());
+                    : Futures.createCompleted())
+        .thenRun(() -> publishingFailure = false)
+        .thenRun(() -> processListener.accept(context.processWatch().getReport()));
   }
 
   private RoundFindings assessFailure(Report report, RoundsFailure failure) {

@@ -154,12 +154,14 @@ final class RecordingPhase {
                 null),
             observations);
     Invalidity failure = read.failure();
-    return failure == null
-        ? trial
-        : trial.withInvalidity(
-            ManagerFailureRule.attributeFailure(
-                HarnessFailureRules.attributeReadFailure(
-                    trial, observations.hasFaultBegun() ? failure : failure.markBeforeFault()),
-                events));
+    if (failure == null) {
+      return trial;
+    }
+    Invalidity attributed =
+        ManagerFailureRule.attributeFailure(
+            HarnessFailureRules.attributeReadFailure(
+                trial, observations.hasFaultBegun() ? failure : failure.markBeforeFault()),
+            events);
+    return trial.withInvalidity(HarnessFailureRules.of(trial).addDisturbedRounds(attributed));
   }
 }

@@ -75,9 +75,8 @@ public final class TrialController {
 
   private AttemptProgress finishAttempt(Optional<Invalidity> abort) {
     if (abort.isPresent()) {
-      context
-          .progress()
-          .abortAttempt(isBeforeFault() ? abort.get().markBeforeFault() : abort.get());
+      Invalidity invalidity = createFailureRules().addDisturbedRounds(abort.get());
+      context.progress().abortAttempt(isBeforeFault() ? invalidity.markBeforeFault() : invalidity);
     } else {
       metrics.endPhase("recording");
       context.progress().finishAttempt(metrics.buildMetrics());

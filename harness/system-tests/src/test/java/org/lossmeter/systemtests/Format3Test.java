@@ -96,6 +96,16 @@ class Format3Test {
         .contains("result.json differs");
   }
 
+  @Test
+  void writeThatSeveralPublishedRoundsListCountsOnce() throws IOException {
+    Path fixture = CORRECTED.resolve("repeated-findings");
+
+    assertThat(runCommand(0, "verify", fixture))
+        .contains("is invalid [ledger_majority_lost] with bounds 12,260 to")
+        .contains("(published: invalid [ledger_majority_lost] with bounds 20,279 to");
+    assertThat(runCommand(4, "writes", fixture).lines()).hasSize(1 + 12_260);
+  }
+
   private String runCommand(int expectedExitCode, String command, Path fixture) throws IOException {
     return new LossmeterProcess(directory, command, fixture.toString())
         .awaitExit(expectedExitCode)

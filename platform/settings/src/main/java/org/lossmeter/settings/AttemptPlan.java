@@ -1,6 +1,9 @@
 package org.lossmeter.settings;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.soabase.recordbuilder.core.RecordBuilder;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,7 +12,11 @@ import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.settings.topology.Link;
 
-/** Everything that the processes of one attempt must agree on. */
+/**
+ * Everything that the processes of one attempt must agree on.
+ *
+ * @param formerControllerAgents the agent that each move took the controller from, in order
+ */
 @RecordBuilder
 public record AttemptPlan(
     String attemptId,
@@ -19,6 +26,8 @@ public record AttemptPlan(
     List<ProcessPlan> processes,
     List<ProxyPlan> proxies,
     int controllerGeneration,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Endpoint> formerControllerAgents,
     @Nullable ServerCertificate certificate)
     implements AttemptPlanBuilder.With {
   /** Creates a plan without a certificate. */
@@ -30,7 +39,16 @@ public record AttemptPlan(
       List<ProcessPlan> processes,
       List<ProxyPlan> proxies,
       int controllerGeneration) {
-    this(attemptId, token, labels, settings, processes, proxies, controllerGeneration, null);
+    this(
+        attemptId,
+        token,
+        labels,
+        settings,
+        processes,
+        proxies,
+        controllerGeneration,
+        List.of(),
+        null);
   }
 
   /** Omits {@code token}, which must not reach a log. */

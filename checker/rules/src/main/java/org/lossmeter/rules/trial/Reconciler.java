@@ -30,7 +30,9 @@ public final class Reconciler {
       List<RoundFindings> findings = new ArrayList<>(invalidity.roundFindings());
       findings.addAll(listRoundFindings(recording));
       return TrialResult.createInvalid(
-          invalidity, recording.trial(), RoundFindings.mergeByRound(findings));
+          invalidity,
+          recording.trial(),
+          RepeatedFindings.removeRepeatedWrites(RoundFindings.mergeByRound(findings)));
     }
     Rounds rounds = new Rounds(recording);
     Classification classes = new Classification(rounds);

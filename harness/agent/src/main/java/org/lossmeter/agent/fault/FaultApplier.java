@@ -64,7 +64,7 @@ public final class FaultApplier {
     try {
       bound.step().parameters().applyOn(new StepHost(bound, applied));
     } finally {
-      Duration duration = bound.step().duration();
+      Duration duration = bound.step().findFixedDuration();
       if (duration != null) {
         BlockingTasks.scheduleTask(
             "reverting step " + bound.id(), duration, applied::revertEffects);

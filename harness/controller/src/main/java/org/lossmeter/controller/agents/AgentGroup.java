@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.controller.async.Futures;
@@ -44,7 +45,8 @@ public final class AgentGroup {
   public AgentGroup(AttemptPlan plan, Timers timers, Function<Endpoint, AgentPort> connector) {
     this.plan = plan;
     this.timers = timers;
-    plan.getAgents().forEach(agent -> agents.put(agent, connector.apply(agent)));
+    Stream.concat(plan.getAgents().stream(), plan.formerControllerAgents().stream())
+        .forEach(agent -> agents.computeIfAbsent(agent, connector));
   }
 
   public AgentPort getHost(String process) {
@@ -66,7 +68,11 @@ public final class AgentGroup {
   }
 
   public List<AgentPort> getAll() {
-    return List.copyOf(agents.values());
+    return plan.getAgents().stream().map(agents::get).toList();
+  }
+
+  List<AgentPort> listFormerControllerAgents() {
+    return plan.formerControllerAgents().stream().map(agents::get).toList();
   }
 
   public CompletableFuture<AttemptStatus> readLocalStatus() {

@@ -1,32 +1,29 @@
 package org.lossmeter.controller.agents;
 
-import java.net.ConnectException;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumMap;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.control.ProcessStatus;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.async.LoadClock;
 import org.lossmeter.controller.async.Timers;
 import org.lossmeter.controller.log.ControllerLog;
-import org.lossmeter.controller.log.LogKey;
+import org.lossmeter.controller.log.LogSequence;
 import org.lossmeter.controller.port.AgentPort;
 import org.lossmeter.recording.observation.UnplannedFault;
-import org.lossmeter.rules.trial.HarnessFailureRules;
 import org.lossmeter.settings.AttemptPlan;
 
 /**
@@ -36,20 +33,18 @@ import org.lossmeter.settings.AttemptPlan;
 public final class ProcessWatch {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(10);
 
-  private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
-
   private final AttemptPlan plan;
   private final AgentGroup agents;
   private final Timers timers;
   private final LoadClock clock;
-  private final ControllerLog log;
+
   private final Map<String, Sample> samples = new TreeMap<>();
   private final Map<String, ProcessStatus> statuses = new TreeMap<>();
   private final List<UnplannedFault> savedFaults = new ArrayList<>();
   private final List<UnplannedFault> unsavedFaults = new ArrayList<>();
-  private final Map<AgentPort, Long> silenceStartNanos = new HashMap<>();
-  private final Set<AgentPort> lostAgents = new HashSet<>();
-  private int checkpointCount;
+  private final AgentContacts contacts;
+  private final ControllerMoves moves;
+  private final LogSequence<Checkpoint> checkpointLog;
 
   /** The counters of a process at the last poll that its agent answered. */
   record Sample(long millis, Map<UnplannedFault.Kind, Long> counts) {
@@ -58,8 +53,12 @@ public final class ProcessWatch {
     }
   }
 
-  /** The faults since the previous checkpoint, and the samples from which a successor continues. */
-  record Checkpoint(List<UnplannedFault> faults, Map<String, Sample> samples) {}
+  /** The faults since the previous checkpoint, and the state from which a successor continues. */
+  record Checkpoint(
+      List<UnplannedFault> faults,
+      Map<String, Sample> samples,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          List<ControllerMoves.Move> moves) {}
 
   public ProcessWatch(
       AttemptPlan plan, AgentGroup agents, Timers timers, LoadClock clock, ControllerLog log) {
@@ -67,19 +66,18 @@ public final class ProcessWatch {
     this.agents = agents;
     this.timers = timers;
     this.clock = clock;
-    this.log = log;
+
+    this.contacts = new AgentContacts(timers);
+    this.moves = new ControllerMoves(agents, timers);
+    this.checkpointLog = new LogSequence<>(log, "processes/", Checkpoint.class);
   }
 
   /** Calls {@code listener} after each periodic poll of an agent. */
   public void startPolling(Consumer<ProcessReport> listener) {
+    Runnable pollListener = () -> listener.accept(getReport());
     for (AgentPort agent : agents.getAll()) {
-      timers.superviseTask(
-          timers.repeatUntil(
-              POLL_INTERVAL,
-              () ->
-                  pollAgent(agent, clock.getMillis())
-                      .thenRun(() -> listener.accept(getReport()))
-                      .thenApply(unused -> false)));
+      timers.repeatInBackground(
+          POLL_INTERVAL, () -> awaitReplyOrLoss(agent, pollListener).thenApply(unused -> false));
     }
   }
 
@@ -90,13 +88,14 @@ public final class ProcessWatch {
             process ->
                 plan.settings().database().cluster() == null || !process.role().isUnderTest())
         .forEach(process -> samples.put(process.name(), new Sample(0, Map.of())));
-    for (Optional<Checkpoint> saved = log.findRecovered(getNextKey());
-        saved.isPresent();
-        saved = log.findRecovered(getNextKey())) {
-      savedFaults.addAll(saved.get().faults());
-      samples.putAll(saved.get().samples());
-      checkpointCount++;
+    List<ControllerMoves.Move> savedMoves = List.of();
+    for (Checkpoint saved : checkpointLog.recoverValues()) {
+      savedFaults.addAll(saved.faults());
+      samples.putAll(saved.samples());
+      savedMoves = saved.moves();
     }
+    Sample controller = Objects.requireNonNull(samples.get(ControllerMoves.CONTROLLER));
+    moves.startPolling(savedMoves, controller, clock.getMillis());
   }
 
   /** Polls the agents of {@code processes}, and returns the status of those that were reported. */
@@ -116,44 +115,54 @@ public final class ProcessWatch {
   /** Separates the faults of a round whose read ended at {@code readEndMillis} from later ones. */
   public CompletableFuture<?> saveCheckpoint(long readEndMillis) {
     return pollHosts(agents.listNonLedgerProcesses(), readEndMillis)
-        .thenCompose(
-            unused -> {
-              Checkpoint checkpoint =
-                  new Checkpoint(List.copyOf(unsavedFaults), Map.copyOf(samples));
-              LogKey<Checkpoint> key = getNextKey();
-              checkpointCount++;
-              savedFaults.addAll(unsavedFaults);
-              unsavedFaults.clear();
-              return log.decideValue(key, checkpoint);
-            });
+        .thenCompose(unused -> decideCheckpoint());
   }
 
-  /** Polls the agents that the attempt needs until each has replied or is lost. */
+  private CompletableFuture<?> decideCheckpoint() {
+    Checkpoint checkpoint =
+        new Checkpoint(List.copyOf(unsavedFaults), Map.copyOf(samples), moves.listMoves());
+    savedFaults.addAll(unsavedFaults);
+    unsavedFaults.clear();
+    return checkpointLog.appendValue(checkpoint);
+  }
+
+  /**
+   * Polls the agents that the attempt needs, or ran its controller on, until each has replied or is
+   * lost.
+   */
   public CompletableFuture<Void> awaitRepliesOrLosses() {
     return Futures.awaitAll(
-        agents.getHosts(agents.listNonLedgerProcesses()).stream().map(this::awaitReplyOrLoss));
+        Stream.concat(
+            agents.listRequiredAgents().stream().map(agent -> awaitReplyOrLoss(agent, () -> {})),
+            moves.listPendingPolls().stream()));
   }
 
-  private CompletableFuture<Void> awaitReplyOrLoss(AgentPort agent) {
+  private CompletableFuture<Void> awaitReplyOrLoss(AgentPort agent, Runnable pollListener) {
     return timers.repeatUntil(
-        RETRY_INTERVAL,
-        () -> pollAgent(agent, clock.getMillis()).thenApply(unused -> !isSilent(agent)));
+        AgentContacts.RETRY_INTERVAL, () -> checkReplyOrLoss(agent, pollListener));
   }
 
-  /** Returns whether an agent that the attempt needs has stopped replying, and is not lost yet. */
+  private CompletableFuture<Boolean> checkReplyOrLoss(AgentPort agent, Runnable pollListener) {
+    return pollAgent(agent, clock.getMillis())
+        .thenRun(pollListener)
+        .thenApply(unused -> !contacts.isSilent(agent));
+  }
+
+  /**
+   * Returns whether an agent of {@link #awaitRepliesOrLosses} has stopped replying, and is not lost
+   * yet.
+   */
   public boolean hasSilentAgent() {
-    return agents.getHosts(agents.listNonLedgerProcesses()).stream().anyMatch(this::isSilent);
-  }
-
-  private boolean isSilent(AgentPort agent) {
-    return silenceStartNanos.containsKey(agent) && !lostAgents.contains(agent);
+    return agents.listRequiredAgents().stream().anyMatch(contacts::isSilent)
+        || !moves.listPendingPolls().isEmpty();
   }
 
   public List<UnplannedFault> listFaults() {
-    return Stream.concat(savedFaults.stream(), unsavedFaults.stream()).toList();
+    return Stream.of(savedFaults, unsavedFaults, moves.listFaults()).flatMap(List::stream).toList();
   }
 
-  private ProcessReport getReport() {
+  /** Returns what the last polls reported. */
+  public ProcessReport getReport() {
     return new ProcessReport(plan, new TreeMap<>(statuses));
   }
 
@@ -165,51 +174,19 @@ public final class ProcessWatch {
   private CompletableFuture<Void> pollAgent(AgentPort agent, long millis) {
     // A poll from before startRecording has no valid time.
     boolean recording = !samples.isEmpty();
-    long requestNanos = timers.getNanos();
-    return timers
-        .awaitReply(agent.getAttempt(), AgentGroup.REPLY_TIMEOUT)
-        .handle(
-            (reply, failure) -> {
-              recordContact(agent, requestNanos, reply, failure);
+    return contacts
+        .pollAgent(agent)
+        .thenAccept(
+            reply -> {
               List<String> hosted = agents.listHostedProcesses(agent);
               hosted.forEach(statuses::remove);
-              if (reply != null) {
-                reply.processes().forEach(status -> statuses.put(status.name(), status));
+              for (ProcessStatus status : reply.map(AttemptStatus::processes).orElse(List.of())) {
+                statuses.put(status.name(), status);
               }
               if (recording) {
                 hosted.forEach(process -> recordPoll(process, millis));
               }
-              return null;
             });
-  }
-
-  private void recordContact(
-      AgentPort agent,
-      long requestNanos,
-      @Nullable AttemptStatus reply,
-      @Nullable Throwable failure) {
-    boolean lost;
-    if (reply != null) {
-      silenceStartNanos.remove(agent);
-      lost = !reply.active();
-    } else {
-      // The silence runs from one failure to a later request, so that one late timeout is no loss.
-      long startNanos = silenceStartNanos.computeIfAbsent(agent, absent -> timers.getNanos());
-      lost =
-          isRefusal(failure)
-              || HarnessFailureRules.isLost(Duration.ofNanos(requestNanos - startNanos));
-    }
-    if (lost) {
-      lostAgents.add(agent);
-    } else {
-      lostAgents.remove(agent);
-    }
-  }
-
-  /** A subclass of {@link ConnectException} reports a timeout. */
-  private static boolean isRefusal(@Nullable Throwable failure) {
-    return failure != null
-        && (failure.getClass() == ConnectException.class || isRefusal(failure.getCause()));
   }
 
   private void recordPoll(String process, long pollMillis) {
@@ -220,7 +197,7 @@ public final class ProcessWatch {
     // A fault that is seen after a checkpoint must end after it, even in the same millisecond.
     long millis = Math.max(previous.millis() + 1, pollMillis);
     ProcessStatus status = statuses.get(process);
-    boolean lost = lostAgents.contains(agents.getHost(process));
+    boolean lost = contacts.isLost(agents.getHost(process));
     if (lost || status == null) {
       addFault(
           lost ? UnplannedFault.Kind.AGENT_LOST : UnplannedFault.Kind.AGENT_UNREACHABLE,
@@ -261,9 +238,5 @@ public final class ProcessWatch {
             "",
             continued.map(UnplannedFault::startMillis).orElse(startMillis),
             Math.max(endMillis, continued.map(UnplannedFault::endMillis).orElse(endMillis))));
-  }
-
-  private LogKey<Checkpoint> getNextKey() {
-    return new LogKey<>("processes/" + checkpointCount, Checkpoint.class);
   }
 }

@@ -1,6 +1,7 @@
 package org.lossmeter.controller.cluster;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.log.ControllerLog;
 import org.lossmeter.controller.log.LogKey;
+import org.lossmeter.recording.observation.NodeRole;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.rules.trial.RoleHistory;
 
@@ -110,6 +112,35 @@ final class RoleLog {
       history = new RoleHistory(roundObservations);
     }
     return history;
+  }
+
+  /**
+   * Returns for how long the nodes were observed in their current roles between {@code fromMillis}
+   * and the last gap.
+   */
+  long measureUnchangedBeforeGap(long fromMillis) {
+    Map<String, List<Object>> roleByNode = new HashMap<>();
+    long unchangedMillis = 0;
+    long startMillis = fromMillis;
+    boolean inGap = false;
+    for (RoleObservation observation : roundObservations) {
+      if (observation.role() == NodeRole.UNOBSERVED) {
+        unchangedMillis += inGap ? 0 : Math.max(0, observation.millis() - startMillis);
+        inGap = true;
+      } else {
+        List<Object> role =
+            List.of(observation.role(), observation.term(), observation.processIdentity());
+        boolean changed = !role.equals(roleByNode.put(observation.node(), role));
+        if (changed) {
+          unchangedMillis = 0;
+        }
+        if (changed || inGap) {
+          startMillis = Math.max(fromMillis, observation.millis());
+        }
+        inGap = false;
+      }
+    }
+    return unchangedMillis;
   }
 
   long getLastChangeMillis() {

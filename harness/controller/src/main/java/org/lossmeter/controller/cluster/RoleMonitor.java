@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.NodeStatus;
@@ -32,14 +33,19 @@ public final class RoleMonitor {
   /** A longer interval between two of this monitor's tasks means that its process was stopped. */
   private static final long GAP_MILLIS = 1_000;
 
+  /** A long wait tells a successor this often that the roles are still being observed. */
+  private static final long SAVE_INTERVAL_MILLIS = 5_000;
+
   private final ClusterPort cluster;
   private final Timers timers;
   private final LoadClock clock;
   private final RoleLog roleLog;
   private final boolean nodesReportTerms;
+  private final Duration settleTime;
   private final List<NodeState> nodes;
   private boolean toolElecting;
   private long lastTaskMillis;
+  private long lastSaveMillis;
   private long lastGapEndMillis;
   private long requestCount;
   private boolean running;
@@ -64,6 +70,7 @@ public final class RoleMonitor {
     this.timers = timers;
     this.clock = clock;
     this.roleLog = new RoleLog(log);
+    this.settleTime = plan.settings().failover().settleTime();
     this.nodesReportTerms = plan.settings().failover().hasBuiltinManager();
     this.nodes =
         plan.getProcesses(Role.DATABASE).stream().map(node -> new NodeState(node.name())).toList();
@@ -112,6 +119,7 @@ public final class RoleMonitor {
    */
   public CompletableFuture<Integer> saveObservations() {
     detectGap();
+    lastSaveMillis = lastTaskMillis;
     int observationCount = roleLog.countObservations();
     CompletableFuture<?> decision = roleLog.saveBatch(lastTaskMillis);
     timers.superviseTask(decision);
@@ -179,13 +187,41 @@ public final class RoleMonitor {
    * restarts the timeout.
    */
   public CompletableFuture<Boolean> waitUntil(Duration timeout, BooleanSupplier condition) {
+    return waitWhileObserved(timeout::toMillis, condition);
+  }
+
+  /**
+   * Like {@link #waitUntil}, but the time after {@code fromMillis} in which the current roles were
+   * observed before a gap counts too, so that repeated takeovers cannot prolong the wait for ever.
+   * After a gap, the cluster still gets the time to settle.
+   *
+   * @param elapsed the part of {@code timeout} that has passed since the last gap
+   */
+  public CompletableFuture<Boolean> waitAcrossGaps(
+      long fromMillis, Duration timeout, Duration elapsed, BooleanSupplier condition) {
+    long minMillis =
+        Math.min(timeout.toMillis(), settleTime.plus(STATUS_TIMEOUT.multipliedBy(2)).toMillis());
+    long startMillis = clock.getMillis();
+    return waitWhileObserved(
+        () ->
+            Math.max(minMillis, timeout.toMillis() - roleLog.measureUnchangedBeforeGap(fromMillis))
+                - (lastGapEndMillis > startMillis ? 0 : elapsed.toMillis()),
+        condition);
+  }
+
+  private CompletableFuture<Boolean> waitWhileObserved(
+      LongSupplier timeoutMillis, BooleanSupplier condition) {
     long startMillis = clock.getMillis();
     return timers
         .waitUntil(
             () -> {
               detectGap();
+              if (lastTaskMillis - Math.max(startMillis, lastSaveMillis) > SAVE_INTERVAL_MILLIS) {
+                saveObservations();
+              }
               return condition.getAsBoolean()
-                  || lastTaskMillis - Math.max(startMillis, lastGapEndMillis) >= timeout.toMillis();
+                  || lastTaskMillis - Math.max(startMillis, lastGapEndMillis)
+                      >= timeoutMillis.getAsLong();
             })
         .thenApply(unused -> condition.getAsBoolean());
   }

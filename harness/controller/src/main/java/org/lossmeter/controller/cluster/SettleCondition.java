@@ -29,8 +29,10 @@ public record SettleCondition(TrialContext context, long fromMillis, Duration se
         context.clock().getMillis() - Math.max(fromMillis, context.monitor().getLastChangeMillis());
     return context
         .monitor()
-        .waitUntil(
-            context.getFailoverSettings().deadline().plus(settleTime).minusMillis(unchangedMillis),
+        .waitAcrossGaps(
+            fromMillis,
+            context.getFailoverSettings().deadline().plus(settleTime),
+            Duration.ofMillis(unchangedMillis),
             () -> findPrimary().isPresent());
   }
 }

@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.common.fact.ActionProperties;
+import org.lossmeter.control.BoundStep;
 import org.lossmeter.controller.TrialContext;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.recording.observation.StepObservation;
@@ -165,6 +166,19 @@ public final class FaultRun {
   /** Ends the effects that still last, and fails unless that is confirmed. */
   public CompletableFuture<Void> liftEffects() {
     return liftEffects(StepRun::isEffectActive);
+  }
+
+  /**
+   * Ends the lasting effects of the {@code selected} steps after {@link #awaitReaction}, or at
+   * {@code cancellation}. Fails unless that is confirmed.
+   */
+  CompletableFuture<Void> liftAfterReaction(
+      Predicate<BoundStep> selected, CompletableFuture<?> cancellation) {
+    Predicate<StepRun> open = step -> step.isEffectActive() && selected.test(step.getBoundStep());
+    return steps.stream().noneMatch(open)
+        ? Futures.createCompleted()
+        : CompletableFuture.anyOf(awaitReaction(0), cancellation)
+            .thenCompose(unused -> liftEffects(open));
   }
 
   /** A restart's effect ends with the node's recovery. Fails unless that is observed. */
@@ -327,6 +341,9 @@ public final class FaultRun {
       lastInjection = run;
       triggers.recordInjection(run.getBoundStep(), run.getStartMillis());
       reaction.recordInjection(step, run.getStartMillis());
+      if (run.isEffectActive()) {
+        reaction.probeNodes();
+      }
     }
   }
 }

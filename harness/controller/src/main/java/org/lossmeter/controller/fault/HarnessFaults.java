@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.control.BoundStep;
 import org.lossmeter.controller.TrialContext;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.log.LogKey;
@@ -162,11 +163,21 @@ public final class HarnessFaults {
                     : context.log().decideValue(startKey, true));
   }
 
-  private static CompletableFuture<Void> runFault(FaultRun run, CompletableFuture<Boolean> start) {
+  /**
+   * A round ends the effects that affect its failover. The others end here, because a stalled
+   * ledger would block that round. An effect whose end is not confirmed is recorded without one.
+   */
+  private CompletableFuture<Void> liftOtherEffects(FaultRun run) {
+    return run.liftAfterReaction(step -> !isLiftedByRound(step), cancellation)
+        .exceptionally(failure -> null);
+  }
+
+  private CompletableFuture<Void> runFault(FaultRun run, CompletableFuture<Boolean> start) {
     return start.thenCompose(
         started ->
             started
-                ? run.runLeadingSteps().thenCompose(unused -> run.runRemainingSteps())
+                ? Futures.runSequence(
+                    run::runLeadingSteps, run::runRemainingSteps, () -> liftOtherEffects(run))
                 : Futures.createCompleted());
   }
 
@@ -180,13 +191,28 @@ public final class HarnessFaults {
     TargetBinding binding = new TargetBinding(context.plan().settings(), primary);
     return fault.steps().stream()
         .anyMatch(
-            step -> {
-              List<Role> targets =
-                  binding.resolveTargets(step).stream().map(binding::getRole).toList();
-              List<Role> peers = binding.resolvePeers(step).stream().map(binding::getRole).toList();
-              return targets.contains(Role.FAILOVER_MANAGER)
-                  || (targets.contains(Role.CONTROLLER) && peers.contains(Role.DATABASE));
-            });
+            step ->
+                affectsFailover(
+                    listRoles(binding.resolveTargets(step)),
+                    listRoles(binding.resolvePeers(step))));
+  }
+
+  /** A step that also cuts the controller off from the ledger would block its round. */
+  private boolean isLiftedByRound(BoundStep step) {
+    List<Role> targets = listRoles(step.targets());
+    List<Role> peers = listRoles(step.peers());
+    return affectsFailover(targets, peers)
+        && !targets.contains(Role.LEDGER)
+        && !(targets.contains(Role.CONTROLLER) && peers.contains(Role.LEDGER));
+  }
+
+  private static boolean affectsFailover(List<Role> targets, List<Role> peers) {
+    return targets.contains(Role.FAILOVER_MANAGER)
+        || (targets.contains(Role.CONTROLLER) && peers.contains(Role.DATABASE));
+  }
+
+  private List<Role> listRoles(List<String> processes) {
+    return processes.stream().map(process -> context.plan().getProcess(process).role()).toList();
   }
 
   private static CompletableFuture<List<StepObservation>> collectSteps(

@@ -1,6 +1,8 @@
 package org.lossmeter.controller.fault;
 
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.lossmeter.controller.TrialContext;
@@ -24,6 +26,9 @@ final class ReactionWatch {
   private long lastStepStartMillis;
   private long lastStepEndMillis;
 
+  /** If the last step has a lasting effect, when each node was first probed under that effect. */
+  private Map<String, CompletableFuture<Long>> probeMillisByNode = Map.of();
+
   /** The promotion that satisfied the last wait step. */
   private long awaitedPromotionMillis;
 
@@ -41,6 +46,19 @@ final class ReactionWatch {
     }
     lastStepStartMillis = startMillis;
     lastStepEndMillis = context.clock().getMillis();
+    probeMillisByNode = Map.of();
+  }
+
+  /**
+   * Follows {@link #recordInjection} for a step that has just begun a lasting effect. A promotion
+   * that these probes find may precede the effect, although no earlier poll saw it.
+   */
+  void probeNodes() {
+    probeMillisByNode = new HashMap<>();
+    for (String node : monitor.getHistory().listNodes()) {
+      probeMillisByNode.put(
+          node, monitor.probeNamedNode(node).thenApply(unused -> context.clock().getMillis()));
+    }
   }
 
   /** Runs a wait step. Each promotion satisfies at most one of them. */
@@ -69,14 +87,22 @@ final class ReactionWatch {
    * @param lastChangeMillis the last time at which a step began or an effect ended
    */
   CompletableFuture<Boolean> awaitFinalReaction(long lastChangeMillis) {
-    return monitor.waitUntil(
+    return monitor.waitAcrossGaps(
+        lastChangeMillis,
         context.getFailoverSettings().deadline(),
+        Duration.ZERO,
         () ->
             context.clock().getMillis() - lastChangeMillis >= settleTime.toMillis()
                 && !monitor.isElectionUnderWay()
                 && findReaction(disruptionMillis)
                     .filter(monitor.listPrimaries()::contains)
+                    .filter(this::followsEffect)
                     .isPresent());
+  }
+
+  private boolean followsEffect(RoleObservation promotion) {
+    CompletableFuture<Long> probeMillis = probeMillisByNode.get(promotion.node());
+    return probeMillis == null || promotion.millis() > probeMillis.getNow(Long.MAX_VALUE);
   }
 
   /**

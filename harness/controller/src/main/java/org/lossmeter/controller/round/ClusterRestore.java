@@ -11,6 +11,7 @@ import org.lossmeter.controller.async.Timers;
 import org.lossmeter.controller.fault.StepInjector;
 import org.lossmeter.controller.port.AgentPort;
 import org.lossmeter.recording.RoundFindings;
+import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.ReadObservation;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.RoundObservation;
@@ -28,7 +29,7 @@ final class ClusterRestore {
   /** A rebuild copies all data, so the timeout grows by this fraction of the load so far. */
   private static final int LOAD_TIME_DIVISOR = 5;
 
-  private static final long MAX_SAVE_MILLIS = 250;
+  private static final long MAX_STALL_MILLIS = 250;
 
   private final TrialContext context;
   private final RestoreLog restoreLog;
@@ -42,9 +43,9 @@ final class ClusterRestore {
 
   /**
    * {@code observationCount} role observations were saved after the restore, which ended at {@code
-   * millis}.
+   * millis}. {@code loadInterrupted} is whether the workers dropped writes during it.
    */
-  record Result(String primary, long millis, int observationCount) {}
+  record Result(String primary, long millis, int observationCount, boolean loadInterrupted) {}
 
   ClusterRestore(
       TrialContext context,
@@ -67,18 +68,30 @@ final class ClusterRestore {
   /** Completes once every other node is a replica that has caught up. */
   CompletableFuture<Result> restoreCluster() {
     Timers timers = context.timers();
+    CompletableFuture<LoadObservation> startCounters = context.workers().observeLoad();
     return timers
         .callWithRetries("the restore", timeout, () -> timers.awaitReply(attemptRestore(), timeout))
         .exceptionallyCompose(this::saveAndFail)
-        .thenCompose(unused -> context.monitor().probeAllNodes())
-        .thenCompose(unused -> checkPrimary())
-        .thenCompose(unused -> saveResult());
+        .thenCompose(unused -> context.workers().observeLoad())
+        .thenCombine(startCounters, (end, start) -> hasInterruptedLoad(start, end))
+        .thenCompose(
+            loadInterrupted ->
+                Futures.runSequence(context.monitor()::probeAllNodes, this::checkPrimary)
+                    .thenCompose(unused -> saveResult(loadInterrupted)));
+  }
+
+  /** Counters that are read at different instants differ by up to one slot per worker. */
+  private boolean hasInterruptedLoad(LoadObservation start, LoadObservation end) {
+    long droppedCount =
+        end.countDropped() - start.countDropped() - context.plan().settings().load().workers();
+    return (double) droppedCount * (end.millis() - start.millis())
+        > (double) MAX_STALL_MILLIS * (end.scheduled() - start.scheduled());
   }
 
   /**
    * A slow ledger also stalls the clients, so that time belongs to the next round's load window.
    */
-  private CompletableFuture<Result> saveResult() {
+  private CompletableFuture<Result> saveResult(boolean loadInterrupted) {
     long restoredMillis = context.clock().getMillis();
     return context
         .monitor()
@@ -86,9 +99,12 @@ final class ClusterRestore {
         .thenApply(
             observationCount -> {
               long savedMillis = context.clock().getMillis();
-              boolean stalled = savedMillis - restoredMillis > MAX_SAVE_MILLIS;
+              boolean stalled = savedMillis - restoredMillis > MAX_STALL_MILLIS;
               return new Result(
-                  read.node(), stalled ? restoredMillis : savedMillis, observationCount);
+                  read.node(),
+                  stalled ? restoredMillis : savedMillis,
+                  observationCount,
+                  loadInterrupted);
             });
   }
 

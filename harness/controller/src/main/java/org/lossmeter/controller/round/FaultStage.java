@@ -10,6 +10,7 @@ import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.controller.TrialContext;
+import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.fault.FaultRun;
 import org.lossmeter.controller.fault.HarnessFaults;
 import org.lossmeter.controller.log.LogKey;
@@ -178,10 +179,27 @@ final class FaultStage {
   private CompletableFuture<RoundReport> injectFault() {
     context.monitor().saveObservations();
     return CompletableFuture.allOf(context.agents().recordFaultStart(), run.saveFirstIntent())
-        .thenCompose(unused -> window.renewIfTooLong())
+        .thenCompose(
+            unused ->
+                window.isTooLong()
+                    ? renewWindow(MAX_WINDOW_REPEAT_COUNT)
+                    : Futures.createCompleted())
         .thenRun(() -> stepsRunning = true)
         .thenCompose(unused -> run.runRemainingSteps())
         .thenCompose(unused -> endEffects(true, run::liftEffects));
+  }
+
+  /** Marks a new window, and up to {@code repeatCount} more while their load falls short. */
+  private CompletableFuture<Void> renewWindow(int repeatCount) {
+    return window
+        .repeatWindow()
+        .thenCompose(
+            unused -> health.checkWindow(window.getStartCounters(context.clock().getMillis())))
+        .thenCompose(
+            loadFit ->
+                loadFit || repeatCount == 0
+                    ? window.renewIfTooLong()
+                    : renewWindow(repeatCount - 1));
   }
 
   /** The remaining steps are dropped, because their timing is lost. */

@@ -46,7 +46,11 @@ final class LoadWindow {
               boolean late =
                   context.clock().getMillis()
                           > injectionMillis - lengthMillis + MAX_START_DELAY_MILLIS
-                      || context.monitor().hasGapSince(earliestMillis)
+                      || context
+                          .monitor()
+                          .hasGapSince(
+                              Math.min(
+                                  earliestMillis, Math.max(0, injectionMillis - LENGTH_MILLIS)))
                       || (earliestMillis == 0 && context.clock().hasLateStart());
               return cancelled
                   ? Futures.createCompleted()
@@ -58,9 +62,13 @@ final class LoadWindow {
    * Repeats the window while it is too long, as after a slow snapshot or a stop of the controller.
    */
   CompletableFuture<Void> renewIfTooLong() {
-    return context.clock().getMillis() - startMillis <= MAX_LENGTH_MILLIS
-        ? Futures.createCompleted()
-        : repeatWindow().thenCompose(unused -> renewIfTooLong());
+    return isTooLong()
+        ? repeatWindow().thenCompose(unused -> renewIfTooLong())
+        : Futures.createCompleted();
+  }
+
+  boolean isTooLong() {
+    return context.clock().getMillis() - startMillis > MAX_LENGTH_MILLIS;
   }
 
   CompletableFuture<Void> repeatWindow() {

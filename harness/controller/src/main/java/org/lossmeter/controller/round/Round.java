@@ -115,9 +115,18 @@ public final class Round {
       return CompletableFuture.completedFuture(
           report.withSettlement(plan.draw(), report.observation().promotion(), List.of()));
     }
+    return awaitServingPrimary(report, counters);
+  }
+
+  /**
+   * Returns {@code report}, with the step of {@link NodeReturn} if the cluster needed it to settle.
+   */
+  CompletableFuture<RoundReport> awaitNodeReturn(RoundReport report) {
+    if (promotionCounters == null) {
+      return CompletableFuture.completedFuture(report);
+    }
     context.progress().setActivity("waiting for the cluster to settle");
-    return restartDeadNodesIfDue(report.observation())
-        .thenCompose(round -> awaitServingPrimary(report.withObservation(round), counters));
+    return restartDeadNodesIfDue(report.observation()).thenApply(report::withObservation);
   }
 
   private CompletableFuture<RoundObservation> restartDeadNodesIfDue(RoundObservation round) {
@@ -176,8 +185,10 @@ public final class Round {
             + context.plan().settings().load().timeout().plus(RECONNECT_TIMEOUT).toMillis();
     return context
         .monitor()
-        .waitUntil(
+        .waitAcrossGaps(
+            condition.fromMillis(),
             context.getFailoverSettings().deadline(),
+            Duration.ZERO,
             () -> {
               CompletableFuture<LoadObservation> atPromotion = counters.updateCounters();
               boolean acknowledged =

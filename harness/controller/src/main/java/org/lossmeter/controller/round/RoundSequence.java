@@ -24,6 +24,7 @@ import org.lossmeter.recording.observation.RoundsFailure;
 import org.lossmeter.recording.observation.UnplannedFault;
 import org.lossmeter.rules.trial.HarnessFailureRules;
 import org.lossmeter.rules.trial.InvalidityRules;
+import org.lossmeter.rules.trial.RoleHistory;
 import org.lossmeter.settings.RoundSchedule;
 
 /**
@@ -49,6 +50,9 @@ public final class RoundSequence {
 
   /** The round whose effects have ended and that has no read yet. */
   private RoundObservation unread = RoundObservation.NONE;
+
+  /** Whether {@link NodeReturn} may still give {@link #unread} a primary. */
+  private boolean nodesMayReturn;
 
   /**
    * How the rounds ended.
@@ -82,7 +86,7 @@ public final class RoundSequence {
     this.findings = new FindingsPublisher(context, evidence, harnessFaults, this::listRoundsSoFar);
     this.restoreLog = new RestoreLog(context);
     this.firstRound = createRound(1, primary);
-    restored = new ClusterRestore.Result(primary, 0, 0);
+    restored = new ClusterRestore.Result(primary, 0, 0, /* loadInterrupted= */ false);
     for (Optional<RoundReport> report = context.log().findRecovered(getResultKey());
         report.isPresent();
         report = context.log().findRecovered(getResultKey())) {
@@ -98,11 +102,10 @@ public final class RoundSequence {
 
   /** Applies {@link HarnessFailureRules#hadMissedFailover} to the current round. */
   public boolean hadMissedFailover(long millis) {
-    return HarnessFailureRules.hadMissedFailover(
-        context.monitor().getHistory(),
-        unread,
-        context.getFailoverSettings().deadline().toMillis(),
-        millis);
+    RoleHistory history = context.monitor().getHistory();
+    return !(nodesMayReturn && history.listPrimaries(millis).isEmpty())
+        && HarnessFailureRules.hadMissedFailover(
+            history, unread, context.getFailoverSettings().deadline().toMillis(), millis);
   }
 
   public List<RoundObservation> listFinishedRounds() {
@@ -189,21 +192,26 @@ public final class RoundSequence {
     context.progress().setActivity("writing to " + start.primary());
     Round round = number == 1 ? firstRound : createRound(number, start.primary());
     currentRound = round;
-    long earliestMillis =
-        number == 1 ? 0 : start.millis() + schedule.computeSteadyTime().toMillis();
+    // A shorter window would not show that the harness had just left the primary idle.
+    long steadyMillis =
+        start.loadInterrupted()
+            ? LoadWindow.LENGTH_MILLIS
+            : schedule.computeSteadyTime().toMillis();
+    long earliestMillis = number == 1 ? 0 : start.millis() + steadyMillis;
     long dueMillis =
         Math.max(earliestMillis, originMillis + schedule.computeOffset(number).toMillis());
     return round
         .runFault(Math.max(originMillis, start.millis()), dueMillis)
         .thenCompose(
             report -> {
+              nodesMayReturn = !context.plan().settings().fault().requiresFailover();
               watchFailover(report.observation());
               if (report.degraded()) {
                 return endRounds(handleDegradation(number, report));
               }
               return number == count
                   ? finishLastRound(round, report, loadEnd.get()).thenApply(Optional::of)
-                  : round.awaitSettled(report).thenCompose(this::readPrimary);
+                  : awaitSettled(round, report).thenCompose(this::readPrimary);
             });
   }
 
@@ -224,9 +232,26 @@ public final class RoundSequence {
   private CompletableFuture<End> finishLastRound(
       Round round, RoundReport report, CompletableFuture<?> loadEnd) {
     return CompletableFuture.anyOf(loadEnd, context.progress().awaitStopRequest())
-        .thenCompose(unused -> round.awaitSettled(report))
+        .thenCompose(unused -> awaitSettled(round, report))
         .thenApply(
             settled -> loadEnd.isDone() ? new End(settled, null) : End.ofStopRequest(settled));
+  }
+
+  /** After the return of dead nodes, the failover tool has {@code failover.deadline} again. */
+  private CompletableFuture<RoundReport> awaitSettled(Round round, RoundReport report) {
+    return round
+        .awaitNodeReturn(report)
+        .thenCompose(
+            returned -> {
+              if (nodesMayReturn) {
+                nodesMayReturn = false;
+                // A node that does not recover leaves the first deadline in force.
+                watchFailover(
+                    (returned.observation().effectsEndMillis() == null ? report : returned)
+                        .observation());
+              }
+              return round.awaitSettled(returned);
+            });
   }
 
   /**

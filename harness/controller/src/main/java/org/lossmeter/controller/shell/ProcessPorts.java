@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.Adapters;
 import org.lossmeter.adapter.ClusterObserver;
@@ -46,7 +47,8 @@ public final class ProcessPorts {
         Credentials.load(
             Optional.ofNullable(configuration.credentialsDirectory()).map(Path::of).orElse(null));
     Map<Endpoint, AgentClient> clients =
-        plan.getAgents().stream()
+        Stream.concat(plan.getAgents().stream(), plan.formerControllerAgents().stream())
+            .distinct()
             .collect(
                 Collectors.toMap(
                     agent -> agent, agent -> new AgentClient(agent, credentials, group)));

@@ -112,7 +112,11 @@ public final class AttemptPlans {
                     process.number(),
                     agent,
                     new Endpoint(agent.host(), process.address().port())));
-    return plan.withProcesses(processes).withControllerGeneration(plan.controllerGeneration() + 1);
+    List<Endpoint> formerAgents = new ArrayList<>(plan.formerControllerAgents());
+    formerAgents.add(getControllerAgent(plan));
+    return plan.withProcesses(processes)
+        .withControllerGeneration(plan.controllerGeneration() + 1)
+        .withFormerControllerAgents(formerAgents);
   }
 
   private static List<ProcessSpec> listSpecs(TrialSettings settings, List<ProcessDemand> demands) {

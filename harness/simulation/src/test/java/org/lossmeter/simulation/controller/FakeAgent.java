@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Event;
 import org.lossmeter.control.AttemptProgress;
@@ -53,6 +54,11 @@ final class FakeAgent implements AgentPort {
 
   final List<RoundFindings> roundFindings = new ArrayList<>();
 
+  /** Gets the name of each step before its injection. */
+  Consumer<String> stepListener = name -> {};
+
+  long stepReplyDelayMillis;
+
   /** Runs after each SIGKILL. */
   Runnable killListener = () -> {};
 
@@ -61,6 +67,9 @@ final class FakeAgent implements AgentPort {
 
   /** Runs before each restore of a node. */
   Runnable restoreListener = () -> {};
+
+  /** Runs after each reversal. */
+  Runnable revertListener = () -> {};
 
   /** Requests for this action never arrive. */
   @Nullable Action droppedAction;
@@ -120,10 +129,15 @@ final class FakeAgent implements AgentPort {
     if (bound.step().action() == droppedAction) {
       return new CompletableFuture<>();
     }
-    return handleRequest(() -> recordStep(bound));
+    CompletableFuture<Void> applied = handleRequest(() -> recordStep(bound));
+    return stepReplyDelayMillis == 0
+        ? applied
+        : applied.thenCompose(
+            unused -> simulator.awaitDelay(stepReplyDelayMillis * Simulator.MILLISECOND));
   }
 
   private void recordStep(BoundStep bound) {
+    stepListener.accept(bound.step().name());
     steps.add(bound);
     if (bound.step().action() == Action.RESTART) {
       restartListener.run();
@@ -139,12 +153,14 @@ final class FakeAgent implements AgentPort {
   @Override
   public CompletableFuture<Void> revertFaults(String idPrefix) {
     return handleRequest(
-        () ->
-            steps.stream()
-                .filter(bound -> bound.id().startsWith(idPrefix))
-                .forEach(
-                    bound ->
-                        revertedMillis.putIfAbsent(bound.step().name(), simulator.getNowMillis())));
+            () ->
+                steps.stream()
+                    .filter(bound -> bound.id().startsWith(idPrefix))
+                    .forEach(
+                        bound ->
+                            revertedMillis.putIfAbsent(
+                                bound.step().name(), simulator.getNowMillis())))
+        .thenRun(revertListener);
   }
 
   @Override

@@ -27,6 +27,7 @@ final class FakeCluster implements ClusterPort {
   @Nullable IOException preparationFailure;
   @Nullable IOException replicationFailure;
   @Nullable IOException restoreFailure;
+  Runnable restoreListener = () -> {};
   int confirmationCount;
   boolean electing;
   String version = "1";
@@ -76,6 +77,7 @@ final class FakeCluster implements ClusterPort {
 
   @Override
   public CompletableFuture<Void> restoreReplication(String primary) {
+    restoreListener.run();
     return restoreFailure == null
         ? Futures.createCompleted()
         : CompletableFuture.failedFuture(restoreFailure);

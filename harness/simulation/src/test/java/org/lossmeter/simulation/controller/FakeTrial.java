@@ -57,6 +57,10 @@ final class FakeTrial implements RecordingPort, ProgressPort {
   final FakeCluster cluster = new FakeCluster();
   final FakeWorker worker;
   final FakeAgent agent;
+
+  /** The agent that hosted only the controller before {@link #moveController}. */
+  final FakeAgent formerAgent;
+
   final List<String> readNodes = new ArrayList<>();
 
   /** Runs during each read, which takes 1 s. An exception fails the read. */
@@ -70,7 +74,7 @@ final class FakeTrial implements RecordingPort, ProgressPort {
   List<Event> stagedEvents = List.of();
   boolean streamsReplayed;
   boolean rowsIncluded;
-  private final AttemptPlan plan;
+  private AttemptPlan plan;
   private CompletableFuture<AttemptProgress> result = new CompletableFuture<>();
   private SimulatedProcess controller = new SimulatedProcess(simulator, 0);
   private @Nullable TrialRecord stagedRecord;
@@ -116,6 +120,7 @@ final class FakeTrial implements RecordingPort, ProgressPort {
     worker = new FakeWorker(simulator, cluster, settings.load());
     rows = new FakeRows(settings.load().clients());
     agent = new FakeAgent(plan, simulator, cluster);
+    formerAgent = new FakeAgent(plan, simulator, cluster);
   }
 
   /** Each round kills the primary. */
@@ -153,6 +158,13 @@ final class FakeTrial implements RecordingPort, ProgressPort {
     controller.pause((resumeMillis - simulator.getNowMillis()) * Simulator.MILLISECOND);
   }
 
+  void moveController() {
+    plan =
+        plan.withControllerGeneration(1)
+            .withFormerControllerAgents(List.of(new Endpoint("former.invalid", 1)));
+    startController();
+  }
+
   /** Starts a controller, which replaces the running one. */
   void startController() {
     killController();
@@ -164,7 +176,8 @@ final class FakeTrial implements RecordingPort, ProgressPort {
                     new ProcessScheduler(controller),
                     ledger,
                     cluster,
-                    endpoint -> agent,
+                    endpoint ->
+                        plan.formerControllerAgents().contains(endpoint) ? formerAgent : agent,
                     name -> worker,
                     this,
                     this))
@@ -184,6 +197,12 @@ final class FakeTrial implements RecordingPort, ProgressPort {
 
   Invalidity runToAbort() {
     return Objects.requireNonNull(runAttempt().abort());
+  }
+
+  /** Runs the attempt, which must be aborted or have an invalid recording. */
+  Invalidity runToInvalidity() {
+    return Objects.requireNonNullElseGet(
+        runAttempt().abort(), () -> Objects.requireNonNull(stagedRecord).invalidity());
   }
 
   Observations getObservations() {

@@ -48,6 +48,23 @@ class FaultStepsTest {
   }
 
   @Test
+  void promotionJustBeforeAStepDoesNotEndItsEffect() {
+    FakeTrial trial = createTrial(KILL, "{action: wait, duration: 3050ms}", STALL);
+    trial.agent.stepListener =
+        name -> {
+          if (name.equals("stall")) {
+            trial.cluster.electPrimary("database-2", 2);
+            trial.agent.stepReplyDelayMillis = 10;
+          }
+        };
+    trial.electAt(25_000, "database-3", 3);
+
+    trial.runToRecording();
+
+    assertThat(trial.agent.revertedMillis.get("stall")).isBetween(25_000L, 25_200L);
+  }
+
+  @Test
   void earlierPromotionDoesNotSatisfyALaterWait() {
     FakeTrial trial = createTrial(KILL, WAIT, WAIT, "{action: wait, duration: 3s}", STALL, WAIT);
     trial.electAt(13_000, "database-2", 2);

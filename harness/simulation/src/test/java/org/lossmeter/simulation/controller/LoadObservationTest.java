@@ -134,6 +134,17 @@ class LoadObservationTest {
   }
 
   @Test
+  void campaignRepeatsARenewedWindowWhoseLoadFellShort() {
+    FakeTrial trial = new FakeTrial(Map.of("profile", "safe"));
+    trial.runAt(6_000, () -> trial.stopController(60_000));
+    stopWorker(trial, 62_000, 63_000);
+
+    trial.runToRecording();
+
+    assertThat(trial.agent.appliedMillis).containsEntry("fault", 70_000L);
+  }
+
+  @Test
   void singleTrialInjectsItsFaultOnAnOverloadedPrimary() {
     FakeTrial trial = new FakeTrial("load.duration=1m", "fault.at=1m");
     trial.worker.capacity = 500;

@@ -41,7 +41,7 @@ class MachineFailureTest {
     "restart,AGENT_LOST,21000",
     "refusal,AGENT_LOST,21000",
     "stop,AGENT_LOST,21000",
-    "silence,AGENT_LOST,91000",
+    "silence,AGENT_LOST,81000",
     "disk,DISK_FULL,21000"
   })
   void failedMachineEndsLoadEarly(
@@ -53,6 +53,40 @@ class MachineFailureTest {
     assertThat(abort.cause()).isEqualTo(expectedCause);
     assertThat(abort.beforeFault()).isFalse();
     assertThat(trial.simulator.getNowMillis()).isLessThan(latestEndMillis);
+  }
+
+  /** The first poll that times out starts at 20 s. */
+  @Test
+  void pollsThatTimeOutCountAsSilence() {
+    trial.runAt(11_000, () -> failMachine("timeout"));
+
+    assertThat(trial.runToAbort().cause()).isEqualTo(Invalidity.Cause.AGENT_LOST);
+    assertThat(trial.simulator.getNowMillis()).isBetween(71_000L, 86_000L);
+  }
+
+  @Test
+  void silentMachineThatFailsAReadEndsAttemptBeforeTheSeal() {
+    FakeTrial rounds = new FakeTrial("fault.count=2", "fault.varied=false");
+    rounds.agent.killListener =
+        () -> rounds.electAt(rounds.simulator.getNowMillis() + 3_000, "database-2", 2);
+    rounds.readListener =
+        () -> {
+          rounds.agent.reachable = false;
+          throw new IllegalStateException("the read timed out");
+        };
+    rounds.agent.failure = null;
+
+    assertThat(rounds.runToAbort().cause()).isEqualTo(Invalidity.Cause.AGENT_LOST);
+    assertThat(rounds.streamsReplayed).isFalse();
+  }
+
+  @Test
+  void pauseOfTheControllerIsNoSilenceOfAnAgent() {
+    trial.runAt(15_000, () -> failMachine("silence"));
+    trial.runAt(25_500, () -> trial.stopController(100_000));
+    trial.runAt(105_000, () -> trial.agent.reachable = true);
+
+    assertThat(trial.runToRecording().invalidity().reason()).isEqualTo(Reason.NO_PRIMARY);
   }
 
   @Test
@@ -88,6 +122,10 @@ class MachineFailureTest {
       case "disk" -> trial.agent.machineFault = UnplannedFault.Kind.DISK_FULL;
       case "stop" -> trial.agent.active = false;
       case "silence" -> trial.agent.reachable = false;
+      case "timeout" -> {
+        trial.agent.reachable = false;
+        trial.agent.failure = null;
+      }
       case "refusal" -> {
         trial.agent.reachable = false;
         trial.agent.failure = new IOException(new ConnectException("Connection refused"));

@@ -34,6 +34,26 @@ class NodeReturnTest {
     assertThat(round.read().node()).isEqualTo("database-1");
   }
 
+  /**
+   * A finding would leave the round unresolved if the harness stopped the attempt before its read.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void missingPrimaryIsAFindingOnlyAfterTheNodesReturned(boolean elected) {
+    FakeTrial trial = createTrial(false);
+    trial.agent.restartListener = () -> trial.agent.exitedProcesses.remove("database-1");
+    if (elected) {
+      trial.electAt(48_000, "database-1", 2);
+    }
+
+    trial.runToRecording();
+
+    assertThat(
+            trial.agent.roundFindings.stream()
+                .anyMatch(round -> round.reasons().contains(Reason.NO_PRIMARY)))
+        .isEqualTo(!elected);
+  }
+
   @Test
   void faultThatRequiresAFailoverLeavesItsNodesDead() {
     FakeTrial trial = createTrial(true);

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.controller.port.ReadRequest;
 import org.lossmeter.recording.IdentityRange;
@@ -17,6 +18,7 @@ import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.recording.observation.RoundsFailure;
+import org.lossmeter.simulation.kernel.Simulator;
 
 class RoundsTest {
   @Test
@@ -55,6 +57,32 @@ class RoundsTest {
     ReadRequest second = trial.readRequests.get(1);
     assertThat(Long.parseLong(second.cursor()))
         .isLessThan(trial.worker.markerMillis.get(trial.readRequests.get(0).name()));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"none, 2", "ledger, 5", "controller, 5", "worker, 5"})
+  void harnessStallDuringARestoreGivesTheNextLoadWindowItsFullLength(
+      String process, long expectedSeconds) {
+    FakeTrial trial = createTrial(2, "load.duration=4s", "fault.at=2s");
+    trial.cluster.restoreFailure = new IOException("catching up");
+    trial.cluster.restoreListener =
+        () -> {
+          trial.cluster.restoreListener = () -> {};
+          long startMillis = trial.simulator.getNowMillis();
+          trial.runAt(startMillis + 2_000, () -> trial.cluster.restoreFailure = null);
+          trial.runAt(startMillis + 1_500, () -> trial.worker.stopped = false);
+          switch (process) {
+            case "ledger" -> trial.ledger.getProcess().pause(3_000 * Simulator.MILLISECOND);
+            case "controller" -> trial.stopController(startMillis + 1_500);
+            case "worker" -> trial.worker.stopped = true;
+            default -> {}
+          }
+        };
+    trial.runToRecording();
+
+    RoundObservation round = trial.getObservations().getRound(2);
+    assertThat(Math.round((round.faultStart().millis() - round.windowStart().millis()) / 1_000.0))
+        .isEqualTo(expectedSeconds);
   }
 
   @Test

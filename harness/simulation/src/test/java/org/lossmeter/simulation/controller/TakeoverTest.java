@@ -24,6 +24,39 @@ class TakeoverTest {
       "fault.steps=[{name: stall, action: link-stall, target: database-2}, {name: fault, action: signal, signal: kill, target: primary},"
           + " {name: hold, action: wait, duration: 4s}, {name: heal, action: heal}]";
 
+  /** The failover tool never reacts, and no controller lives for {@code failover.deadline}. */
+  @ParameterizedTest
+  @ValueSource(strings = {"link-stall", "power-cut"})
+  void timeoutsAddUpOverRepeatedTakeovers(String action) {
+    FakeTrial replaced =
+        new FakeTrial("fault.steps=[{name: fault, target: primary, action: " + action + "}]");
+    if (action.equals("power-cut")) {
+      replaced.runAt(10_500, () -> replaced.cluster.removeNode("database-1"));
+    }
+    for (long millis = 20_000; millis < 3_600_000; millis += 20_000) {
+      replaced.runAt(millis, replaced::startController);
+    }
+
+    TrialRecord trial = replaced.runToRecording();
+
+    assertThat(replaced.simulator.getNowMillis()).isBetween(40_000L, 120_000L);
+    assertThat(trial.invalidity() == null).isEqualTo(action.equals("link-stall"));
+    assertThat(replaced.agent.revertedMillis.getOrDefault("fault", 40_000L))
+        .isGreaterThanOrEqualTo(40_000);
+  }
+
+  @Test
+  void successorGivesALateFailoverTheWholeDeadline() {
+    FakeTrial late = FakeTrial.ofRounds(1, "load.duration=100s").electAfterEachKill();
+    late.runAt(60_000, late::startController);
+    late.runAt(99_000, late::killController);
+    late.runAt(99_500, () -> late.cluster.removeNode("database-2"));
+    late.runAt(100_000, late::startController);
+    late.electAt(125_000, "database-3", 3);
+
+    assertThat(late.runRound().read().node()).isEqualTo("database-3");
+  }
+
   @Test
   void successorKeepsTheInjectedStepsAndHoldsTheirEffectsUntilThePromotion() {
     FakeTrial trial = new FakeTrial(STEPS);

@@ -1,6 +1,7 @@
 package org.lossmeter.simulation.trial;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -94,10 +95,9 @@ final class SimulatedAgent implements AgentPort, ProgressPort {
   public CompletableFuture<Void> applyFault(BoundStep bound) {
     AppliedFault fault = new AppliedFault(environment, bound);
     faults.add(fault);
-    if (bound.step().duration() != null) {
-      environment
-          .getSimulator()
-          .scheduleTask(bound.step().duration().toNanos(), fault::revertEffects);
+    Duration duration = bound.step().findFixedDuration();
+    if (duration != null) {
+      environment.getSimulator().scheduleTask(duration.toNanos(), fault::revertEffects);
     }
     return Futures.awaitAll(machine.listProcesses().stream().map(fault::applyTo));
   }

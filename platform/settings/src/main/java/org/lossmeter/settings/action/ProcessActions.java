@@ -50,8 +50,8 @@ public final class ProcessActions {
       checkController(check, autoRestart, "it needs auto_restart: true");
       checkController(
           check,
-          signal != Signal.STOP || check.step().duration() != null,
-          "stopping it needs a duration");
+          signal != Signal.STOP || check.step().findFixedDuration() != null,
+          "stopping it needs a duration without duration_from");
     }
 
     @Override

@@ -1,0 +1,13 @@
+# An effect with `duration_from: promotion` ended early
+
+An independent tester (a model) of the fault steps stalled an async primary's links "until 500 ms after the promotion", and killed
+it 2 s later. The result was `zero_loss`, with a recorded stall of 6.4 s. The same stall with `duration: 6s` lost 1,035 writes.
+
+The agent ends a timed effect by itself, in case the controller dies, and ignored `duration_from`. The stall ended after 500 ms, and
+the controller recorded its own, later request. The scripted test had no agent's timer, and the simulated agent had the same defect.
+The variation `replicas-partitioned` was affected too.
+
+Agents now time only `FaultStep.findFixedDuration`. The controller or its successor ends any other effect. A stopped controller sees
+no promotion, so that step is refused with `duration_from`.
+
+Test: `SupervisionTest.leavesTheEndOfADurationFromThePromotionToTheController`.
