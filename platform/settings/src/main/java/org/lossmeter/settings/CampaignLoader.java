@@ -111,6 +111,9 @@ public final class CampaignLoader {
       throw expectation.get().createMismatch("loss or zero_loss");
     }
     profile.refuseUnknownNames();
+    if (faults.isEmpty()) {
+      throw value.createError("plans no trial, because its faults are empty");
+    }
     if (trials.size() + (long) faults.size() * repeats > MAX_TRIALS) {
       throw value.createError("takes the campaign past the limit of " + MAX_TRIALS + " trials");
     }

@@ -1,6 +1,7 @@
 package org.lossmeter.settings;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.lossmeter.settings.SettingsFixtures.assertRefused;
 
 import java.util.stream.Stream;
@@ -134,5 +135,16 @@ class CampaignLoaderTest {
     assertThat(campaign.trials())
         .extracting(trial -> trial.settings().fault().count())
         .containsExactly(3, 4, 5);
+  }
+
+  @Test
+  void refusesProfileWithoutFaults() {
+    assertThatThrownBy(
+            () ->
+                CampaignLoader.loadText(
+                    "campaign.yaml",
+                    "{faults: [pause], profiles: {safe: {}, control: {expect: loss, faults: []}}}",
+                    2))
+        .hasMessageContainingAll("control", "its faults are empty");
   }
 }

@@ -94,7 +94,7 @@ public record AttemptDirectory(Path path) {
   }
 
   /** Returns whether the attempt has an intact recording that its controller wrote. */
-  boolean hasCommittedRecording() throws IOException {
+  public boolean hasCommittedRecording() throws IOException {
     Path recordingDirectory = path.resolve(TrialFiles.RECORDING);
     if (!Files.exists(recordingDirectory)) {
       return false;

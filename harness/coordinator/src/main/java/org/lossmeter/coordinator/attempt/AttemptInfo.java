@@ -4,14 +4,19 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.lossmeter.common.BuildInfo;
 import org.lossmeter.common.DurableFiles;
+import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.Json;
+import org.lossmeter.common.Lists;
+import org.lossmeter.common.fact.ProcessKind;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.settings.AttemptPlan;
@@ -42,6 +47,16 @@ public record AttemptInfo(
 
   public static Optional<AttemptInfo> readFrom(Path attemptDirectory) throws IOException {
     return JsonFiles.readIfExists(attemptDirectory.resolve(FILE_NAME), AttemptInfo.class);
+  }
+
+  /** Returns whether one of {@code agents} holds the attempt's recording, if it has one. */
+  public boolean hasLedgerMajorityIn(Collection<Endpoint> agents) {
+    List<String> ledgerAgents =
+        settings.createProcessGraph().listProcesses(ProcessKind.LEDGER).stream()
+            .map(placement::get)
+            .toList();
+    Set<String> addresses = agents.stream().map(Endpoint::toString).collect(Collectors.toSet());
+    return 2 * Lists.countMatches(ledgerAgents, addresses::contains) > ledgerAgents.size();
   }
 
   void writeTo(Path attemptDirectory) throws IOException {

@@ -22,13 +22,13 @@ import org.lossmeter.settings.TrialSettings;
 public record CampaignPlan(List<CampaignTrial> trials, int maxReruns) {
   private static final int MAX_NAME_LENGTH = 60;
 
-  private record RowKey(String profile, String fault) {}
+  private record RowKey(String profile, TrialSettings unseededSettings) {}
 
   public static CampaignPlan of(CampaignSettings campaign) {
     Map<RowKey, Integer> repeatCounts = new HashMap<>();
     Map<Integer, List<PlannedTrial>> trialsByRepeat = new TreeMap<>();
     for (PlannedTrial trial : campaign.trials()) {
-      RowKey row = new RowKey(trial.profile(), trial.settings().fault().type());
+      RowKey row = new RowKey(trial.profile(), trial.settings().withSeed(0));
       int repeat = repeatCounts.merge(row, 1, Integer::sum);
       trialsByRepeat.computeIfAbsent(repeat, key -> new ArrayList<>()).add(trial);
     }

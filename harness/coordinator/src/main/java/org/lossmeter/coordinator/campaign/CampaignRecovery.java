@@ -20,6 +20,7 @@ import org.lossmeter.common.DurableFiles;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.control.AgentApi;
+import org.lossmeter.control.AttemptListing;
 import org.lossmeter.control.CampaignMarker;
 import org.lossmeter.coordinator.attempt.AttemptAgents;
 import org.lossmeter.coordinator.attempt.AttemptDirectory;
@@ -50,6 +51,7 @@ final class CampaignRecovery {
   private final TrialQueue queue;
   private final RunningAttempts running;
   private final CampaignMarkers markers;
+  private final UnobservedAttempts unobserved;
   private final Set<String> refetchedAttemptIds = new HashSet<>();
 
   CampaignRecovery(
@@ -58,6 +60,7 @@ final class CampaignRecovery {
     this.context = context;
     this.queue = queue;
     this.running = running;
+    this.unobserved = new UnobservedAttempts(context, queue);
   }
 
   /** Replays the attempts on disk, and adopts those that only the agents can finish. */
@@ -85,6 +88,9 @@ final class CampaignRecovery {
         (directory, info) -> ResumeCheck.requireAgents(directory, info, context.getFleet()));
     Files.createDirectories(context.directory().resolve(AttemptKey.TRIALS_DIRECTORY_NAME));
     DurableFiles.sync(context.directory());
+    for (AttemptInfo info : infos.values()) {
+      unobserved.addAttempt(info);
+    }
     infos
         .entrySet()
         .removeIf(
@@ -111,8 +117,13 @@ final class CampaignRecovery {
    */
   boolean adoptLateAttempts() throws IOException {
     markers.loadFindings();
-    adoptUncollected(listStoredAttempts());
-    return running.countAttempts() > 0;
+    Map<Endpoint, List<AttemptListing>> listings = StoredAttempt.fetchListings(context.getFleet());
+    adoptUncollected(selectOwnAttempts(StoredAttempt.mergeListings(listings)));
+    if (running.countAttempts() > 0) {
+      return true;
+    }
+    unobserved.removeCollected(listings.keySet());
+    return false;
   }
 
   /** Deletes what the agents hold of collected attempts, except those with kept data. */
@@ -205,6 +216,7 @@ final class CampaignRecovery {
       if (isCollected(key, entry.getValue())) {
         collectLateFindings(key, entry.getValue());
       } else if (queue.findResult(key) == null || refetchedAttemptIds.add(key.attemptId())) {
+        unobserved.addAttempt(AttemptInfo.of(entry.getValue().plan()));
         running.adoptAttempt(entry.getValue());
       }
     }
@@ -238,7 +250,11 @@ final class CampaignRecovery {
   }
 
   private Map<AttemptKey, StoredAttempt> listStoredAttempts() {
-    return StoredAttempt.listAttempts(context.getFleet()).values().stream()
+    return selectOwnAttempts(StoredAttempt.listAttempts(context.getFleet()));
+  }
+
+  private Map<AttemptKey, StoredAttempt> selectOwnAttempts(Map<String, StoredAttempt> attempts) {
+    return attempts.values().stream()
         .filter(context.identity()::ownsAttempt)
         .collect(
             Collectors.toMap(

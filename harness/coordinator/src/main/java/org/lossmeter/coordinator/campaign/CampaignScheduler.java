@@ -70,6 +70,9 @@ public final class CampaignScheduler {
   /** The deadline ends a night as planned, so only a finding keeps its attempts on the agents. */
   private CampaignMarker.Status decideStatus() {
     Cancellation cancellation = context.getCancellation();
+    if (queue.hasUnobservedAttempt()) {
+      return CampaignMarker.Status.OPEN;
+    }
     if (queue.countQueuedTrials() == 0) {
       return CampaignMarker.Status.ENDED;
     }

@@ -9,11 +9,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
-import org.lossmeter.common.Endpoint;
-import org.lossmeter.common.Lists;
 import org.lossmeter.common.Numbers;
 import org.lossmeter.common.UsageException;
-import org.lossmeter.common.fact.ProcessKind;
 import org.lossmeter.control.CampaignMarker;
 import org.lossmeter.coordinator.attempt.AttemptDirectory;
 import org.lossmeter.coordinator.attempt.AttemptInfo;
@@ -124,16 +121,8 @@ final class ResumeCheck {
       return;
     }
     boolean ranLocally = AttemptKey.hasLocalAgent(info);
-    List<String> ledgerAgents =
-        info.settings().createProcessGraph().listProcesses(ProcessKind.LEDGER).stream()
-            .map(info.placement()::get)
-            .toList();
-    Set<String> inventory =
-        fleet.listAgents().stream().map(Endpoint::toString).collect(Collectors.toSet());
-    // A recording is on a majority of the ledger's machines.
-    boolean hasMajority =
-        2 * Lists.countMatches(ledgerAgents, inventory::contains) > ledgerAgents.size();
-    if (ranLocally != fleet.isLocal() || !(ranLocally || hasMajority)) {
+    if (ranLocally != fleet.isLocal()
+        || !(ranLocally || info.hasLedgerMajorityIn(fleet.listAgents()))) {
       throw new UsageException(
           "cannot resume: the unfinished attempt %s ran %s, and a rerun could hide a loss; %s"
               .formatted(

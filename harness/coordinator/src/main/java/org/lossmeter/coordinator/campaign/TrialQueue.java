@@ -33,6 +33,7 @@ final class TrialQueue {
   private static final class Entry {
     final CampaignTrial trial;
     final Set<AttemptKey> running = new HashSet<>();
+    final Set<AttemptKey> unobserved = new HashSet<>();
     final NavigableMap<AttemptKey, AttemptSummary> finished = new TreeMap<>(AttemptKey.ORDER);
     boolean needsAttempt = true;
 
@@ -116,6 +117,19 @@ final class TrialQueue {
     findings.addAttempt(key.trialId(), entry.trial.expectation(), summary, revision);
   }
 
+  /** See {@link UnobservedAttempts}. */
+  void setUnobserved(AttemptKey key, boolean unobserved) {
+    if (unobserved) {
+      getEntry(key.trialId()).unobserved.add(key);
+    } else {
+      getEntry(key.trialId()).unobserved.remove(key);
+    }
+  }
+
+  boolean hasUnobservedAttempt() {
+    return entries.values().stream().anyMatch(entry -> !entry.unobserved.isEmpty());
+  }
+
   KnownFindings getFindings() {
     return findings;
   }
@@ -143,7 +157,7 @@ final class TrialQueue {
       CampaignTrial trial = entry.trial;
       builder.addTrial(trial.id(), trial.profile(), trial.expectation(), trial.settings());
       entry.finished.values().forEach(summary -> builder.addAttempt(trial.id(), summary));
-      if (pending.test(entry)) {
+      if (pending.test(entry) || !entry.unobserved.isEmpty()) {
         builder.markPending(trial.id());
       }
     }

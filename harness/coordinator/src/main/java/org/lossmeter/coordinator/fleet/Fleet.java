@@ -21,6 +21,7 @@ import org.lossmeter.agent.LocalAgent;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Failures;
 import org.lossmeter.common.UsageException;
+import org.lossmeter.control.AgentApi;
 import org.lossmeter.control.AgentClient;
 import org.lossmeter.control.Credentials;
 import org.lossmeter.control.MachineInfo;
@@ -197,16 +198,24 @@ public final class Fleet implements Closeable {
   /** Also deletes the agent's directory, unless it holds kept data or an uncollected attempt. */
   private static void stopLocalAgent(LocalAgent agent, Path dataDirectory) throws IOException {
     agent.prepareShutdown();
+    AgentApi api = agent.getClient().getApi();
+    // An attempt whose state file is missing or damaged has no plan either.
     boolean empty =
-        agent
-            .getClient()
-            .getApi()
-            .listAttempts()
+        api.listAttempts()
+            .thenCompose(
+                attempts ->
+                    attempts.stream()
+                            .allMatch(
+                                attempt ->
+                                    attempt.plan() == null
+                                        && attempt.committedDigest() == null
+                                        && !attempt.hasRoundFinding())
+                        ? api.listKeptData()
+                            .thenApply(
+                                kept -> kept.stream().allMatch(data -> data.dataBytes() == 0))
+                        : CompletableFuture.completedFuture(false))
             .orTimeout(PREFLIGHT_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
-            .handle(
-                (attempts, failure) ->
-                    failure == null
-                        && attempts.stream().allMatch(attempt -> attempt.plan() == null))
+            .exceptionally(failure -> false)
             .join();
     agent.close();
     if (empty) {

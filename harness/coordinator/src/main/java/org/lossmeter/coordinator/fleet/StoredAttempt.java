@@ -34,28 +34,37 @@ public record StoredAttempt(
 
   /** Asks every agent, and returns the attempts that were started, by attempt ID. */
   public static Map<String, StoredAttempt> listAttempts(Fleet fleet) {
-    Map<String, StoredAttempt> attempts = new HashMap<>();
-    fleet
+    return mergeListings(fetchListings(fleet));
+  }
+
+  /** Returns the listing of each agent that replies. */
+  public static Map<Endpoint, List<AttemptListing>> fetchListings(Fleet fleet) {
+    return fleet
         .callAgents(
             fleet.listAgents(), LISTING_TIMEOUT, (agent, client) -> client.getApi().listAttempts())
-        .values()
-        .forEach(
-            (agent, listings) -> {
-              for (AttemptListing listing : listings) {
-                if (listing.plan() != null) {
-                  attempts.merge(
-                      listing.attemptId(),
-                      new StoredAttempt(
-                          listing.plan(),
-                          List.of(agent),
-                          listing.active(),
-                          listing.committedDigest(),
-                          listing.hasRoundFinding(),
-                          listing.abort()),
-                      StoredAttempt::mergeWith);
-                }
-              }
-            });
+        .values();
+  }
+
+  public static Map<String, StoredAttempt> mergeListings(
+      Map<Endpoint, List<AttemptListing>> listingsByAgent) {
+    Map<String, StoredAttempt> attempts = new HashMap<>();
+    listingsByAgent.forEach(
+        (agent, listings) -> {
+          for (AttemptListing listing : listings) {
+            if (listing.plan() != null) {
+              attempts.merge(
+                  listing.attemptId(),
+                  new StoredAttempt(
+                      listing.plan(),
+                      List.of(agent),
+                      listing.active(),
+                      listing.committedDigest(),
+                      listing.hasRoundFinding(),
+                      listing.abort()),
+                  StoredAttempt::mergeWith);
+            }
+          }
+        });
     return attempts;
   }
 

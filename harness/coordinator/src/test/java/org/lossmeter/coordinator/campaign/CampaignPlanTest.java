@@ -18,6 +18,17 @@ class CampaignPlanTest {
   }
 
   @Test
+  void faultsOfOneTypeAreSeparateRows() {
+    CampaignPlan plan =
+        loadPlan(
+            "{seed: 1, repeats: 2, faults: [{type: pause, count: 1}, {type: pause, count: 2}, kill-9]}");
+
+    assertThat(plan.trials())
+        .extracting(trial -> trial.settings().fault().type() + trial.settings().fault().count())
+        .containsExactly("pause1", "pause2", "kill-91", "pause1", "pause2", "kill-91");
+  }
+
+  @Test
   void derivesSafeFileNamesFromProfileNames() {
     CampaignPlan plan =
         loadPlan(

@@ -120,6 +120,21 @@ class LocalCampaignTest {
   }
 
   @Test
+  void resumeKeepsTheDataOfAnAttemptWithoutItsStateFile() throws Exception {
+    fixture.writeCampaign(1, 0, LOAD + "5s");
+    fixture.startCampaign("out", "--deadline=1s").awaitExit(5);
+    Path file =
+        Files.createDirectories(
+                directory.resolve("out/data/attempts/0123456789abcdef/data/database-1"))
+            .resolve("log");
+    Files.writeString(file, "lost writes");
+
+    fixture.startCampaign("out", "--resume", "--deadline=1s").awaitExit(5);
+
+    assertThat(file).hasContent("lost writes");
+  }
+
+  @Test
   void refusesOutputDirectoryWithForeignFiles() throws Exception {
     fixture.writeCampaign(1, 0, LOAD + "5s");
     Path file = Files.createDirectories(directory.resolve("out/data")).resolve("notes.txt");

@@ -17,6 +17,7 @@ import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Json;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.report.CampaignResult;
+import org.lossmeter.result.Verdict;
 import org.lossmeter.systemtests.LossmeterProcess;
 
 /** Reads campaigns whose {@code campaign.json} lags behind their attempts' directories. */
@@ -169,6 +170,29 @@ class UnfinishedCampaignTest extends SimulatedCampaignFixture {
         .contains("the same --inventory");
 
     startNight("out").awaitExit(3);
+  }
+
+  @Test
+  void attemptThatRanWithoutACoordinatorIsPendingUntilItsAgentsReply() throws Exception {
+    fixture.writeCampaign(1, 0, LOAD);
+    LossmeterProcess killed = startNight("out");
+    SimulatedController first = awaitNextController();
+    killed.killProcess();
+    first.finishAttempt(7);
+    first.getPlan().getAgents().forEach(fleet::disconnectAgent);
+
+    LossmeterProcess resumed = startNight("out");
+    awaitNextController().finishAttempt(0);
+    assertThat(resumed.awaitExit(5).readStderr()).contains("ran on without a coordinator");
+    assertThat(fixture.runCommand(5, "report", "out", BOUND)).contains("Profile safe: not yet");
+    startNight("out").awaitExit(5);
+
+    for (Endpoint agent : first.getPlan().getAgents()) {
+      fleet.reconnectAgent(agent);
+    }
+    startNight("out").awaitExit(3);
+    assertThat(fixture.readVerdicts("out"))
+        .containsExactly(List.of(Verdict.LOSS, Verdict.ZERO_LOSS));
   }
 
   private void assertRefused(String output, String expectedCause) throws IOException {

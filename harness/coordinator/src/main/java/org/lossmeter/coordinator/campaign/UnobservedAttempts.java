@@ -1,0 +1,67 @@
+package org.lossmeter.coordinator.campaign;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.lossmeter.common.DurableFiles;
+import org.lossmeter.common.Endpoint;
+import org.lossmeter.coordinator.attempt.AttemptDirectory;
+import org.lossmeter.coordinator.attempt.AttemptInfo;
+import org.lossmeter.report.TrialFiles;
+
+/**
+ * The remote attempts that ran on without a coordinator. One may have committed a loss, so its
+ * trial is pending until its ledger's machines have been asked. Confined to the scheduler's thread.
+ */
+final class UnobservedAttempts {
+  private static final String MARKER_FILE_NAME = "unobserved";
+
+  private final CampaignContext context;
+  private final TrialQueue queue;
+  private final Map<Path, AttemptInfo> infos = new TreeMap<>();
+
+  UnobservedAttempts(CampaignContext context, TrialQueue queue) {
+    this.context = context;
+    this.queue = queue;
+  }
+
+  /** Durably adds the attempt, unless a coordinator has seen it end. */
+  void addAttempt(AttemptInfo info) throws IOException {
+    AttemptKey key = AttemptKey.of(info);
+    Path directory = key.resolveDirectory(context.directory());
+    Path marker = directory.resolve(MARKER_FILE_NAME);
+    if (!AttemptKey.hasLocalAgent(info)
+        && !TrialFiles.hasOutcome(directory)
+        && new AttemptDirectory(directory).readAbort().isEmpty()) {
+      Files.createDirectories(directory);
+      DurableFiles.replace(marker, new byte[0]);
+    }
+    if (Files.exists(marker)) {
+      infos.put(directory, info);
+      queue.setUnobserved(key, true);
+    }
+  }
+
+  /** Call it once everything that {@code listedAgents} hold has been collected. */
+  void removeCollected(Collection<Endpoint> listedAgents) throws IOException {
+    for (Path directory : List.copyOf(infos.keySet())) {
+      AttemptInfo info = Objects.requireNonNull(infos.get(directory));
+      if (info.hasLedgerMajorityIn(listedAgents)
+          || new AttemptDirectory(directory).hasCommittedRecording()) {
+        Files.delete(directory.resolve(MARKER_FILE_NAME));
+        infos.remove(directory);
+        queue.setUnobserved(AttemptKey.of(info), false);
+      } else {
+        context.logLine(
+            "%s ran on without a coordinator, and may have found a loss. Continue with --resume once its agents %s are reachable, or delete that directory if their disks are lost."
+                .formatted(directory, new TreeSet<>(info.placement().values())));
+      }
+    }
+  }
+}
