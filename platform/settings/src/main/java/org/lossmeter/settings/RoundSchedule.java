@@ -62,6 +62,13 @@ public record RoundSchedule(TrialSettings settings) {
     return coverRounds(settings.load().writes() == null ? configured : configured.plus(outages));
   }
 
+  /** Returns when the first round has probably ended. It does not depend on the seed. */
+  public Duration estimateFirstRoundEnd() {
+    return settings.fault().count() == 1
+        ? estimateRoundDuration().minus(computeSteadyTime()).plus(computeOffset(1))
+        : estimateRoundDuration();
+  }
+
   /** Returns how many writes the load probably issues at most. It does not depend on the seed. */
   public long estimateWriteCount() {
     LoadSettings load = settings.load();
@@ -75,7 +82,8 @@ public record RoundSchedule(TrialSettings settings) {
         / (stepBytes + (long) DECISION_BYTES_PER_NODE * settings.database().nodes());
   }
 
-  private Duration coverRounds(Duration loadDuration) {
+  /** Returns {@code loadDuration}, or the probable length of several rounds if that is longer. */
+  public Duration coverRounds(Duration loadDuration) {
     int count = settings.fault().count();
     return count == 1
         ? loadDuration

@@ -59,8 +59,8 @@ final class UnobservedAttempts {
         queue.setUnobserved(AttemptKey.of(info), false);
       } else {
         context.logLine(
-            "%s ran on without a coordinator, and may have found a loss. Continue with --resume once its agents %s are reachable, or delete that directory if their disks are lost."
-                .formatted(directory, new TreeSet<>(info.placement().values())));
+            "%s ran on without a coordinator, and may have found a loss. Continue with --resume once its agents %s are reachable, or, if their disks are lost, delete that directory and run data --attempt %s --prune-all."
+                .formatted(directory, new TreeSet<>(info.placement().values()), info.attemptId()));
       }
     }
   }

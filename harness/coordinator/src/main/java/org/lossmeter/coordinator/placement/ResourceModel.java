@@ -2,6 +2,7 @@ package org.lossmeter.coordinator.placement;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.lossmeter.adapter.Adapters;
@@ -43,16 +44,15 @@ public final class ResourceModel {
   /** Returns the trial's processes in placement order: the most constrained first. */
   public static List<ProcessDemand> listProcesses(TrialSettings settings) {
     LoadSettings load = settings.load();
+    RoundSchedule schedule = new RoundSchedule(settings);
+    // Rounds may prolong the load beyond its configured length.
+    TrialSettings prolonged =
+        settings.withLoad(load.withDuration(schedule.coverRounds(load.computeDuration())));
     ResourceEstimate node =
         settings.database().cluster() != null
             ? new ResourceEstimate(0, 0, 0)
-            : Adapters.find(settings.database().type()).estimateNodeResources(settings);
-    long writeCount = new RoundSchedule(settings).estimateWriteCount();
-    // Rounds may prolong the load beyond the length for which the adapter estimates.
-    long nodeDiskBytes =
-        Math.round(
-            node.diskBytes()
-                * Math.max(1, (double) writeCount / Math.max(1, load.computeWriteCount())));
+            : Adapters.find(settings.database().type()).estimateNodeResources(prolonged);
+    long writeCount = schedule.estimateWriteCount();
     long workerMillicores =
         Math.round(WORKER_MICROS_PER_WRITE * load.getPeakRate() / load.workers() / 1e3);
     long warmUpMillicores = WARM_UP_CPU_MILLIS / estimateDuration(settings).toSeconds();
@@ -68,7 +68,8 @@ public final class ResourceModel {
           };
       long writeDiskBytes =
           switch (role) {
-            case DATABASE -> nodeDiskBytes + settings.database().resolveSizes().preallocatedBytes();
+            case DATABASE ->
+                node.diskBytes() + settings.database().resolveSizes().preallocatedBytes();
             case LEDGER -> Math.round(writeCount * estimateLedgerBytesPerWrite(settings));
             case WORKER, FAILOVER_MANAGER, CONTROLLER -> 0;
           };
@@ -100,7 +101,12 @@ public final class ResourceModel {
   }
 
   public static Duration estimateDuration(TrialSettings settings) {
-    return new RoundSchedule(settings).estimateLoadDuration().plus(TRIAL_OVERHEAD);
+    RoundSchedule schedule = new RoundSchedule(settings);
+    // A single round does not prolong the load, but can outlast it.
+    return Collections.max(
+        List.of(
+            schedule.estimateLoadDuration().plus(TRIAL_OVERHEAD),
+            schedule.estimateFirstRoundEnd()));
   }
 
   public static Resources sumResources(List<ProcessDemand> processes) {

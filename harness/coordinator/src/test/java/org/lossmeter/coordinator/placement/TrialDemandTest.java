@@ -2,11 +2,14 @@ package org.lossmeter.coordinator.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.lossmeter.settings.PlacementMode;
 import org.lossmeter.settings.Role;
+import org.lossmeter.settings.RoundSchedule;
 import org.lossmeter.settings.SettingsLoader;
+import org.lossmeter.settings.TrialSettings;
 
 class TrialDemandTest {
   @Test
@@ -21,5 +24,33 @@ class TrialDemandTest {
             new TrialDemand(List.of(first, second, monitor), traffic, PlacementMode.SPREAD)
                 .groupProcesses(3))
         .containsExactly(List.of(first, monitor), List.of(second));
+  }
+
+  @Test
+  void roundsOnAShortLoadNeedTheDiskOfTheLoadThatTheyProlongItTo() {
+    TrialSettings shortLoad =
+        SettingsLoader.load(
+            null, List.of("load.rate=60000", "load.duration=10s", "fault.count=100"), 2);
+    Duration prolonged = new RoundSchedule(shortLoad).estimateLoadDuration();
+    TrialSettings longLoad = shortLoad.withLoad(shortLoad.load().withDuration(prolonged));
+
+    assertThat(estimateNodeDiskBytes(shortLoad))
+        .isLessThanOrEqualTo(estimateNodeDiskBytes(longLoad))
+        .isGreaterThan(estimateNodeDiskBytes(longLoad) / 2);
+  }
+
+  @Test
+  void durationIncludesTheFailoverOfASingleRound() {
+    TrialSettings settings =
+        SettingsLoader.load(
+            null,
+            List.of("load.duration=10s", "failover.detection_timeout=5m", "failover.deadline=10m"),
+            2);
+
+    assertThat(ResourceModel.estimateDuration(settings)).isGreaterThan(Duration.ofMinutes(5));
+  }
+
+  private static long estimateNodeDiskBytes(TrialSettings settings) {
+    return ResourceModel.listProcesses(settings).get(0).resources().diskBytes();
   }
 }
