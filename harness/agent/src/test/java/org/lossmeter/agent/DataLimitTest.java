@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -30,6 +31,11 @@ class DataLimitTest extends AgentFixture {
     assertThat(keepData(ATTEMPT_ID, 50)).containsExactly(OLD_ID);
     assertThat(api.listKeptData().join()).extracting(KeptData::dataBytes).containsExactly(50L, 0L);
     assertThat(resolveAttempt(OLD_ID).resolve("runtime/ledger-1/file")).exists();
+  }
+
+  @Test
+  void reportsKeptDataOfEachProcessAfterRestart() {
+    assertThat(api.getDiskUsage(OLD_ID).join()).isEqualTo(Map.of(LEDGER, 60L));
   }
 
   @Test

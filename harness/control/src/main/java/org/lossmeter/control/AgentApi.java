@@ -25,6 +25,11 @@ public interface AgentApi {
   /** Durably fences every coordinator of a lower generation. */
   CompletableFuture<Void> claim(long generation);
 
+  /** Records that the coordinator of {@code runId} is alive or, if that is empty, has exited. */
+  CompletableFuture<Void> renewClaim(long generation, String runId);
+
+  CompletableFuture<RunClaim> getClaim();
+
   /** Returns the nodes of {@code database.cluster} in this agent's local configuration. */
   CompletableFuture<List<Endpoint>> listClusterNodes(TrialSettings settings);
 

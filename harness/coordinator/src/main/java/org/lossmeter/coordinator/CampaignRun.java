@@ -18,6 +18,7 @@ import org.lossmeter.coordinator.campaign.CampaignPlan;
 import org.lossmeter.coordinator.campaign.CampaignScheduler;
 import org.lossmeter.coordinator.campaign.OutputLock;
 import org.lossmeter.coordinator.campaign.UnfinishedCampaigns;
+import org.lossmeter.coordinator.fleet.ClaimCheck;
 import org.lossmeter.coordinator.fleet.Fleet;
 import org.lossmeter.coordinator.fleet.Preflight;
 import org.lossmeter.coordinator.fleet.StoredAttempt;
@@ -87,6 +88,7 @@ public final class CampaignRun {
                     .orElse(fresh);
         StoredAttempt.requireInactive(
             stored.stream().filter(attempt -> !identity.ownsAttempt(attempt)));
+        ClaimCheck.requireUnclaimed(fleet, identity.campaignId());
         if (identity.equals(fresh)) {
           Preflight.checkMachines(
               plan.listRowSettings(), fleet.listAvailableMachines(), options.log());
@@ -117,7 +119,7 @@ public final class CampaignRun {
   private CampaignResult scheduleTrials(Fleet fleet, CampaignIdentity identity)
       throws IOException, InterruptedException {
     identity.writeTo(directory);
-    fleet.claimAgents();
+    fleet.claimAgents(identity.campaignId());
     CampaignContext context =
         new CampaignContext(
             directory,

@@ -16,6 +16,7 @@ import org.lossmeter.coordinator.attempt.AttemptRunner;
 import org.lossmeter.coordinator.attempt.DataRetention;
 import org.lossmeter.coordinator.attempt.ProgressText;
 import org.lossmeter.coordinator.campaign.OutputLock;
+import org.lossmeter.coordinator.fleet.ClaimCheck;
 import org.lossmeter.coordinator.fleet.Fleet;
 import org.lossmeter.coordinator.fleet.Preflight;
 import org.lossmeter.coordinator.fleet.StoredAttempt;
@@ -70,7 +71,8 @@ public final class TrialRun {
           Placer.requirePlacement(ResourceModel.estimateDemand(settings), machines);
       AttemptInfo info =
           AttemptPlans.createInfo(settings, options.fleet().createAttemptLabels(), placement);
-      fleet.claimAgents();
+      ClaimCheck.requireUnclaimed(fleet, info.attemptId());
+      fleet.claimAgents(info.attemptId());
       logStart(info, placement);
 
       AttemptContext context =

@@ -200,6 +200,14 @@ public final class Attempt {
     return !retentionDecided && leaseEndNanos - System.nanoTime() > 0;
   }
 
+  /**
+   * Returns the bytes by process. A stopped attempt has no deployment after the agent's restart.
+   */
+  public Map<String, Long> measureDiskUsage() {
+    Deployment current = deployment;
+    return current == null ? files.measureProcessData() : current.measureDiskUsage();
+  }
+
   public KeptData measureFiles() {
     return files.measureFiles(attemptId, state.getLabels());
   }

@@ -1,5 +1,6 @@
 package org.lossmeter.agent.attempt;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.RandomAccessFile;
@@ -11,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.agent.process.ProcessFiles;
 import org.lossmeter.common.DurableFiles;
@@ -61,6 +64,14 @@ public final class AttemptFiles {
         DirectoryDeletion.deleteDirectory(getDataDirectory().resolve(name));
       }
     }
+  }
+
+  /** Returns the bytes in each process's data directory. */
+  Map<String, Long> measureProcessData() {
+    return Stream.of(
+            Objects.requireNonNullElse(getDataDirectory().toFile().listFiles(), new File[0]))
+        .filter(file -> !file.toPath().equals(resolveArea(FileArea.ROWS)))
+        .collect(Collectors.toMap(File::getName, ProcessFiles::measureFile));
   }
 
   KeptData measureFiles(String attemptId, Map<String, String> labels) {

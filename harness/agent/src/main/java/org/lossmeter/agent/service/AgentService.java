@@ -33,6 +33,7 @@ import org.lossmeter.control.CampaignMarker;
 import org.lossmeter.control.FileArea;
 import org.lossmeter.control.KeptData;
 import org.lossmeter.control.MachineInfo;
+import org.lossmeter.control.RunClaim;
 import org.lossmeter.process.BlockingTasks;
 import org.lossmeter.process.Uptime;
 import org.lossmeter.recording.Invalidity;
@@ -52,6 +53,7 @@ public final class AgentService implements AgentApi {
   private final AttemptRegistry attempts;
   private final Path generationFile;
   private final CampaignMarkerStore campaignMarkers;
+  private final ClaimTracker claims = new ClaimTracker();
   private volatile long highestGeneration;
 
   public AgentService(AgentOptions options, AttemptRegistry attempts) throws IOException {
@@ -90,6 +92,20 @@ public final class AgentService implements AgentApi {
                 "applying the data limit", Duration.ZERO, attempts::applyDataLimit);
           }
         });
+  }
+
+  @Override
+  public CompletableFuture<Void> renewClaim(long generation, String runId) {
+    return runAsync(
+        () -> {
+          checkGeneration(generation);
+          claims.renewClaim(runId);
+        });
+  }
+
+  @Override
+  public CompletableFuture<RunClaim> getClaim() {
+    return callAsync(claims::getClaim);
   }
 
   @Override
@@ -207,7 +223,7 @@ public final class AgentService implements AgentApi {
 
   @Override
   public CompletableFuture<Map<String, Long>> getDiskUsage(String attemptId) {
-    return callAsync(() -> getDeployment(attemptId).measureDiskUsage());
+    return callAsync(() -> attempts.getAttempt(attemptId).measureDiskUsage());
   }
 
   @Override

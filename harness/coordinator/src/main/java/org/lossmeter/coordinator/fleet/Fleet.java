@@ -89,8 +89,8 @@ public final class Fleet implements Closeable {
   }
 
   /** Fences every earlier coordinator of these agents, and starts the heartbeats. */
-  public void claimAgents() {
-    heartbeats.start();
+  public void claimAgents(String runId) {
+    heartbeats.start(runId);
   }
 
   /** Returns the fencing token that requests to start, stop or delete an attempt carry. */

@@ -31,6 +31,9 @@ final class Heartbeats {
 
   private volatile boolean fenced;
 
+  /** Empty before the start and after the stop. */
+  private volatile String runId = "";
+
   Heartbeats(Collection<Machine> machines, Reservations reservations, Consumer<String> log) {
     this.machines = machines;
     this.reservations = reservations;
@@ -43,7 +46,8 @@ final class Heartbeats {
   }
 
   /** Returns once the first heartbeat has completed on every machine that is not lost. */
-  void start() {
+  void start(String newRunId) {
+    runId = newRunId;
     probeMachines(machines.stream().filter(machine -> !machine.isLost()).toList());
 
     timer.scheduleWithFixedDelay(
@@ -69,8 +73,28 @@ final class Heartbeats {
     return fenced;
   }
 
+  /** Also releases the claims, so that the next run need not wait for them to expire. */
   void stop() {
     timer.shutdownNow();
+    if (!runId.isEmpty()) {
+      runId = "";
+      machines.stream()
+          .filter(machine -> !machine.isLost())
+          .map(
+              machine ->
+                  renewClaim(machine).completeOnTimeout(false, INTERVAL_SECONDS, TimeUnit.SECONDS))
+          .toList()
+          .forEach(CompletableFuture::join);
+    }
+  }
+
+  private CompletableFuture<Boolean> renewClaim(Machine machine) {
+    return machine
+        .getClient()
+        .getApi()
+        .renewClaim(generation.get(), runId)
+        .orTimeout(REPLY_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .handle((renewed, failure) -> failure == null);
   }
 
   private void sendHeartbeats() {
@@ -97,8 +121,9 @@ final class Heartbeats {
                   ? CompletableFuture.allOf()
                   : api.claim(generation.get()).orTimeout(REPLY_TIMEOUT_SECONDS, TimeUnit.SECONDS);
             })
+        .thenCompose(claimed -> renewClaim(machine))
         .handle(
-            (claimed, failure) -> {
+            (renewed, failure) -> {
               if (failure == null && machine.recordHeartbeatReply()) {
                 log.accept("Machine " + machine.getEndpoint() + " is reachable.");
               }

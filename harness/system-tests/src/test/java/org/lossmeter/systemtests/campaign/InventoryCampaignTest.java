@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.lossmeter.common.Endpoint;
+import org.lossmeter.common.Json;
 import org.lossmeter.report.CampaignFiles;
 import org.lossmeter.report.CampaignResult;
 import org.lossmeter.report.DataFiles;
@@ -68,6 +69,28 @@ class InventoryCampaignTest extends SimulatedCampaignFixture {
 
     campaign.awaitExit(0);
     assertThat(fixture.readVerdicts("out")).containsExactly(List.of(INVALID, ZERO_LOSS));
+  }
+
+  @Test
+  void refusesTrialOnAnIdleAgentOfARunningCampaign() throws Exception {
+    fixture.writeCampaign(1, 0, LOAD);
+    LossmeterProcess campaign = fixture.startCampaign("out");
+    SimulatedController controller = awaitNextController();
+    List<Endpoint> idle = new ArrayList<>(fleet.listAgents());
+    idle.removeAll(controller.getPlan().getAgents());
+    Files.write(directory.resolve("idle.yaml"), Json.toBytes(Map.of("hosts", idle)));
+
+    assertThat(
+            fixture.runCommand(
+                2,
+                "trial",
+                "--output=trial",
+                "--inventory=idle.yaml",
+                "--credentials=fleet/credentials"))
+        .contains("in use by another run (" + fixture.readCampaignId("out") + ")");
+
+    controller.finishAttempt(0);
+    campaign.awaitExit(0);
   }
 
   @Test
@@ -198,7 +221,7 @@ class InventoryCampaignTest extends SimulatedCampaignFixture {
   @Test
   void stopsRunningTrialAtDeadlineWithPartialResult() throws Exception {
     fixture.writeCampaign(3, 0, LOAD);
-    LossmeterProcess campaign = fixture.startCampaign("out", "--deadline=15s", "--parallel=2");
+    LossmeterProcess campaign = fixture.startCampaign("out", "--deadline=40s", "--parallel=2");
 
     assertThat(campaign.awaitExit(5).readStdout()).contains("no evidence");
     assertThat(campaign.readStderr()).contains("Stopped by the campaign's deadline");
