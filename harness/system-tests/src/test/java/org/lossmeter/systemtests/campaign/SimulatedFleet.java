@@ -17,6 +17,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
 import org.apache.commons.io.FileUtils;
 import org.lossmeter.agent.AgentOptions;
 import org.lossmeter.agent.attempt.Attempt;
@@ -39,6 +41,14 @@ import org.lossmeter.settings.TrialSettings;
 final class SimulatedFleet implements AutoCloseable {
   private static final String HOST = AgentOptions.LOOPBACK_HOST;
   private static final long MEMORY_BYTES_PER_CORE = 4L << 30;
+
+  /** No other socket uses this loopback address, so the port of a disconnected agent stays free. */
+  private final String listenHost =
+      "127."
+          + ThreadLocalRandom.current()
+              .ints(3, 1, 255)
+              .mapToObj(Integer::toString)
+              .collect(Collectors.joining("."));
 
   private final Path directory;
   private final Credentials credentials;
@@ -138,13 +148,13 @@ final class SimulatedFleet implements AutoCloseable {
     RpcServer server =
         RpcServer.start(
             group,
-            HOST,
+            listenHost,
             port,
             credentials.handshake(),
             credentials.serverContext(),
             AgentApi.class,
             service);
-    Endpoint agent = new Endpoint(HOST, server.getPort());
+    Endpoint agent = new Endpoint(listenHost, server.getPort());
     servers.put(agent, server);
     services.put(agent, service);
   }
