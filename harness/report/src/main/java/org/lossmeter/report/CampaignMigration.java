@@ -7,12 +7,15 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Json;
+import org.lossmeter.common.Numbers;
+import org.lossmeter.recording.LossBounds;
 import org.lossmeter.report.view.Phrases;
 import org.lossmeter.report.view.ProfileView;
 import org.lossmeter.result.Answer;
@@ -67,10 +70,10 @@ final class CampaignMigration {
           AttemptReader.readSummary(
               campaignDirectory, campaignDirectory.resolve(entry.directory()));
       boolean intact =
-          matchesRecording(entry, current)
-              || (!format1
-                  && hasSameRecording(entry, current)
-                  && matchesPublishedResult(entry, campaignDirectory.resolve(entry.directory())));
+          format1
+              ? matchesRecording(entry, current)
+              : hasSameRecording(entry, current)
+                  && matchesPublishedResult(entry, current, campaignDirectory);
       attempts.add(intact ? current : entry);
     }
     return trial.withAttempts(attempts);
@@ -90,6 +93,7 @@ final class CampaignMigration {
     return (published.verdict() == Verdict.LOSS) == (expected.verdict() == Verdict.LOSS)
         && zeroLoss == published.findings().isEmpty()
         && listSums(published).equals(listSums(expected))
+        && listLowerBounds(published).equals(listLowerBounds(expected))
         && (format1 || hasPossibleAnswers(expected));
   }
 
@@ -119,7 +123,42 @@ final class CampaignMigration {
             String.valueOf(row.lossProbabilityBound()));
       }
     }
+    Map<String, @Nullable LossBounds> currentBounds = listLossBounds(migrated);
+    listLossBounds(published)
+        .forEach(
+            (subject, bounds) ->
+                addCorrection(
+                    corrections,
+                    subject,
+                    formatBounds(bounds),
+                    formatBounds(currentBounds.get(subject))));
     return corrections;
+  }
+
+  /** Returns the bounds of the totals and rows by description. Formats 1 and 2 published none. */
+  private Map<String, @Nullable LossBounds> listLossBounds(CampaignResult result) {
+    Map<String, @Nullable LossBounds> bounds = new LinkedHashMap<>();
+    if (document.path("totals").has("loss_bounds")) {
+      for (CampaignRow row : result.rows()) {
+        bounds.put(
+            "the loss of profile " + row.profile() + " under " + Phrases.describeFault(row),
+            row.lossBounds());
+      }
+      bounds.put("the total loss", result.totals().lossBounds());
+    }
+    return bounds;
+  }
+
+  private List<Long> listLowerBounds(CampaignResult result) {
+    return listLossBounds(result).values().stream()
+        .map(bounds -> Objects.requireNonNullElse(bounds, LossBounds.ZERO).lower())
+        .toList();
+  }
+
+  private static String formatBounds(@Nullable LossBounds bounds) {
+    return bounds == null
+        ? "unknown"
+        : Numbers.formatCount(bounds.lower()) + " to " + Numbers.formatCount(bounds.upper());
   }
 
   private static void addCorrection(
@@ -206,7 +245,7 @@ final class CampaignMigration {
         && (entry.verdict() == Verdict.LOSS) == (current.verdict() == Verdict.LOSS)
         && Objects.equals(
             entry.counts(),
-            counts == null || !format1 ? counts : Format1Migration.computePublishedCounts(counts));
+            counts == null ? null : Format1Migration.computePublishedCounts(counts));
   }
 
   private static boolean hasSameRecording(AttemptSummary entry, AttemptSummary current) {
@@ -215,18 +254,36 @@ final class CampaignMigration {
   }
 
   /**
-   * A corrected rule can change the counts. Verification compares the published result with them.
+   * A corrected rule can change the conclusions, so {@code entry} may instead equal the published
+   * {@code result.json}, which verification compares with the recording.
    */
-  private static boolean matchesPublishedResult(AttemptSummary entry, Path attemptDirectory) {
+  private static boolean matchesPublishedResult(
+      AttemptSummary entry, AttemptSummary current, Path campaignDirectory) {
+    List<JsonNode> conclusions = listConclusions(entry);
+    if (conclusions.equals(listConclusions(current))) {
+      return true;
+    }
     try {
-      JsonNode result =
-          Json.getMapper().readTree(attemptDirectory.resolve(TrialFiles.RESULT).toFile());
-      return result.path("verdict").asText().equals(entry.verdict().getLabel())
-          && Objects.equals(
-              entry.counts(), Json.getMapper().treeToValue(result.get("counts"), Counts.class));
-    } catch (IOException missingOrMalformed) {
+      Path file = campaignDirectory.resolve(entry.directory()).resolve(TrialFiles.RESULT);
+      JsonNode result = Json.getMapper().readTree(file.toFile());
+      return conclusions.equals(listConclusions(result, result));
+    } catch (IOException | IllegalArgumentException missingOrMalformed) {
       return false;
     }
+  }
+
+  private static List<JsonNode> listConclusions(AttemptSummary attempt) {
+    JsonNode entry = Json.fromBytes(Json.toBytes(attempt), JsonNode.class);
+    return listConclusions(entry, entry.path("evidence"));
+  }
+
+  private static List<JsonNode> listConclusions(JsonNode attempt, JsonNode evidence) {
+    return List.of(
+        attempt.path("verdict"),
+        attempt.path("reasons"),
+        attempt.path("counts"),
+        attempt.path("loss_bounds"),
+        evidence.path("round_loss"));
   }
 
   private static TrialSummary retainConclusive(TrialSummary trial) {

@@ -22,6 +22,7 @@ import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.file.Manifest;
 import org.lossmeter.recording.observation.Observations;
+import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.result.Counts;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.result.Verdict;
@@ -108,7 +109,7 @@ final class EarlierResult {
     }
     boolean reclassified = isReclassified();
     if (changes.isEmpty() && !reclassified) {
-      return Optional.empty();
+      return describeOtherProperties();
     }
     if (!reclassified && listConclusionPointers().stream().anyMatch(this::hasOtherBounds)) {
       reasons.add(Reason.UNREAD_PRIMARY);
@@ -124,6 +125,23 @@ final class EarlierResult {
                 rules.collect(Collectors.joining("; ")),
                 reclassified ? "the writes are classified anew" : "the counts are unchanged",
                 changes.isEmpty() ? "" : ", and " + String.join("; ", changes)));
+  }
+
+  /** Explanations change between releases, so the published ones cannot be confirmed. */
+  private Optional<String> describeOtherProperties() {
+    List<String> names =
+        Stream.of(published, current)
+            .flatMap(JsonNode::propertyStream)
+            .map(Map.Entry::getKey)
+            .distinct()
+            .filter(
+                name -> !name.equals("trial") && !published.path(name).equals(current.path(name)))
+            .toList();
+    return names.isEmpty() || trial.formatVersion() == 2
+        ? Optional.empty()
+        : Optional.of(
+            "the verdict, counts and bounds are unchanged, but this build gives other values for "
+                + String.join(", ", names));
   }
 
   private boolean isIntact() {
@@ -153,14 +171,38 @@ final class EarlierResult {
             .anyMatch(pointer -> !published.at(pointer).equals(current.at(pointer)));
   }
 
-  /** Returns whether the recording has any of the evidence that the corrected rules read anew. */
+  /**
+   * Returns whether a corrected rule applies. Only the recording and the current result decide
+   * that, and no such rule finds more lost writes than were published.
+   */
   private boolean mayBeReclassified() {
-    Observations observed = Objects.requireNonNullElse(trial.observations(), Observations.NONE);
-    return published.has("round_findings")
-        || !observed.unplannedFaults().isEmpty()
-        || observed.earlyEnd() != null
-        || observed.rounds().stream().anyMatch(round -> !round.intermediateReads().isEmpty())
-        || published.path("anomalies").size() > 0;
+    long removedLoss =
+        findBounds(published).path("lower").asLong() - findBounds(current).path("lower").asLong();
+    boolean onlyRoundsDiffer =
+        removedLoss == 0
+            && parseCounts(published).equals(parseCounts(current))
+            && (current.path("rounds").size() > published.path("rounds").size()
+                || current.path("round_findings").size() > published.path("round_findings").size()
+                || !current.path("anomalies").isEmpty());
+    return onlyRoundsDiffer
+        || (removedLoss >= 0 && (!findRecordedFindings().isEmpty() || hasReadOfFormerPrimary()));
+  }
+
+  private boolean hasReadOfFormerPrimary() {
+    List<RoundObservation> rounds =
+        Objects.requireNonNullElse(trial.observations(), Observations.NONE).rounds();
+    return IntStream.range(0, rounds.size())
+        .anyMatch(
+            index -> {
+              String newPrimary = current.at("/rounds/" + index + "/new_primary").asText();
+              return rounds.get(index).intermediateReads().stream()
+                  .anyMatch(read -> !read.node().equals(newPrimary));
+            });
+  }
+
+  /** Returns what the controller had published, if it committed no recording. */
+  private JsonNode findRecordedFindings() {
+    return published.at("/trial/invalidity/round_findings");
   }
 
   /** The outcomes come from the ledger, so no rule changes them. */
@@ -184,9 +226,15 @@ final class EarlierResult {
     return sumCounts(published.path("rounds")).equals(total)
         && sumCounts(published.path("clients")).equals(total)
         && listedLoss == total.lost()
+        && (findRecordedFindings().isEmpty()
+            || findRecordedFindings().equals(published.path("round_findings")))
         && (!published.has("round_findings")
-            || published.at("/round_loss/lower").asLong()
-                == sumValues(published.path("round_findings"), "/loss_bounds/lower"));
+            || Stream.of("/lower", "/upper")
+                .allMatch(
+                    bound ->
+                        published.at("/round_loss" + bound).asLong()
+                            == sumValues(
+                                published.path("round_findings"), "/loss_bounds" + bound)));
   }
 
   private Stream<JsonNode> listPublishedConclusions() {

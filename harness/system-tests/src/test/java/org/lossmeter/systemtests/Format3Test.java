@@ -78,6 +78,7 @@ class Format3Test {
         "repeated-findings||verdict|\"zero_loss\"",
         "repeated-findings||reasons|[\"no_primary\"]",
         "repeated-findings|/round_loss|lower|0",
+        "repeated-findings|/round_findings/0|lost_writes|[]",
         "stopped-clients||loss_bounds|null",
         "stopped-clients|/trial|seed|2"
       })
@@ -94,6 +95,59 @@ class Format3Test {
         .singleElement()
         .asString()
         .contains("result.json differs");
+  }
+
+  @Test
+  void verifyDetectsALossThatWasRemovedConsistently() throws IOException {
+    PathUtils.copyDirectory(CORRECTED.resolve("deposed-primary-read"), directory);
+    Path file = directory.resolve("result.json");
+    JsonNode result = Json.getMapper().readTree(file.toFile());
+    for (JsonNode counts : result.findValues("counts")) {
+      long lostCount = counts.get("lost").asLong();
+      for (String name : List.of("present", "acknowledged_present")) {
+        ((ObjectNode) counts).put(name, counts.get(name).asLong() + lostCount);
+      }
+      ((ObjectNode) counts).put("lost", 0);
+    }
+    for (JsonNode conclusion : List.of(result, result.at("/rounds/0"))) {
+      ((ObjectNode) conclusion).put("verdict", "zero_loss").putArray("reasons");
+      ((ObjectNode) conclusion.get("loss_bounds")).put("lower", 0).put("upper", 0);
+    }
+    ((ObjectNode) result).putArray("loss_windows");
+    Files.write(file, Json.toIndentedBytes(result));
+
+    assertThat(Verification.verifyTrial(directory).problems()).hasSize(1);
+  }
+
+  @Test
+  void verifyNamesAnExplanationThatItCannotConfirm() throws IOException {
+    PathUtils.copyDirectory(
+        CAMPAIGN.resolve("trials/0001-safe-replica-lag-attempt-1-3a10fd02"), directory);
+    Path file = directory.resolve("result.json");
+    ObjectNode result = (ObjectNode) Json.getMapper().readTree(file.toFile());
+    result.putArray("causes").add("another cause");
+    Files.write(file, Json.toIndentedBytes(result));
+
+    assertThat(Verification.verifyTrial(directory).corrections())
+        .singleElement()
+        .asString()
+        .contains("other values for", "causes");
+  }
+
+  @Test
+  void verifyDetectsAlteredBoundsInTheCampaignFile() throws IOException {
+    PathUtils.copyDirectory(CAMPAIGN, directory);
+    Path file = directory.resolve(CampaignFiles.CAMPAIGN_JSON);
+    JsonNode campaign = Json.getMapper().readTree(file.toFile());
+    for (JsonNode bounds : campaign.findValues("loss_bounds")) {
+      if (bounds.path("lower").asLong() > 1) {
+        ((ObjectNode) bounds).put("lower", 1).put("upper", 1);
+      }
+    }
+    Files.write(file, Json.toIndentedBytes(campaign));
+
+    assertThat(Verification.verifyCampaign(directory, CampaignFiles.read(directory)).problems())
+        .isNotEmpty();
   }
 
   @Test
