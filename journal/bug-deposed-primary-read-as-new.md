@@ -12,7 +12,8 @@ lacked the successor's acks. That read was discarded only if the successor came 
 the rules discard such a read in an older recording, and it needs no verification. Under Sentinel and Patroni, which report no terms,
 the order of the elections decides. If the round ends on that node, the round's own read counts as before. This also replaces the
 exception for a node that looked writable after its power cut. In an unfinished round, the read of a restart beside a silent
-successor raises only the upper bound.
+successor raises only the upper bound. So does that of a restart which may have preceded its successor: seed 4,711 had one that did by 9 ms,
+while the polls saw the two in the opposite order.
 
 **Why the checks missed it.** The simulation's truth accepted a successor's acks as lost if a former primary had been read without them,
 and the oracle repeated every read that lossmeter had recorded. Both exemptions are gone.

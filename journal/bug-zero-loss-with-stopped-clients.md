@@ -15,11 +15,14 @@ cover an unplanned stop, a killed worker and a ledger that commits no reservatio
 The first version timed each sample by its request. A worker that resumed just before the step had then answered an old request with its new
 counters, and one simulated trial in twelve stayed `zero_loss`. Samples are now timed by their reply.
 
+A second tester broke that version too: it took the counters at the step's marker, which an `ack` trigger's offset puts up to a second before the injection. If the
+marker is over 100 ms old, the workers are now sampled beside the injection. Simulation seed 2,103,503 showed that a step `fault` after the last promotion was not checked.
+
 **Cost.** A round is also `under_load` if the controller cannot reach the workers at such a step. In 2,000 simulated trials, 3 of
 2,465 clean rounds became inconclusive under the first version.
 
 **Why the checks missed it.** The simulation, like the oracle, checked the load only before the first step, and drew no fault that was long enough.
 It also counted a slot without a reservation as offered. It now checks the offers in the second before the step `fault`.
 
-**Tests.** `DirectedSimulationTest.outageOfEveryWorkerAtALateStepIsUnderLoad` (10 of its 12 seeds were `zero_loss`),
+**Tests.** `DirectedSimulationTest.outageOfEveryWorkerAtAStepIsUnderLoad` (10 of its 12 seeds were `zero_loss`),
 `EvidenceRulesTest.harnessMustOfferTheLoadAtEachStepThatCanCauseTheFailover` and `laterStepWithoutAnyMarkerIsUnderLoad`.

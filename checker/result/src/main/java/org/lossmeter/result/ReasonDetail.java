@@ -44,6 +44,8 @@ public enum ReasonDetail {
   IDLE_BEFORE_EXTERNAL_STEP(
       Reason.INSUFFICIENT_ACKS,
       "%s was not seen to acknowledge the load until the external step took effect"),
+  IDLE_UNTIL_DELIVERY(
+      Reason.INSUFFICIENT_ACKS, "%s was idle for %,d ms until its machine responded at step '%s'"),
   UNMARKED_CLIENTS(
       Reason.INSUFFICIENT_ACKS,
       "the acks before the fault cannot be counted for %,d of %,d clients, which recorded no marker of it"),

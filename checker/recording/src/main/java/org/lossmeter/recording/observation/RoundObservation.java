@@ -36,6 +36,10 @@ import org.lossmeter.recording.Marker;
  *     effect, by the step's name
  * @param droppedMillis how much of the load just before each injection the harness did not offer,
  *     by the step's name; null in format 3
+ * @param deliveryMillis the time from the marker of each delayed injection until the primary's
+ *     machine responded, by the step's name
+ * @param primariesVerified whether the rules verified every primary when the round ended; the
+ *     workers' events behind that may have been lost since
  */
 @RecordBuilder
 public record RoundObservation(
@@ -54,7 +58,10 @@ public record RoundObservation(
         List<RestoreObservation> restore,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         Map<String, LoadInterval> stepWindows,
-    @Nullable Map<String, Long> droppedMillis)
+    @Nullable Map<String, Long> droppedMillis,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        Map<String, Long> deliveryMillis,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean primariesVerified)
     implements RoundObservationBuilder.With {
   /** The round of an attempt that ended before its fault was due. */
   public static final RoundObservation NONE =
@@ -63,6 +70,7 @@ public record RoundObservation(
   public RoundObservation {
     steps = List.copyOf(steps);
     restore = List.copyOf(restore);
+    deliveryMillis = Collections.unmodifiableMap(new TreeMap<>(deliveryMillis));
     stepWindows = Collections.unmodifiableMap(new TreeMap<>(stepWindows));
     droppedMillis =
         droppedMillis == null ? null : Collections.unmodifiableMap(new TreeMap<>(droppedMillis));
@@ -93,7 +101,9 @@ public record RoundObservation(
         null,
         List.of(),
         Map.of(),
-        null);
+        null,
+        Map.of(),
+        false);
   }
 
   /** Appends {@code furtherSteps}, whose effects ended at {@code endMillis}. */

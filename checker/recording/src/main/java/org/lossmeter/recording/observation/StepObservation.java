@@ -137,6 +137,11 @@ public record StepObservation(
     return effects.contains(StepEffect.ofProcess(process, 0));
   }
 
+  /** Returns whether {@code process} was reported as running during a link step. */
+  public boolean wasUp(String process) {
+    return effects.contains(StepEffect.ofProcess(process, 1));
+  }
+
   public boolean mayCauseElection() {
     return injectsFault() && !hasImpact(ActionProperties.Impact.SLOWDOWN);
   }

@@ -71,10 +71,12 @@ record LinkRules(TrialFacts facts, StepObservation step, List<StepObservation> e
 
   /**
    * A server may take a minute to reconnect after a reset, so a later outage only prolongs that
-   * one.
+   * one. Only the reports of both ends' agents show that the link had no connection.
    */
   private boolean remainsDisconnected(String target, String peer) {
     return step.hasImpact(ActionProperties.Impact.LINK_OUTAGE)
+        && step.wasUp(target)
+        && step.wasUp(peer)
         && earlierSteps.stream()
             .filter(
                 earlier ->

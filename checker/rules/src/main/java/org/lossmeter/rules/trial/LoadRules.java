@@ -78,10 +78,23 @@ public record LoadRules(RoundRules round, TrialFacts facts, Reasons reasons) {
     }
     List<StepObservation> injections =
         round.observed().steps().stream().filter(StepObservation::injectsFault).toList();
+    injections.stream().filter(this::needsLoad).forEach(step -> checkDelivery(step, window));
     for (int index = 1; index < injections.size(); index++) {
       new LaterStepLoad(this, injections.subList(0, index), injections.get(index))
           .findIdlePrimary()
           .ifPresent(node -> reasons.add(ReasonDetail.IDLE_BEFORE_EXTERNAL_STEP, node));
+    }
+  }
+
+  /** A primary that an earlier step has stopped or replaced needs no load. */
+  private void checkDelivery(StepObservation step, LoadInterval window) {
+    List<RoleObservation> primaries = facts.history().listPrimaries(step.startMillis());
+    if (primaries.size() == 1) {
+      String primary = primaries.get(0).node();
+      long idleMillis = new StepDelivery(round, window).computeIdleMillis(step, primary);
+      if (idleMillis > MAX_IDLE_MILLIS) {
+        reasons.add(ReasonDetail.IDLE_UNTIL_DELIVERY, primary, idleMillis, step.name());
+      }
     }
   }
 
@@ -139,14 +152,21 @@ public record LoadRules(RoundRules round, TrialFacts facts, Reasons reasons) {
         interval.countIncrease(LoadObservation::scheduled),
         reasons);
     round.observed().steps().stream()
-        .filter(step -> needsLoad(step) && step.startMillis() <= interval.end().millis())
+        .filter(
+            step ->
+                needsLoad(step)
+                    && (isReferenceStep(step) || step.startMillis() <= interval.end().millis()))
         .forEach(this::checkOfferedAtStep);
+  }
+
+  private boolean isReferenceStep(StepObservation step) {
+    return round.observed().findReferenceStep().equals(Optional.of(step));
   }
 
   private boolean needsLoad(StepObservation step) {
     return step.status() == StepObservation.Status.APPLIED
         && step.injectsFault()
-        && (round.observed().findReferenceStep().equals(Optional.of(step))
+        && (isReferenceStep(step)
             || (step.mayCauseElection() && !step.hasImpact(ActionProperties.Impact.RESUMPTION)));
   }
 

@@ -409,14 +409,26 @@ public final class RoleHistory {
     }
     RoleObservation before = findObservation(node, millis, RoleHistory::hasReplied).orElseThrow();
     RoleObservation after = findNextReply(node, millis).orElseThrow();
+    return haveTermsElectedOthers(before, after.term());
+  }
+
+  /**
+   * Returns whether each term after that of {@code before}, up to {@code lastTerm}, elected another
+   * node.
+   */
+  boolean haveTermsElectedOthers(RoleObservation before, long lastTerm) {
     long electionCount =
         listPromotions(before.millis(), Long.MAX_VALUE).stream()
-            .filter(promotion -> !promotion.node().equals(node))
+            .filter(promotion -> !promotion.node().equals(before.node()))
             .mapToLong(RoleObservation::term)
-            .filter(term -> term > before.term() && term <= after.term())
+            .filter(term -> term > before.term() && term <= lastTerm)
             .distinct()
             .count();
-    return before.term() > 0 && electionCount == after.term() - before.term();
+    return before.term() > 0 && electionCount == lastTerm - before.term();
+  }
+
+  Optional<RoleObservation> findLastReply(String node, long millis) {
+    return findObservation(node, millis, RoleHistory::hasReplied);
   }
 
   private Optional<RoleObservation> findNextReply(String node, long afterMillis) {

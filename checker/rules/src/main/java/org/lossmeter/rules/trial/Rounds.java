@@ -247,6 +247,9 @@ public final class Rounds {
         || history.isDeposedPrimaryLatest(faultMillis, readMillis)) {
       return RestartRules.Decision.DISCARDED;
     }
+    if (successors.mayLastBeDeposed()) {
+      return RestartRules.Decision.UNDECIDED;
+    }
     // A later reply of the successor would discard the read.
     if (observed.read() == null
         && !hasFinalRead()

@@ -1,6 +1,7 @@
 package org.lossmeter.rules.trial;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.lossmeter.common.fact.ActionProperties;
@@ -24,6 +25,19 @@ record SuccessorRules(RoleHistory history, List<Tenure> tenures, List<StepObserv
         tenures.subList(0, tenures.indexOf(tenure)).stream().map(Tenure::promotion).toList();
     return earlier.contains(tenure.promotion())
         && earlier.stream().anyMatch(promotion -> isSuccessor(promotion, tenure.promotion()));
+  }
+
+  /** Returns whether the polls allow that the last tenure's restart preceded its successor. */
+  boolean mayLastBeDeposed() {
+    if (tenures.isEmpty() || !tenures.get(tenures.size() - 1).isResumed()) {
+      return false;
+    }
+    long earliestMillis = findEarliestStart(getLastPromotion());
+    return tenures.stream()
+        .map(Tenure::promotion)
+        .anyMatch(
+            promotion ->
+                isSuccessor(promotion, getLastPromotion()) && promotion.millis() > earliestMillis);
   }
 
   boolean isLastDeposed() {
@@ -79,6 +93,14 @@ record SuccessorRules(RoleHistory history, List<Tenure> tenures, List<StepObserv
    * again after {@code next} began; if it is also the last, the round's read verifies that time.
    */
   long findRoleEnd(Tenure tenure, Tenure next, long untilMillis) {
+    return streamExits(tenure.promotion())
+        .filter(exit -> exit.startMillis() >= tenure.promotion().millis())
+        .map(StepObservation::endMillis)
+        .filter(Objects::nonNull)
+        .reduce(findObservedRoleEnd(tenure, next, untilMillis), Math::min);
+  }
+
+  private long findObservedRoleEnd(Tenure tenure, Tenure next, long untilMillis) {
     if (!isSuccessor(tenure.promotion(), next.promotion())
         || tenure.promotion().equals(getLastPromotion())) {
       return next.startMillis();
@@ -106,13 +128,28 @@ record SuccessorRules(RoleHistory history, List<Tenure> tenures, List<StepObserv
   }
 
   private Optional<Long> findExitMillis(RoleObservation promotion) {
-    long startMillis = history.findEarliestStart(new Tenure(promotion, promotion.millis()));
+    return streamExits(promotion).map(StepObservation::startMillis).findFirst();
+  }
+
+  /** An exit that a restart followed before the promotion was seen ended an earlier process. */
+  private Stream<StepObservation> streamExits(RoleObservation promotion) {
+    long startMillis = findEarliestStart(promotion);
     return steps.stream()
         .filter(step -> step.status() == StepObservation.Status.APPLIED)
         .filter(step -> step.hasImpact(ActionProperties.Impact.EXIT))
         .filter(step -> step.countEffects(promotion.node()) > 0)
-        .map(StepObservation::startMillis)
-        .filter(millis -> millis >= startMillis)
-        .findFirst();
+        .filter(step -> step.startMillis() >= startMillis);
+  }
+
+  /** A promotion follows its node's previous observation, and the restart of its process. */
+  private long findEarliestStart(RoleObservation promotion) {
+    return steps.stream()
+        .filter(
+            step ->
+                step.hasImpact(ActionProperties.Impact.RESUMPTION)
+                    && step.targets().contains(promotion.node()))
+        .mapToLong(StepObservation::startMillis)
+        .filter(millis -> millis <= promotion.millis())
+        .reduce(history.findEarliestStart(new Tenure(promotion, promotion.millis())), Math::max);
   }
 }

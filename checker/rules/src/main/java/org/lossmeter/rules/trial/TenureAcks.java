@@ -104,7 +104,9 @@ record TenureAcks(RoundRules round, RoleHistory history) {
    */
   boolean hasUnobservedAckRun(String node, long fromMillis, long untilMillis) {
     // Without a worker's events, any restart may have served it unseen.
-    if (mayHaveRestarted(node, untilMillis) && lacksWorkerEvents(untilMillis)) {
+    if (mayHaveRestarted(node, untilMillis)
+        && lacksWorkerEvents(untilMillis)
+        && !round.observed().primariesVerified()) {
       return true;
     }
     List<AckRun> runs = round.rounds().listAckRuns(node);
@@ -118,7 +120,9 @@ record TenureAcks(RoundRules round, RoleHistory history) {
         .filter(
             run ->
                 mayFollowRestart(node, run)
-                    || history.maySilenceHideTenure(node, run.startMillis()))
+                    || (history.maySilenceHideTenure(node, run.startMillis())
+                        && !new ElectionQuorum(round, history)
+                            .rulesOutReelection(node, run.startMillis())))
         .anyMatch(
             run ->
                 !history.hasSeenPrimaryProcess(

@@ -66,6 +66,8 @@ class EvidenceRulesTest {
 
   private @Nullable Map<String, Long> droppedMillis;
 
+  private Map<String, Long> deliveryMillis = Map.of();
+
   @BeforeEach
   void observeFailover() {
     Stream.of(OLD, NEW, OTHER)
@@ -202,6 +204,18 @@ class EvidenceRulesTest {
     assertThat(findReasons().keySet()).isEqualTo(expected ? Set.of(Reason.UNDER_LOAD) : Set.of());
   }
 
+  /** The write between the step's markers stands for 1 ms of the load. */
+  @ParameterizedTest
+  @CsvSource({"500, 6000, false", "501, 6000, true", "501, 6001, false"})
+  void primaryMustAcknowledgeTheLoadUntilADelayedStepArrives(
+      long delayMillis, long lastAck, boolean idle) {
+    deliveryMillis = Map.of("fault", delayMillis);
+    lastAckBeforeFault = lastAck;
+
+    assertThat(findReasons().keySet())
+        .isEqualTo(idle ? Set.of(Reason.INSUFFICIENT_ACKS) : Set.of());
+  }
+
   @Test
   void laterStepWithoutAnyMarkerIsUnderLoad() {
     addEarlierStep("apply-stall", List.of(OTHER), "signal");
@@ -243,6 +257,8 @@ class EvidenceRulesTest {
   void promotionBeforeTheReferenceStepDoesNotSatisfyIt() {
     steps.set(0, createStep("first", "switchover", 6_000, List.of()));
     steps.add(createStep("fault", "signal", 9_500, List.of(), StepEffect.ofProcess(OLD, 1)));
+    assertThat(findReasons()).containsOnlyKeys(Reason.NO_FAILOVER, Reason.UNDER_LOAD);
+    laterMarkers.add(new Marker(1, "fault", 9_500, 9_500));
     assertThat(findReasons()).containsOnlyKeys(Reason.NO_FAILOVER);
   }
 
@@ -407,6 +423,7 @@ class EvidenceRulesTest {
 
     steps.set(0, createStep("first", "switchover", 6_000, List.of()));
     steps.add(createStep("fault", "signal", 9_500, List.of(), StepEffect.ofProcess(OLD, 1)));
+    laterMarkers.add(new Marker(1, "fault", 9_500, 9_500));
     assertThat(findReasons()).containsOnlyKeys(Reason.UNREAD_PRIMARY);
   }
 
@@ -464,7 +481,9 @@ class EvidenceRulesTest {
             externalWindow,
             List.of(),
             stepWindows,
-            droppedMillis);
+            droppedMillis,
+            deliveryMillis,
+            false);
     JsonNode settings =
         Json.getMapper()
             .valueToTree(

@@ -98,7 +98,10 @@ class LinkRulesTest {
             0,
             0L,
             cut);
-    StepObservation outage = createLinkStep(PRIMARY, List.of(REPLICA, OTHER), HELD);
+    StepEffect primaryUp = StepEffect.ofProcess(PRIMARY, 1);
+    StepObservation outage =
+        createLinkStep(
+            PRIMARY, List.of(REPLICA, OTHER), HELD, primaryUp, StepEffect.ofProcess(OTHER, 1));
     StepObservation delay =
         StepFixture.createStep(
             new ActionProperties(
@@ -107,9 +110,12 @@ class LinkRulesTest {
             outage.peers(),
             1_000,
             null,
-            HELD);
+            outage.effects().toArray(StepEffect[]::new));
 
     assertThat(listMisses(outage, reset)).isEmpty();
+    assertThat(listMisses(createLinkStep(PRIMARY, outage.peers(), HELD, primaryUp), reset))
+        .as("without the report of the other end's agent")
+        .hasSize(1);
     assertThat(listMisses(delay, reset)).hasSize(1);
     assertThat(listMisses(outage, createLinkStep(OTHER, List.of(PRIMARY), cut))).hasSize(1);
     assertThat(listMisses(createLinkStep(PRIMARY, List.of(REPLICA, "monitor"), HELD), reset))

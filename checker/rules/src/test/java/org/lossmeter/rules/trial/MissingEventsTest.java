@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.EventKinds;
 import org.lossmeter.recording.Reason;
@@ -28,6 +29,19 @@ class MissingEventsTest {
 
     assertThat(builder.reconcile().rounds().get(0).reasons().contains(Reason.UNREAD_PRIMARY))
         .isEqualTo(unverified);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void roundStaysVerifiedIfItsEventsAreLostLater(boolean verified) {
+    RoundsBuilder builder = new RoundsBuilder(2, 1);
+    builder.injectFault();
+    builder.addStep("restart", "database-1", 3_500);
+    builder.finishRound(builder.createRows(), false);
+    builder.changeLastRound(round -> round.withPrimariesVerified(verified));
+    builder.events.add(new Event("controller-1", EventKinds.EVENTS_MISSING, "worker-1", Map.of()));
+
+    assertThat(builder.reconcile().reasons().contains(Reason.UNREAD_PRIMARY)).isEqualTo(!verified);
   }
 
   @ParameterizedTest

@@ -51,6 +51,7 @@ public final class RoundsBuilder {
   String processIdentity = "1";
   final List<Event> events = new ArrayList<>();
   Outcome successorOutcome = Outcome.ACKNOWLEDGED;
+  String faultAction = "signal";
   int retryCount;
   int formatVersion = TrialRecord.FORMAT_VERSION;
   String databaseType = "example";
@@ -117,7 +118,7 @@ public final class RoundsBuilder {
     step =
         new StepObservation(
             Marker.REFERENCE_STEP,
-            "signal",
+            faultAction,
             List.of(getPrimary()),
             List.of(),
             millis,
@@ -267,7 +268,9 @@ public final class RoundsBuilder {
             null,
             List.of(),
             Map.of(),
-            null));
+            null,
+            Map.of(),
+            false));
     intermediateReads.clear();
     step = null;
     laterSteps.clear();

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.common.Event;
+import org.lossmeter.common.EventKinds;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Outcome;
@@ -167,6 +170,7 @@ class SuccessorRulesTest {
     builder.promoteNode(-1);
     builder.readIntermediatePrimary(builder.createRows(builder.outcomes.getAcks(SECOND)), true);
     observeSilentSuccessor(1, 2);
+    observeRole(4_100, FIRST, NodeRole.UNREACHABLE, 0, "");
     observeRole(4_200, FIRST, NodeRole.PRIMARY, 1, "2");
     builder.invalidity = InvalidityRules.describeHarnessError("the agent was lost");
     Recording recording =
@@ -177,6 +181,86 @@ class SuccessorRulesTest {
     LossBounds bounds = Reconciler.listRoundFindings(recording).get(0).lossBounds();
 
     assertThat(bounds.lower()).isZero();
+    assertThat(bounds.upper()).isGreaterThanOrEqualTo(10);
+  }
+
+  /** The workers see the acks of the restart 50 ms before a poll sees it. */
+  @ParameterizedTest
+  @CsvSource({"database-2, 0", "database-3, 4"})
+  void acksAfterItsConfirmedExitDoNotOverlapASuccessor(String killedNode, long upper) {
+    builder.injectFault();
+    builder.readIntermediatePrimary(builder.createRows(), true);
+    builder.addStep("signal", killedNode, 5_400);
+    builder.promoteNode(-1);
+    builder.sendWrites(4, Outcome.ACKNOWLEDGED);
+    observeSilentSuccessor(1, 2);
+    observeRole(3_100, FIRST, NodeRole.UNREACHABLE, 0, "");
+    observeRole(5_600, FIRST, NodeRole.REPLICA, 2, "2");
+    observeRole(7_000, FIRST, NodeRole.PRIMARY, 3, "2");
+    recordNewConnection(FIRST, 6_950);
+
+    assertThat(builder.reconcile().lossBounds()).isEqualTo(new LossBounds(0, upper));
+  }
+
+  @Test
+  void exitBeforeItsRestartDoesNotEndASilentSuccessor() {
+    readFormerPrimary(1, 2);
+    builder.addStep("power-cut", SECOND, 3_600);
+    builder.addStep("restart", SECOND, 3_700);
+
+    assertThat(builder.reconcile().lossBounds()).isEqualTo(new LossBounds(0, 20));
+  }
+
+  /** {@link #FIRST} answers no poll from 3,100 ms, but serves a new connection at 4,100 ms. */
+  @ParameterizedTest
+  @CsvSource({
+    "true, 2, 1, 4200, 0",
+    "false, 2, 1, 4200, 20",
+    "true, 3, 1, 4200, 20",
+    "true, 2, 2, 4200, 20",
+    "true, 2, 1, 4100, 20"
+  })
+  void termsOfAQuorumRuleOutAnElectionOfASilentPrimary(
+      boolean requireQuorum, long witnessTerm, String witnessProcess, long killMillis, long upper) {
+    builder.faultAction = "link-stall";
+    builder.injectFault();
+    builder.addStep("signal", FIRST, killMillis);
+    builder.roles.removeIf(role -> role.node().equals(FIRST) && role.millis() == 4_000);
+    observeRole(3_100, FIRST, NodeRole.UNREACHABLE, 0, "");
+    observeRole(4_300, "database-3", NodeRole.REPLICA, witnessTerm, witnessProcess);
+    recordNewConnection(FIRST, 4_100);
+    Recording recording =
+        MachineFaults.editTrial(
+            builder.build(builder.createRows()),
+            trial -> trial.withObject("/settings/failover").put("require_quorum", requireQuorum));
+
+    assertThat(Reconciler.reconcile(recording).lossBounds()).isEqualTo(new LossBounds(0, upper));
+  }
+
+  /**
+   * A poll sees the restart 200 ms after its successor, but it may have begun at {@code
+   * restartMillis}.
+   */
+  @ParameterizedTest
+  @CsvSource({"3999, 0", "4000, 10"})
+  void restartLosesItsSuccessorsAcksOnlyIfItBeganLater(long restartMillis, long lower) {
+    builder.injectFault();
+    builder.readIntermediatePrimary(builder.createRows(), true);
+    builder.addStep("restart", FIRST, restartMillis);
+    builder.promoteNode(-1);
+    builder.readIntermediatePrimary(builder.createRows(builder.outcomes.getAcks(SECOND)), true);
+    builder.promoteNode(-1);
+    observeSilentSuccessor(1, 2);
+    builder.roles.removeIf(role -> role.role() == NodeRole.UNREACHABLE);
+    observeRole(3_100, FIRST, NodeRole.UNREACHABLE, 0, "");
+    observeRole(4_200, FIRST, NodeRole.PRIMARY, 1, "2");
+    observeRole(5_400, SECOND, NodeRole.REPLICA, 3, "1");
+    observeRole(9_000, FIRST, NodeRole.REPLICA, 3, "2");
+    observeRole(9_000, "database-3", NodeRole.PRIMARY, 3, "1");
+
+    LossBounds bounds = builder.reconcile().lossBounds();
+
+    assertThat(bounds.lower()).isEqualTo(lower);
     assertThat(bounds.upper()).isGreaterThanOrEqualTo(10);
   }
 
@@ -229,6 +313,16 @@ class SuccessorRulesTest {
   private static SuccessorRules createRules(String roles, StepObservation... steps) {
     RoleHistory history = RoleHistoryTest.parseHistory(roles);
     return new SuccessorRules(history, history.listTenures(0, 9_000), List.of(steps));
+  }
+
+  private void recordNewConnection(String node, long millis) {
+    builder.events.add(
+        new Event(
+                "worker-1",
+                EventKinds.ACKS_STARTED,
+                node,
+                Map.of(EventKinds.NEW_CONNECTION, "true"))
+            .withMillis(millis));
   }
 
   private void readFormerPrimary(long firstTerm, long secondTerm) {

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,8 @@ public final class FaultRun {
   private final List<StepRun> steps = new ArrayList<>();
   private final int leadingStepCount;
   private final StepWrapper wrapper;
+  private BiConsumer<FaultStep, CompletableFuture<?>> injectionListener =
+      (step, confirmation) -> {};
   private final ReactionWatch reaction;
   private final TriggerWatch triggers;
   private final TargetBinding binding;
@@ -323,8 +326,18 @@ public final class FaultRun {
   /** Acks recur within milliseconds, so only the injection itself follows that trigger. */
   private CompletableFuture<Boolean> injectStep(StepRun step) {
     return awaitTrigger(step, step.getStep().trigger() == Trigger.ACK)
-        .thenCompose(unused -> step.injectStep())
+        .thenCompose(
+            unused -> {
+              CompletableFuture<Boolean> confirmation = step.injectStep();
+              injectionListener.accept(step.getStep(), confirmation);
+              return confirmation;
+            })
         .whenComplete((confirmed, failure) -> recordStep(step));
+  }
+
+  /** {@code listener} gets each step, and its confirmation, once its trigger has fired. */
+  public void setInjectionListener(BiConsumer<FaultStep, CompletableFuture<?>> listener) {
+    injectionListener = listener;
   }
 
   private void recordStep(StepRun run) {

@@ -1,8 +1,6 @@
 package org.lossmeter.controller.round;
 
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -37,7 +35,7 @@ final class FaultStage {
   private final LogKey<WindowCounters> windowKey;
   private final LongConsumer injectionListener;
   private final ExternalWindows externalWindows;
-  private final Map<String, Long> droppedMillisByStep = new HashMap<>();
+  private final InjectionWatch injections;
   private boolean stepsRunning;
   private boolean effectsLasting;
   private WindowCounters counters = new WindowCounters(null, null);
@@ -58,6 +56,7 @@ final class FaultStage {
     this.window = new LoadWindow(context, round.number());
     this.windowKey = round.createKey("window", WindowCounters.class);
     this.externalWindows = new ExternalWindows(context);
+    this.injections = new InjectionWatch(context);
     this.injectionListener = injectionListener;
     this.run =
         new FaultRun(
@@ -66,6 +65,7 @@ final class FaultStage {
             round.draw(),
             round.primary(),
             this::injectBetweenMarkers);
+    run.setInjectionListener(injections::watchInjection);
     run.recoverSteps();
   }
 
@@ -247,7 +247,7 @@ final class FaultStage {
                     null,
                     null))
         .thenApply(externalWindows::addWindows)
-        .thenApply(observation -> observation.withDroppedMillis(droppedMillisByStep))
+        .thenCompose(injections::addObservations)
         .thenApply(observation -> new RoundReport(observation, false, List.of(), List.of()));
   }
 
@@ -257,8 +257,7 @@ final class FaultStage {
       context.timers().superviseTask(context.log().decideValue(windowKey, counters));
       injectionListener.accept(marked.millis());
     }
-    droppedMillisByStep.put(
-        step.name(), context.workers().findRecentInterval(marked).computeDroppedMillis());
+    injections.recordMarker(marked);
     if (round.draw().steps().stream().anyMatch(drawn -> drawn.describeAction().external())) {
       externalWindows.recordInjection(step, marked);
     }

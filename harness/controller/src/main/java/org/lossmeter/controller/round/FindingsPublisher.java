@@ -3,8 +3,10 @@ package org.lossmeter.controller.round;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.lossmeter.controller.TrialContext;
@@ -12,7 +14,9 @@ import org.lossmeter.controller.agents.AgentGroup;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.fault.HarnessFaults;
 import org.lossmeter.controller.log.LogSequence;
+import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.RoundFindings;
+import org.lossmeter.recording.observation.RoundObservation;
 
 /**
  * Leaves the findings of the decided reads with the agents, in case the attempt ends without a
@@ -28,6 +32,8 @@ final class FindingsPublisher {
   private final HarnessFaults harnessFaults;
   private final Supplier<List<RoundReport>> rounds;
   private final LogSequence<Integer> revisionLog;
+  private final LogSequence<Integer> verifiedLog;
+  private final Set<Integer> verifiedRounds;
   private final Map<Integer, RoundFindings> publishedByRound = new HashMap<>();
   private CompletableFuture<?> lastComputation = Futures.createCompleted();
   private CompletableFuture<?> lastTransfer = Futures.createCompleted();
@@ -50,6 +56,13 @@ final class FindingsPublisher {
     this.rounds = rounds;
     this.revisionLog = new LogSequence<>(context.log(), "findings/", Integer.class);
     this.lastRevision = revisionLog.recoverValues().size();
+    this.verifiedLog = new LogSequence<>(context.log(), "verified/", Integer.class);
+    this.verifiedRounds = new HashSet<>(verifiedLog.recoverValues());
+  }
+
+  /** See {@link RoundObservation#primariesVerified}. */
+  boolean hasVerifiedPrimaries(int number) {
+    return verifiedRounds.contains(number);
   }
 
   /**
@@ -105,6 +118,11 @@ final class FindingsPublisher {
   private CompletableFuture<?> transferChanges(List<RoundFindings> findings, int revision) {
     List<RoundFindings> changed = new ArrayList<>();
     for (RoundFindings round : findings) {
+      if (round.finished()
+          && !round.reasons().contains(Reason.UNREAD_PRIMARY)
+          && verifiedRounds.add(round.number())) {
+        context.timers().superviseTask(verifiedLog.appendValue(round.number()));
+      }
       if (!round.equals(publishedByRound.put(round.number(), round))) {
         changed.add(round.withRevision(revision));
       }

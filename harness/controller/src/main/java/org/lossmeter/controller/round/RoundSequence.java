@@ -127,7 +127,12 @@ public final class RoundSequence {
   private List<RoundReport> listRoundsUntil(@Nullable RoundReport unreadRound) {
     List<RoundReport> rounds = new ArrayList<>();
     for (RoundReport round : finishedRounds) {
-      rounds.add(round.withRestore(restoreLog.listObservations(rounds.size() + 1)));
+      int number = rounds.size() + 1;
+      rounds.add(
+          round
+              .withObservation(
+                  round.observation().withPrimariesVerified(findings.hasVerifiedPrimaries(number)))
+              .withRestore(restoreLog.listObservations(number)));
     }
     return Stream.concat(rounds.stream(), Stream.ofNullable(unreadRound)).toList();
   }

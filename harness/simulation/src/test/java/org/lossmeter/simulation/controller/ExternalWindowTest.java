@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.common.KnownIssue;
 import org.lossmeter.recording.observation.LoadInterval;
 import org.lossmeter.rules.trial.LoadRules;
 
@@ -65,6 +66,18 @@ class ExternalWindowTest {
     assertThat(window.end().millis()).isBetween(24_900L, 25_050L);
     assertThat(window.computeIdleMillis("database-1") > LoadRules.MAX_IDLE_MILLIS)
         .isEqualTo(idleMillis > 0);
+  }
+
+  /** The tool detects the partition in 3 s. The stated 8 s put the partition at the last ack. */
+  @Test
+  void idleTimeBeforeAPartitionShowsWithAnOverstatedDetectionTimeout() {
+    FakeTrial trial = createTrial(5_000, "8s");
+    trial.runAt(28_000, () -> trial.cluster.setReplica("database-2", 2, null));
+    long idleMillis = measureIdleMillis(trial);
+
+    KnownIssue.expectFailure(
+        "overstated-detection-timeout",
+        () -> assertThat(idleMillis).isGreaterThan(LoadRules.MAX_IDLE_MILLIS));
   }
 
   private static FakeTrial createTrial(long idleMillis) {

@@ -12,7 +12,11 @@ enum DirectedScenario {
   /** The workers stop just before the last step of a long fault. */
   OUTAGE_AT_LATE_STEP,
   /** The primary's machine pauses between two rounds, for long enough to cause a failover. */
-  FAILOVER_BETWEEN_ROUNDS;
+  FAILOVER_BETWEEN_ROUNDS,
+  /** The primary's machine pauses between the marker of a kill and its delivery. */
+  PAUSE_AT_STEP,
+  /** The workers stop between the marker of a kill and the end of its trigger's offset. */
+  OUTAGE_AFTER_MARKER;
 
   private static final int DETECTION_MILLIS = 1_500;
   private static final int FAULT_MILLIS = 3_000;
@@ -35,7 +39,12 @@ enum DirectedScenario {
     overrides.addAll(
         switch (this) {
           case SECOND_FAILOVER -> drawSecondFailover(random);
+          case PAUSE_AT_STEP ->
+              List.of(
+                  "load.duration=6s",
+                  "fault.steps=[{name: fault, action: signal, signal: kill, target: primary}]");
           case OUTAGE_AT_LATE_STEP -> drawLateOutage(simulator);
+          case OUTAGE_AFTER_MARKER -> drawOutageAfterMarker(random);
           case FAILOVER_BETWEEN_ROUNDS ->
               List.of(
                   "fault.type=split-brain",
@@ -44,19 +53,33 @@ enum DirectedScenario {
                   "load.duration=40s");
         });
     Scenario scenario = new Scenario(overrides, Scenario.loadSettings(overrides), List.of(), false);
-    if (this != FAILOVER_BETWEEN_ROUNDS) {
-      return scenario.withDatabase(
-          simulator.drawElement(List.of(DatabaseModel.BUILTIN, DatabaseModel.GTID)));
-    }
-    MachineFailure pause =
-        new MachineFailure(
-            MachineFailure.Kind.STOPPED_PROCESS,
-            "database-" + random.nextInt(2, 4),
-            1,
-            Stage.RESTORE,
-            random.nextInt(1_000, 3_000),
-            3 * DETECTION_MILLIS);
-    return scenario.withMachines(Layout.SPREAD, List.of(pause));
+    return switch (this) {
+      case SECOND_FAILOVER, OUTAGE_AT_LATE_STEP, OUTAGE_AFTER_MARKER ->
+          scenario.withDatabase(
+              simulator.drawElement(List.of(DatabaseModel.BUILTIN, DatabaseModel.GTID)));
+      case FAILOVER_BETWEEN_ROUNDS ->
+          scenario.withMachines(
+              Layout.SPREAD,
+              List.of(
+                  new MachineFailure(
+                      MachineFailure.Kind.STOPPED_PROCESS,
+                      "database-" + random.nextInt(2, 4),
+                      1,
+                      Stage.RESTORE,
+                      random.nextInt(1_000, 3_000),
+                      3 * DETECTION_MILLIS)));
+      case PAUSE_AT_STEP ->
+          scenario.withMachines(
+              Layout.SPREAD,
+              List.of(
+                  new MachineFailure(
+                      MachineFailure.Kind.SILENT,
+                      "database-1",
+                      1,
+                      Stage.STEP,
+                      0,
+                      random.nextInt(800, DETECTION_MILLIS - 200))));
+    };
   }
 
   private static List<String> drawSecondFailover(Random random) {
@@ -70,6 +93,19 @@ enum DirectedScenario {
         {action: signal, signal: kill, target: primary}, {action: restart, target: "targets-of:second"},\
         {action: wait, until: promotion}]"""
             .formatted(random.nextInt(2_500, 4_000), random.nextInt(300, DETECTION_MILLIS)));
+  }
+
+  /** The long detection keeps the outage under 3% of the fault. */
+  private static List<String> drawOutageAfterMarker(Random random) {
+    return List.of(
+        "load.duration=6s",
+        "failover.detection_timeout=40s",
+        "failover.deadline=90s",
+        "fault.steps=[{name: fault, action: signal, signal: kill, target: primary, trigger: ack, offset: 1s}]",
+        """
+        harness_faults=[{at: fault, steps: [{action: wait, duration: %dms},\
+        {action: signal, signal: stop, target: clients, duration: 1s}]}]"""
+            .formatted(random.nextInt(150, 400)));
   }
 
   private static List<String> drawLateOutage(Simulator simulator) {

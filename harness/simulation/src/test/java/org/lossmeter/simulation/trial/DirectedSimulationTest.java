@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.result.Verdict;
@@ -19,9 +21,10 @@ class DirectedSimulationTest {
         .anyMatch(result -> result.lostByNode().keySet().equals(Set.of("database-1")));
   }
 
-  @Test
-  void outageOfEveryWorkerAtALateStepIsUnderLoad() {
-    assertThat(runTrials(DirectedScenario.OUTAGE_AT_LATE_STEP))
+  @ParameterizedTest
+  @EnumSource(names = {"OUTAGE_AT_LATE_STEP", "OUTAGE_AFTER_MARKER"})
+  void outageOfEveryWorkerAtAStepIsUnderLoad(DirectedScenario scenario) {
+    assertThat(runTrials(scenario))
         .allMatch(result -> result.reasons().contains(Reason.UNDER_LOAD));
   }
 
@@ -35,6 +38,12 @@ class DirectedSimulationTest {
                 assertThat(result.rounds())
                     .extracting(round -> round.reasons().contains(Reason.UNPLANNED_DATABASE_FAULT))
                     .containsExactly(false, true));
+  }
+
+  @Test
+  void stepThatAPausedMachineDelaysHitsAnIdlePrimary() {
+    assertThat(runTrials(DirectedScenario.PAUSE_AT_STEP))
+        .allMatch(result -> result.reasons().contains(Reason.INSUFFICIENT_ACKS));
   }
 
   private static List<TrialResult> runTrials(DirectedScenario scenario) {

@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.lossmeter.control.BoundStep;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.settings.Action;
@@ -44,6 +45,8 @@ final class GroundTruth {
    */
   record RoundEnd(long nanos, List<Promotion> primaries, Set<Integer> missingWriteIds) {}
 
+  private static final long MAX_IDLE_MILLIS = 500;
+
   private final Simulator simulator;
   private final SimulatedLedger ledger;
   private final List<FaultStep> faultSteps;
@@ -61,6 +64,7 @@ final class GroundTruth {
   private final Map<String, Set<Integer>> stateByRead = new TreeMap<>();
   private final Set<Integer> missingAtReads = new HashSet<>();
   private RoundEnd finalRead;
+  private RoundEnd endAtLastRead;
   private final Set<Integer> hiddenWriteIds = new HashSet<>();
 
   /** Ends the round if a machine fails between its last read and its restore. */
@@ -99,12 +103,12 @@ final class GroundTruth {
     firstStepPending = true;
   }
 
-  /** No observation tells a pause during the delivery of the first step from that step's effect. */
+  /** A pause within the tolerated idle time counts as the start of a step that is under way. */
   void recordMachineFailure(MachineFailure failure, List<? extends SimulatedServer> primaries) {
     if (endBeforeFailure == null) {
       endBeforeFailure = observeEnd(primaries);
     }
-    if (firstStepPending && failure.isPause()) {
+    if (firstStepPending && failure.isPause() && failure.durationMillis() <= MAX_IDLE_MILLIS) {
       recordDisruption();
     }
   }
@@ -165,6 +169,7 @@ final class GroundTruth {
 
   /** Keeps the writes that were in the node's state at every attempt of the read {@code name}. */
   void recordRead(String name, SimulatedServer node) {
+    endAtLastRead = observeEnd(List.of(node));
     endBeforeFailure = null;
     Set<Integer> state = node.readStateIds();
     hiddenWriteIds.stream().filter(id -> !state.contains(id)).forEach(missingAtReads::add);
@@ -188,8 +193,11 @@ final class GroundTruth {
     return roundOpen;
   }
 
-  List<RoundEnd> getRoundEnds() {
-    return roundEnds;
+  /** A round that was read, and whose restore never changed a node, ends at that read. */
+  List<RoundEnd> listRoundEnds(boolean lastRoundRead) {
+    return roundOpen && lastRoundRead
+        ? Stream.concat(roundEnds.stream(), Stream.of(endAtLastRead)).toList()
+        : roundEnds;
   }
 
   /** Returns the start of the load, or the last part of a restore, before {@code nanos}. */

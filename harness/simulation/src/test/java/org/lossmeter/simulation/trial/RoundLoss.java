@@ -28,12 +28,6 @@ record RoundLoss(long endNanos, Set<Integer> writeIds) {
       losses.add(new RoundLoss(end.nanos(), writeIds));
       startNanos = end.nanos();
     }
-    // A loss after the last round's restore belongs to that round, and makes it no second round.
-    int lastIndex = losses.size() - 1;
-    if (!truth.isRoundOpen() && lastIndex > 0 && !losses.get(lastIndex - 1).writeIds.isEmpty()) {
-      losses.get(lastIndex - 1).writeIds.addAll(losses.get(lastIndex).writeIds);
-      losses.get(lastIndex).writeIds.clear();
-    }
     return losses;
   }
 

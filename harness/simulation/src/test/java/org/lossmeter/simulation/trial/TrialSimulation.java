@@ -110,7 +110,7 @@ final class TrialSimulation {
       runUntilUnchanged();
     }
     List<? extends SimulatedServer> primaries = undisturbed ? cluster.listPrimaries() : List.of();
-    List<GroundTruth.RoundEnd> ends = new ArrayList<>(truth.getRoundEnds());
+    List<GroundTruth.RoundEnd> ends = new ArrayList<>(truth.listRoundEnds(hasTrailingRound()));
     ends.add(
         undisturbed || result.verdict() == Verdict.INVALID
             ? truth.observeEnd(primaries)
@@ -134,6 +134,11 @@ final class TrialSimulation {
         .flatMap(machine -> machine.getAgent().roundFindings.stream())
         .distinct()
         .toList();
+  }
+
+  private boolean hasTrailingRound() {
+    return result.verdict() != Verdict.INVALID
+        && result.rounds().size() > Math.max(1, result.trial().observations().rounds().size());
   }
 
   private TrialResult repeatWithoutMachineFailures() {

@@ -1,0 +1,99 @@
+package org.lossmeter.controller.round;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.lossmeter.controller.TrialContext;
+import org.lossmeter.controller.async.Futures;
+import org.lossmeter.recording.observation.LoadObservation;
+import org.lossmeter.recording.observation.RoundObservation;
+import org.lossmeter.rules.trial.LoadRules;
+import org.lossmeter.settings.FaultStep;
+
+/**
+ * Observes the workers and the primary's machine at each injection. It never delays one, because a
+ * trigger may aim at a single ack.
+ */
+final class InjectionWatch {
+  /** A marker's counters describe an injection that follows within this time. */
+  private static final long MAX_MARKER_AGE_MILLIS = 100;
+
+  /** Most steps are confirmed within this time, and need no probe. */
+  private static final Duration PROBE_DELAY = Duration.ofMillis(100);
+
+  private final TrialContext context;
+  private final Map<String, Long> droppedMillisByStep = new HashMap<>();
+  private final Map<String, Long> deliveryMillisByStep = new HashMap<>();
+  private final List<CompletableFuture<Void>> samples = new ArrayList<>();
+  private LoadObservation marked = LoadObservation.ZERO;
+
+  InjectionWatch(TrialContext context) {
+    this.context = context;
+  }
+
+  /** {@code counters} are those at the marker of the next injection. */
+  void recordMarker(LoadObservation counters) {
+    marked = counters;
+  }
+
+  /**
+   * Must run when {@code step} is sent, which a trigger or a slow worker delays after its marker.
+   */
+  void watchInjection(FaultStep step, CompletableFuture<?> confirmation) {
+    if (!step.describeAction().injectsFault()) {
+      return;
+    }
+    CompletableFuture<LoadObservation> counters =
+        context.clock().getMillis() - marked.millis() <= MAX_MARKER_AGE_MILLIS
+            ? CompletableFuture.completedFuture(marked)
+            : context.workers().observeLoad();
+    samples.add(counters.thenAccept(end -> recordDroppedLoad(step, end)));
+    if (!step.describeAction().external()) {
+      watchDelivery(step, confirmation);
+    }
+  }
+
+  CompletableFuture<RoundObservation> addObservations(RoundObservation round) {
+    return Futures.awaitAll(samples.stream())
+        .thenApply(
+            unused ->
+                round
+                    .withDroppedMillis(droppedMillisByStep)
+                    .withDeliveryMillis(deliveryMillisByStep));
+  }
+
+  private void recordDroppedLoad(FaultStep step, LoadObservation end) {
+    droppedMillisByStep.put(
+        step.name(), context.workers().findRecentInterval(end).computeDroppedMillis());
+  }
+
+  /** A late confirmation alone shows no pause, because a shutdown or a power cut takes its time. */
+  private void watchDelivery(FaultStep step, CompletableFuture<?> confirmation) {
+    long markerMillis = marked.millis();
+    long startMillis = context.clock().getMillis();
+    CompletableFuture<Void> response = new CompletableFuture<>();
+    response.thenRun(
+        () -> {
+          long nowMillis = context.clock().getMillis();
+          if (nowMillis - startMillis > LoadRules.MAX_IDLE_MILLIS) {
+            deliveryMillisByStep.put(step.name(), nowMillis - markerMillis);
+          }
+        });
+    confirmation.whenComplete((confirmed, failure) -> response.complete(null));
+    context.timers().awaitDelay(PROBE_DELAY).thenRun(() -> probeMachine(startMillis, response));
+  }
+
+  private void probeMachine(long startMillis, CompletableFuture<Void> response) {
+    if (!response.isDone()) {
+      context
+          .monitor()
+          .getHistory()
+          .findLastPrimary(startMillis)
+          .map(primary -> context.agents().getHost(primary.node()))
+          .ifPresent(agent -> agent.readUptime().thenRun(() -> response.complete(null)));
+    }
+  }
+}
