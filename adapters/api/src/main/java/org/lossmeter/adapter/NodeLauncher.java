@@ -2,6 +2,7 @@ package org.lossmeter.adapter;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.settings.ProcessConfiguration;
 
@@ -26,12 +27,17 @@ public interface NodeLauncher {
     throw new IOException("the adapter of " + node.name() + " cannot damage the tail of a log");
   }
 
+  /** Returns the files into which a damaged tail can extend, the newest first. */
+  default List<Path> listLogFiles(ProcessConfiguration node) throws IOException {
+    return List.of(findLogFile(node));
+  }
+
   /** Returns the offset after the header of {@code logFile}, which damage to its tail spares. */
   default long findLogStart(Path logFile) throws IOException {
     return 0;
   }
 
-  /** Returns the offset after the last record in the result of {@link #findLogFile}. */
+  /** Returns the offset after the last record in a file of {@link #listLogFiles}. */
   default long findLogEnd(Path logFile) throws IOException {
     return logFile.toFile().length();
   }

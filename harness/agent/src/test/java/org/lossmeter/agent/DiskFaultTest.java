@@ -104,6 +104,24 @@ class DiskFaultTest extends AgentFixture {
   }
 
   @Test
+  void damagedTailExtendsIntoAnOlderLogFile() throws IOException {
+    applyFault("kill", KILL);
+    byte[] expected = Files.readAllBytes(log);
+    Path newerLog = Files.write(log.resolveSibling(FakeAdapter.NEWER_LOG_FILE), new byte[3]);
+    FaultStep wipe =
+        replaceField(FaultStep.of(new DiskActions.Wipe(WipeMode.EMPTY, null)), "bytes", 10);
+
+    applyFault("corrupt", replaceField(wipe, "wipe", WipeMode.CORRUPT_TAIL));
+    expected[expected.length - 7] = (byte) ~expected[expected.length - 7];
+    assertThat(log).hasBinaryContent(expected);
+    assertThat(newerLog).hasBinaryContent(new byte[3]);
+
+    applyFault("tear", replaceField(wipe, "wipe", WipeMode.TORN_TAIL));
+    assertThat(log).hasBinaryContent(Arrays.copyOf(expected, expected.length - 7));
+    assertThat(newerLog).isEmptyFile();
+  }
+
+  @Test
   void refusedWipeKeepsFiles() {
     assertThatThrownBy(() -> wipeDisk(WipeMode.EMPTY)).hasMessageContaining("while it runs");
     applyFault("kill", KILL);

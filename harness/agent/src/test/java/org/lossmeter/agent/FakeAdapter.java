@@ -21,6 +21,8 @@ import org.lossmeter.settings.topology.Topology;
 
 /** Launches {@link AppenderMain} as database-1, a forking shell as database-2, and fails for 3. */
 public final class FakeAdapter implements DatabaseAdapter, NodeLauncher {
+  static final String NEWER_LOG_FILE = "log.1";
+
   @Override
   public String getType() {
     return "builtin";
@@ -44,8 +46,10 @@ public final class FakeAdapter implements DatabaseAdapter, NodeLauncher {
   public void setDiskStalled(ProcessConfiguration node, boolean stalled) {}
 
   @Override
-  public Path findLogFile(ProcessConfiguration node) {
-    return Path.of(node.dataDirectory(), AppenderMain.LOG_FILE);
+  public List<Path> listLogFiles(ProcessConfiguration node) {
+    return List.of(
+        Path.of(node.dataDirectory(), NEWER_LOG_FILE),
+        Path.of(node.dataDirectory(), AppenderMain.LOG_FILE));
   }
 
   @Override

@@ -3,8 +3,14 @@ package org.lossmeter.storage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.DurableFiles;
 
 /**
@@ -16,6 +22,7 @@ final class ChannelFile implements StorageFile {
   private final FileChannel channel;
   private final StorageControl control;
   private final MappedLongs syncedLength;
+  private final Object openedInode;
   private volatile long length;
   private boolean directorySynced;
 
@@ -24,6 +31,7 @@ final class ChannelFile implements StorageFile {
     this.channel =
         FileChannel.open(
             path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
+    this.openedInode = Files.getAttribute(path, "unix:ino");
     this.control = control;
     this.length = channel.size();
     this.syncedLength = control.trackFile(name, length);
@@ -53,6 +61,26 @@ final class ChannelFile implements StorageFile {
   @Override
   public int read(ByteBuffer destination, long position) throws IOException {
     return channel.read(destination, position);
+  }
+
+  /**
+   * Unlike the modification time, the change time cannot be set by a process. If a rename has
+   * replaced the file, reads still return the content of {@link #openedInode}.
+   */
+  @Override
+  public @Nullable String readVersion(long startOffset, long endOffset) throws IOException {
+    Map<String, Object> attributes = Files.readAttributes(path, "unix:ino,ctime,size");
+    if (!openedInode.equals(attributes.get("ino"))) {
+      return null;
+    }
+    long changeNanos =
+        ((FileTime) Objects.requireNonNull(attributes.get("ctime"))).to(TimeUnit.NANOSECONDS);
+    return openedInode + ":" + changeNanos + ":" + attributes.get("size");
+  }
+
+  @Override
+  public boolean isSynced() {
+    return syncedLength.getValue(0) >= length;
   }
 
   @Override

@@ -54,6 +54,11 @@ public final class MemoryStorage implements Storage {
     }
   }
 
+  /** Returns how many bytes were read through handles of the existing files. */
+  public long countReadBytes() {
+    return files.values().stream().mapToLong(file -> file.readByteCount).sum();
+  }
+
   public MemoryStorage copy() {
     MemoryStorage copy = new MemoryStorage();
     files.forEach(
@@ -66,6 +71,7 @@ public final class MemoryStorage implements Storage {
     private byte[] bytes;
     private int length;
     private int syncedLength;
+    private long readByteCount;
 
     MemoryFile(byte[] bytes, int syncedLength) {
       this.bytes = bytes;
@@ -99,7 +105,19 @@ public final class MemoryStorage implements Storage {
       }
       int count = (int) Math.min(destination.remaining(), length - position);
       destination.put(bytes, (int) position, count);
+      readByteCount += count;
       return count;
+    }
+
+    /** Derived from the content, which is equivalent to a change time that misses no write. */
+    @Override
+    public String readVersion(long startOffset, long endOffset) {
+      return length + ":" + ByteBuffer.wrap(bytes, 0, length).hashCode();
+    }
+
+    @Override
+    public boolean isSynced() {
+      return syncedLength == length;
     }
 
     @Override

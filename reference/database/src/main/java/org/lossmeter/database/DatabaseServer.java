@@ -18,6 +18,7 @@ import org.lossmeter.process.ProcessContext;
 import org.lossmeter.settings.ProcessConfiguration;
 import org.lossmeter.settings.TrialSettings;
 import org.lossmeter.storage.FileStorage;
+import org.lossmeter.storage.MultipartFile;
 import org.lossmeter.storage.Storage;
 
 /** A running database node that serves clients and replicas on one port. */
@@ -42,7 +43,8 @@ public final class DatabaseServer implements AutoCloseable {
             settings.replication(),
             settings.database().groupCommitInterval(),
             settings.failover().restartAsPrimary(),
-            StateStore.DEFAULT_MEMTABLE_BYTES);
+            StateStore.DEFAULT_MEMTABLE_BYTES,
+            MultipartFile.DEFAULT_PART_BYTES);
     Path runtimeDirectory = Path.of(configuration.runtimeDirectory());
     Storage runtimeStorage = FileStorage.open(runtimeDirectory, runtimeDirectory);
     ServerLoop loop = new ServerLoop(!options.groupCommitInterval().isZero());

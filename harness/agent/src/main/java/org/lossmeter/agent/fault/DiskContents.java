@@ -22,9 +22,8 @@ final class DiskContents {
   private DiskContents() {}
 
   static boolean takeSnapshot(ManagedProcess process) throws IOException {
-    File snapshot = process.getFiles().getSnapshotDirectory().toFile();
-    FileUtils.deleteDirectory(snapshot);
-    FileUtils.copyDirectory(process.getFiles().dataDirectory().toFile(), snapshot);
+    LiveDirectory.copyFiles(
+        process.getFiles().dataDirectory(), process.getFiles().getSnapshotDirectory());
     return true;
   }
 
@@ -40,13 +39,8 @@ final class DiskContents {
     return process.modifyFiles(
         directories -> {
           if (step.wipe().damagesLogTail()) {
-            Path log = launcher.findLogFile(process.getConfiguration());
             return damageTail(
-                directories,
-                log.toFile(),
-                launcher.findLogStart(log),
-                launcher.findLogEnd(log),
-                step);
+                directories, launcher, launcher.listLogFiles(process.getConfiguration()), step);
           }
           if (process.isNative() && step.wipe() != WipeMode.CORRUPT) {
             return launcher.replaceData(
@@ -58,26 +52,39 @@ final class DiskContents {
   }
 
   private static boolean damageTail(
-      ProcessFiles directories, File log, long startOffset, long endOffset, DiskActions.Wipe step)
+      ProcessFiles directories, NodeLauncher launcher, List<Path> logFiles, DiskActions.Wipe step)
       throws IOException {
-    if (endOffset <= startOffset) {
-      return false;
-    }
-    new StorageControl(directories.runtimeDirectory()).clearSyncedLengths();
-    long position = Math.max(startOffset, endOffset - Objects.requireNonNull(step.bytes()));
-    if (step.wipe() == WipeMode.CORRUPT_TAIL) {
-      invertByte(log, position);
-    } else {
-      try (RandomAccessFile content = new RandomAccessFile(log, "rw")) {
-        long length = content.length();
-        content.setLength(position);
-        // A preallocated file keeps its length.
-        if (endOffset < length) {
-          content.setLength(length);
+    long remainingBytes = Objects.requireNonNull(step.bytes());
+    File oldestFile = null;
+    long position = 0;
+    for (Path file : logFiles) {
+      long startOffset = launcher.findLogStart(file);
+      long endOffset = launcher.findLogEnd(file);
+      if (endOffset > startOffset && remainingBytes > 0) {
+        oldestFile = file.toFile();
+        position = Math.max(startOffset, endOffset - remainingBytes);
+        remainingBytes -= endOffset - position;
+        new StorageControl(directories.runtimeDirectory()).clearSyncedLengths();
+        if (step.wipe() == WipeMode.TORN_TAIL) {
+          removeTail(oldestFile, position, endOffset);
         }
       }
     }
-    return true;
+    if (oldestFile != null && step.wipe() == WipeMode.CORRUPT_TAIL) {
+      invertByte(oldestFile, position);
+    }
+    return oldestFile != null;
+  }
+
+  private static void removeTail(File log, long position, long endOffset) throws IOException {
+    try (RandomAccessFile content = new RandomAccessFile(log, "rw")) {
+      long length = content.length();
+      content.setLength(position);
+      // A preallocated file keeps its length.
+      if (endOffset < length) {
+        content.setLength(length);
+      }
+    }
   }
 
   private static boolean replaceContent(

@@ -27,6 +27,7 @@ final class DatabaseSimulation {
   private static final long FAULT_PHASE_NANOS = 3_000 * MILLISECOND;
   private static final long DEADLINE_NANOS = 20_000 * MILLISECOND;
   private static final int FAULT_COUNT = 12;
+  private static final int CORRUPTION_COUNT = 3;
   private static final int ACKS_AFTER_HEALING = 50;
 
   record Summary(long eventCount, int ackCount, int promotionCount, int rollbackCount) {}
@@ -39,6 +40,7 @@ final class DatabaseSimulation {
   private final Invariants invariants;
   private DiskRollbacks rollbacks;
   private TwoDiskRollbacks twoDiskRollbacks;
+  private SimulatedNode corruptedNode;
   private boolean loadRunning = true;
   private boolean healed;
 
@@ -73,6 +75,18 @@ final class DatabaseSimulation {
     return this;
   }
 
+  /** Spreads each node's log and state over many files. */
+  DatabaseSimulation enableSmallParts() {
+    nodes.forEach(node -> node.setPartBytes(2 * MEMTABLE_BYTES));
+    return this;
+  }
+
+  /** Adds a fault: the node at {@code nodeIndex} restarts with an inverted byte at any offset. */
+  DatabaseSimulation enableCorruption(int nodeIndex) {
+    corruptedNode = nodes.get(nodeIndex);
+    return this;
+  }
+
   /** Throws {@link AssertionError} at the first violated invariant. */
   Summary run() throws IOException {
     nodes.forEach(SimulatedNode::startProcess);
@@ -91,6 +105,11 @@ final class DatabaseSimulation {
     }
     if (twoDiskRollbacks != null) {
       twoDiskRollbacks.runUntil(healNanos);
+    }
+    if (corruptedNode != null) {
+      for (int index = 0; index < CORRUPTION_COUNT; index++) {
+        simulator.scheduleTask(random.nextLong(FAULT_PHASE_NANOS), this::corruptDisk);
+      }
     }
     runUntil("the faults end", () -> simulator.getNowNanos() > healNanos);
 
@@ -168,6 +187,11 @@ final class DatabaseSimulation {
             cluster.getManager()::startProcess,
             cluster.getManager()::requestSwitchover);
     faults.get(random.nextInt(faults.size())).run();
+  }
+
+  private void corruptDisk() {
+    corruptedNode.crashAndRestart(false);
+    corruptedNode.corruptDisk();
   }
 
   private static void stallApply(SimulatedNode node, long durationNanos) {

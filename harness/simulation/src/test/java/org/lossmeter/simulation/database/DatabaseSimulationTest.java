@@ -74,6 +74,20 @@ class DatabaseSimulationTest {
             });
   }
 
+  @Test
+  void shouldKeepEveryAckWhenOneNodeRestartsWithACorruptFile() {
+    IntStream.range(0, SEED_COUNT)
+        .parallel()
+        .forEach(
+            seed -> {
+              DatabaseSimulation simulation =
+                  new DatabaseSimulation(SAFE_SETTINGS.get(seed % 2), 3, seed, InjectedBug.NONE)
+                      .enableSmallParts()
+                      .enableCorruption(seed % 3);
+              assertThat(runSimulation(simulation, seed).ackCount()).isPositive();
+            });
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {2, 4, 5, 6, 7})
   void shouldKeepEveryAckWithOtherNodeCounts(int nodeCount) {

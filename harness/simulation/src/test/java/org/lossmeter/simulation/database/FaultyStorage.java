@@ -53,6 +53,16 @@ final class FaultyStorage implements Storage {
       }
 
       @Override
+      public String readVersion(long startOffset, long endOffset) throws IOException {
+        return file.readVersion(startOffset, endOffset);
+      }
+
+      @Override
+      public boolean isSynced() {
+        return file.isSynced();
+      }
+
+      @Override
       public void sync() throws IOException {
         countWrite();
         syncCount++;

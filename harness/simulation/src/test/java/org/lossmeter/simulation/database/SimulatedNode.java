@@ -6,16 +6,19 @@ import java.util.List;
 import java.util.Set;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapters.builtin.NodeReports;
+import org.lossmeter.database.log.WriteAheadLog;
 import org.lossmeter.database.replication.DatabaseNode;
 import org.lossmeter.database.replication.NodeEnvironment;
 import org.lossmeter.database.replication.NodeOptions;
 import org.lossmeter.database.replication.NodeReport;
 import org.lossmeter.database.replication.WriteSession;
 import org.lossmeter.database.runtime.Link;
+import org.lossmeter.database.state.StateStore;
 import org.lossmeter.settings.TrialSettings;
 import org.lossmeter.simulation.kernel.SimulatedProcess;
 import org.lossmeter.simulation.kernel.Simulator;
 import org.lossmeter.storage.MemoryStorage;
+import org.lossmeter.storage.MultipartFile;
 
 /** A machine that runs the production {@link DatabaseNode}. */
 public final class SimulatedNode extends SimulatedServer {
@@ -26,11 +29,17 @@ public final class SimulatedNode extends SimulatedServer {
   private FaultyStorage storage;
   private DatabaseNode database;
   private int incarnation;
+  private int partBytes = MultipartFile.DEFAULT_PART_BYTES;
 
   public SimulatedNode(SimulatedCluster<SimulatedNode> cluster, String name) {
     super(cluster.getSimulator(), name);
     this.cluster = cluster;
     this.simulator = cluster.getSimulator();
+  }
+
+  /** Takes effect at the next start. */
+  void setPartBytes(int partBytes) {
+    this.partBytes = partBytes;
   }
 
   FaultyStorage getStorage() {
@@ -143,6 +152,24 @@ public final class SimulatedNode extends SimulatedServer {
     disk = new MemoryStorage();
   }
 
+  /** Inverts a random byte of the stopped node's log or state. */
+  void corruptDisk() {
+    List<String> names =
+        disk.listFiles().stream()
+            .filter(
+                name ->
+                    name.startsWith(WriteAheadLog.FILE_NAME)
+                        || name.startsWith(StateStore.FILE_NAME))
+            .filter(name -> disk.readFile(name).length > 0)
+            .toList();
+    if (!names.isEmpty()) {
+      String name = simulator.drawElement(names);
+      byte[] content = disk.readFile(name);
+      content[simulator.getRandom().nextInt(content.length)] ^= (byte) 0xff;
+      disk.replaceFile(name, content);
+    }
+  }
+
   @Override
   public void clearRole() {
     try {
@@ -173,7 +200,8 @@ public final class SimulatedNode extends SimulatedServer {
             settings.replication(),
             settings.database().groupCommitInterval(),
             settings.failover().restartAsPrimary(),
-            cluster.getOptions().memtableBytes());
+            cluster.getOptions().memtableBytes(),
+            partBytes);
     Link.Connector connector =
         (peer, listener) -> SimulatedLink.connect(cluster, this, cluster.getNode(peer), listener);
     database =

@@ -2,6 +2,7 @@ package org.lossmeter.adapters.builtin;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.lossmeter.adapter.LaunchCommand;
 import org.lossmeter.adapter.NodeLauncher;
 import org.lossmeter.adapter.RestoreRequest;
@@ -14,6 +15,7 @@ import org.lossmeter.database.replication.DatabaseNode;
 import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.settings.ProcessConfiguration;
 import org.lossmeter.storage.FileStorage;
+import org.lossmeter.storage.MultipartFile;
 import org.lossmeter.storage.Storage;
 
 /** Starts built-in database nodes. */
@@ -27,8 +29,12 @@ final class BuiltinLauncher implements NodeLauncher {
   }
 
   @Override
-  public Path findLogFile(ProcessConfiguration node) {
-    return Path.of(node.dataDirectory(), WriteAheadLog.FILE_NAME);
+  public List<Path> listLogFiles(ProcessConfiguration node) throws IOException {
+    Path directory = Path.of(node.dataDirectory());
+    Storage disk = FileStorage.open(directory, Path.of(node.runtimeDirectory()));
+    return MultipartFile.findParts(disk, WriteAheadLog.FILE_NAME).descendingMap().values().stream()
+        .map(directory::resolve)
+        .toList();
   }
 
   /** A node rewinds itself when it is repointed. One that cannot start gets an empty disk. */

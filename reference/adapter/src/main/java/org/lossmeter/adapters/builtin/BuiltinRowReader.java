@@ -40,6 +40,13 @@ import org.lossmeter.settings.AttemptPlan;
  */
 final class BuiltinRowReader implements RowReader {
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
+
+  /**
+   * Every segment of a rebuilt node has a new version. Reading them all could exceed the
+   * controller's timeout for a cursor, after which it reads every row.
+   */
+  private static final Duration CURSOR_TIME_LIMIT = Duration.ofSeconds(10);
+
   private static final int MAX_THREADS = 8;
 
   /**
@@ -88,11 +95,15 @@ final class BuiltinRowReader implements RowReader {
     }
   }
 
-  /** A cursor is a log position. A log that contains it has the same records before it. */
   @Override
   public String takeCursor(String primary, String previousCursor) throws IOException {
+    BuiltinCursor previous = BuiltinCursor.parseText(previousCursor);
     try (NodeConnection client = openConnection(primary)) {
-      return requestPrimaryReport(client).applied().formatText();
+      LogPosition applied = requestPrimaryReport(client).applied();
+      SegmentVerifier verifier = new SegmentVerifier(primary, client, TIMEOUT);
+      return new BuiltinCursor(
+              applied, verifier.extendSegments(previous.segments(), applied, CURSOR_TIME_LIMIT))
+          .formatText();
     }
   }
 
@@ -100,13 +111,22 @@ final class BuiltinRowReader implements RowReader {
   public boolean readNewRows(
       String node, String cursor, Supplier<RowSink> stateSinks, Supplier<RowSink> logSinks)
       throws IOException {
-    return readFileFrom(node, StateStore.FILE_NAME, cursor, stateSinks)
-        && readFileFrom(node, WriteAheadLog.FILE_NAME, cursor, logSinks);
+    BuiltinCursor start = BuiltinCursor.parseText(cursor);
+    return readFileFrom(node, StateStore.FILE_NAME, start.findStateEnd().formatText(), stateSinks)
+        && readFileFrom(node, WriteAheadLog.FILE_NAME, start.applied().formatText(), logSinks);
   }
 
+  /**
+   * Empty unless the skipped segments of {@code node} have the bytes that earlier reads decoded.
+   */
   @Override
   public OptionalLong countOlderRows(String node, String cursor) throws IOException {
-    return OptionalLong.of(requestRowCounts(node, cursor).older());
+    BuiltinCursor verified = BuiltinCursor.parseText(cursor);
+    try (NodeConnection client = openConnection(node)) {
+      return new SegmentVerifier(node, client, TIMEOUT).hasSegments(verified.segments())
+          ? OptionalLong.of(requestRowCounts(node, verified.findStateEnd().formatText()).older())
+          : OptionalLong.empty();
+    }
   }
 
   RowCounts requestRowCounts(String node, String start) throws IOException {

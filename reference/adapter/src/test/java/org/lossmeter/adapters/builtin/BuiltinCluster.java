@@ -87,7 +87,7 @@ final class BuiltinCluster implements AutoCloseable {
     return FileStorage.open(getDataDirectory(node), getRuntimeDirectory(node));
   }
 
-  private Path getDataDirectory(String node) {
+  Path getDataDirectory(String node) {
     return directory.resolve(node + "-data");
   }
 

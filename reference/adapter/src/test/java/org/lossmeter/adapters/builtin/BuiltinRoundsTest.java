@@ -10,7 +10,10 @@ import static org.lossmeter.adapters.builtin.BuiltinCluster.TIMEOUT;
 import static org.lossmeter.adapters.builtin.BuiltinCluster.waitUntil;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
@@ -21,10 +24,17 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.adapter.ClusterAdmin;
 import org.lossmeter.adapter.Position;
 import org.lossmeter.adapter.RowReader;
+import org.lossmeter.database.format.ByteReader;
+import org.lossmeter.database.format.ByteWriter;
+import org.lossmeter.database.format.Frames;
+import org.lossmeter.database.state.StateStore;
 import org.lossmeter.recording.RowSink;
+import org.lossmeter.settings.AttemptPlan;
 import redis.clients.jedis.Jedis;
 
 /** Incremental reads and the restore of the replica set, on real sockets. */
@@ -61,6 +71,88 @@ class BuiltinRoundsTest {
     assertThat(state).containsAll(newLabels).doesNotContain("old20").doesNotHaveDuplicates();
     assertThat(log).containsExactlyInAnyOrderElementsOf(newLabels);
     assertThat(reader.countOlderRows(NODE_2, cursor)).hasValue(60 - state.size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldNotCountOlderRowsWithAChangedByte(boolean validFrame) throws IOException {
+    String cursor = takeCursorsAroundPromotion();
+    Path file = getStateFile(NODE_2);
+    ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
+    int frameBytes = Frames.peekFrameBytes(new ByteReader(content.array()));
+    content.put(frameBytes / 2, (byte) ~content.get(frameBytes / 2));
+    ByteWriter frame = new ByteWriter();
+    frame.reserveBytes(frameBytes);
+    content.get(frame.getArray(), 0, frameBytes);
+    if (validFrame) {
+      Frames.finishFrame(frame, 0);
+    }
+    Files.write(file, frame.toByteArray(), StandardOpenOption.WRITE);
+
+    assertThat(reader.countOlderRows(NODE_2, cursor)).isEmpty();
+    assertThat(reader.countOlderRows(NODE_2, reader.takeCursor(NODE_2, cursor))).isEmpty();
+  }
+
+  @Test
+  void shouldNotCountOlderRowsOfAFileThatARenameReplaced() throws IOException {
+    String cursor = takeCursorsAroundPromotion();
+    Path file = getStateFile(NODE_2);
+    byte[] content = Files.readAllBytes(file);
+    int frameBytes = Frames.peekFrameBytes(new ByteReader(content));
+    content[frameBytes / 2]++;
+    ByteWriter frame = new ByteWriter();
+    frame.writeBytes(content, 0, frameBytes);
+    Frames.finishFrame(frame, 0);
+    System.arraycopy(frame.getArray(), 0, content, 0, frameBytes);
+    cluster.getDisk(NODE_2).replaceFile(StateStore.FILE_NAME, content);
+    String nextCursor = reader.takeCursor(NODE_2, cursor);
+    cluster.cutPower(NODE_2);
+    cluster.startNode(NODE_2);
+
+    assertThat(reader.countOlderRows(NODE_2, nextCursor)).isEmpty();
+  }
+
+  @Test
+  void shouldNotCountOlderRowsOfATruncatedFile() throws IOException {
+    String cursor = takeCursorsAroundPromotion();
+    Files.write(getStateFile(NODE_2), new byte[0]);
+
+    assertThatThrownBy(() -> reader.countOlderRows(NODE_2, cursor))
+        .hasMessageContaining("cannot read its state file");
+    assertThat(admin.getStatus(NODE_2).primary()).isTrue();
+  }
+
+  /** A wrong checksum in the cursor shows whether the node reads the segment again. */
+  @Test
+  void shouldNotReadAnUnchangedSegmentAgainAfterARestart() throws IOException {
+    BuiltinCursor verified = BuiltinCursor.parseText(takeCursorsAroundPromotion());
+    BuiltinCursor.Segment first = verified.segments().get(0);
+    BuiltinCursor.Segment altered = new BuiltinCursor.Segment(first.end(), -1, first.versions());
+    String cursor = new BuiltinCursor(verified.applied(), List.of(altered)).formatText();
+    cluster.cutPower(NODE_2);
+    cluster.startNode(NODE_2);
+
+    assertThat(reader.countOlderRows(NODE_2, cursor)).hasValue(16);
+    assertThat(reader.countOlderRows(NODE_3, cursor)).isEmpty();
+  }
+
+  @Test
+  void shouldKeepKnownSegmentsAndReadNoneAfterTheTimeLimit() throws IOException {
+    BuiltinCursor cursor = BuiltinCursor.parseText(takeCursorsAroundPromotion());
+    List<BuiltinCursor.Segment> known = cursor.segments().subList(0, 1);
+    waitUntil(() -> reader.countOlderRows(NODE_3, cursor.formatText()).isPresent());
+    AttemptPlan plan = cluster.getContext().plan();
+
+    try (NodeConnection client =
+        NodeConnection.connect(plan.getProcess(NODE_3).address(), plan.token(), TIMEOUT)) {
+      SegmentVerifier verifier = new SegmentVerifier(NODE_3, client, TIMEOUT);
+
+      assertThat(verifier.extendSegments(known, cursor.applied(), Duration.ZERO)).isEqualTo(known);
+      assertThat(verifier.extendSegments(known, cursor.applied(), Duration.ofHours(1)))
+          .hasSize(3)
+          .first()
+          .matches(segment -> segment.versions().containsKey(NODE_3));
+    }
   }
 
   @Test
@@ -111,6 +203,24 @@ class BuiltinRoundsTest {
     cluster.pushValues(NODE_2, "first");
     assertThat(admin.getStatus(NODE_1).synced()).isEqualTo(new Position(2, 1));
     assertThat(admin.getStatus(NODE_2).replicaSet()).containsExactly(NODE_1, NODE_3);
+  }
+
+  /** Returns a cursor whose segments were verified on the first two nodes. */
+  private String takeCursorsAroundPromotion() throws IOException {
+    pushLargeValues("old", 33);
+    String firstCursor = reader.takeCursor(NODE_1, RowReader.NO_CURSOR);
+    pushLargeValues("new", 16);
+    waitUntil(
+        () ->
+            BuiltinCursor.parseText(reader.takeCursor(NODE_1, firstCursor)).segments().size() == 3);
+    String cursor = reader.takeCursor(NODE_1, firstCursor);
+    promoteSecondNode(true);
+    waitUntil(() -> reader.countOlderRows(NODE_2, cursor).orElse(0) == 48);
+    return reader.takeCursor(NODE_2, cursor);
+  }
+
+  private Path getStateFile(String node) {
+    return cluster.getDataDirectory(node).resolve(StateStore.FILE_NAME);
   }
 
   private void promoteSecondNode(boolean applyBacklog) throws IOException {

@@ -26,6 +26,7 @@ import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.SettingsLoader;
 import org.lossmeter.settings.TrialSettings;
 import org.lossmeter.storage.FileStorage;
+import org.lossmeter.storage.MultipartFile;
 import org.lossmeter.storage.Storage;
 
 class DiskModelTest {
@@ -91,10 +92,15 @@ class DiskModelTest {
     long batchRowCount = load.rate() * settings.database().groupCommitInterval().toMillis() / 1000;
     ProbeCodec codec = new ProbeCodec("attempt");
     LogBatchBuilder batch = new LogBatchBuilder(LogPosition.computeEpoch(1, 0), 0);
-    try (WriteAheadLog log = new WriteAheadLog(storage);
+    try (WriteAheadLog log = new WriteAheadLog(storage, MultipartFile.DEFAULT_PART_BYTES);
         StateStore state =
             new StateStore(
-                storage, log, new InlineWorker(), StateStore.DEFAULT_MEMTABLE_BYTES, () -> {})) {
+                storage,
+                log,
+                new InlineWorker(),
+                StateStore.DEFAULT_MEMTABLE_BYTES,
+                MultipartFile.DEFAULT_PART_BYTES,
+                () -> {})) {
       while (state.getFile().getLength() == 0) {
         for (int index = 0; index < batchRowCount && batch.getByteCount() < 128 << 10; index++) {
           int client = clients.sample();

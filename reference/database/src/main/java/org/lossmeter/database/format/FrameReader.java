@@ -20,6 +20,8 @@ public final class FrameReader {
   /**
    * Returns consecutive frames from {@code startOffset}, valid until the next call. Checksums are
    * not verified. The result is empty only if the first frame extends past {@code endOffset}.
+   *
+   * @throws MalformedDataException if the length of the first frame is out of range
    */
   public ByteReader readChunk(long startOffset, long endOffset) throws IOException {
     long availableBytes = endOffset - startOffset;
@@ -30,7 +32,7 @@ public final class FrameReader {
         return readBytes(startOffset, frameBytes);
       }
     }
-    while (Frames.hasCompleteFrame(chunk)) {
+    while (Frames.hasWellFormedFrame(chunk)) {
       chunk.skipBytes(Frames.peekFrameBytes(chunk));
     }
     return new ByteReader(buffer, 0, chunk.getOffset());
@@ -47,7 +49,8 @@ public final class FrameReader {
     }
   }
 
-  private ByteReader readBytes(long offset, int byteCount) throws IOException {
+  /** Returns {@code byteCount} bytes from {@code offset}, valid until the next call. */
+  public ByteReader readBytes(long offset, int byteCount) throws IOException {
     if (buffer.length < byteCount) {
       buffer = new byte[byteCount];
     }

@@ -27,7 +27,7 @@ public final class Frames {
   /** Returns the size of the next frame, header included, without advancing {@code input}. */
   public static int peekFrameBytes(ByteReader input) {
     int bodyLength = input.duplicate().readInt();
-    if (bodyLength <= 0 || bodyLength > MAX_FRAME_BYTES - HEADER_BYTES) {
+    if (!isValidBodyLength(bodyLength)) {
       throw new MalformedDataException("frame body length " + bodyLength + " is out of range");
     }
     return HEADER_BYTES + bodyLength;
@@ -35,6 +35,13 @@ public final class Frames {
 
   public static boolean hasCompleteFrame(ByteReader input) {
     return input.getRemaining() >= HEADER_BYTES && peekFrameBytes(input) <= input.getRemaining();
+  }
+
+  /** Like {@link #hasCompleteFrame}, but false for a length that is out of range. */
+  static boolean hasWellFormedFrame(ByteReader input) {
+    return input.getRemaining() >= HEADER_BYTES
+        && isValidBodyLength(input.duplicate().readInt())
+        && hasCompleteFrame(input);
   }
 
   /** Consumes one frame, verifies its checksum and returns its body. */
@@ -47,6 +54,39 @@ public final class Frames {
           "checksum mismatch in a frame body of " + bodyLength + " bytes");
     }
     return body;
+  }
+
+  /** Verifies the checksum of each frame, without advancing {@code frames}. */
+  public static void verifyChecksums(ByteReader frames) {
+    ByteReader input = frames.duplicate();
+    while (input.hasRemaining()) {
+      readBody(input);
+    }
+  }
+
+  /**
+   * Returns whether {@code input} starts with a complete frame, whatever its length field says:
+   * whether some prefix of the bytes after the header has the header's checksum.
+   */
+  public static boolean hasCompleteBody(ByteReader input) {
+    if (input.getRemaining() < HEADER_BYTES) {
+      return false;
+    }
+    ByteReader frame = input.duplicate();
+    frame.skipBytes(Integer.BYTES);
+    int expectedChecksum = frame.readInt();
+    CRC32C checksum = new CRC32C();
+    while (frame.hasRemaining()) {
+      checksum.update(frame.getArray()[frame.skipBytes(1)]);
+      if ((int) checksum.getValue() == expectedChecksum) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean isValidBodyLength(int bodyLength) {
+    return bodyLength > 0 && bodyLength <= MAX_FRAME_BYTES - HEADER_BYTES;
   }
 
   private static int computeChecksum(ByteReader body) {

@@ -15,6 +15,7 @@ import org.lossmeter.database.format.Frames;
 import org.lossmeter.database.format.MalformedDataException;
 import org.lossmeter.database.format.RowCsv;
 import org.lossmeter.database.runtime.IoTask;
+import org.lossmeter.storage.MultipartFile;
 import org.lossmeter.storage.Storage;
 import org.lossmeter.storage.StorageFile;
 
@@ -33,9 +34,9 @@ public final class WriteAheadLog implements Closeable {
   private final FrameReader reader;
   private LogHistory history = LogHistory.EMPTY;
 
-  public WriteAheadLog(Storage storage) throws IOException {
+  public WriteAheadLog(Storage storage, int partBytes) throws IOException {
     this.storage = storage;
-    this.file = storage.openFile(FILE_NAME);
+    this.file = new MultipartFile(storage, FILE_NAME, partBytes);
     this.reader = new FrameReader(file, CHUNK_BYTES);
   }
 
@@ -46,6 +47,7 @@ public final class WriteAheadLog implements Closeable {
    */
   public void recover(LogHistory durablePrefix, IoTask corruptionHandler) throws IOException {
     history = durablePrefix;
+    boolean corrupt = false;
     long frameEndOffset = 0;
     try {
       for (ByteReader chunk = readUnrecoveredFrames();
@@ -58,11 +60,12 @@ public final class WriteAheadLog implements Closeable {
         }
       }
     } catch (MalformedDataException damage) {
-      if (frameEndOffset < file.getLength()) {
-        corruptionHandler.run();
-      }
+      corrupt = frameEndOffset < file.getLength();
     }
     if (getEnd().offset() < file.getLength()) {
+      if (corrupt || hasCompleteUnrecoveredBody()) {
+        corruptionHandler.run();
+      }
       file.truncate(getEnd().offset());
     }
     sync();
@@ -70,17 +73,18 @@ public final class WriteAheadLog implements Closeable {
 
   /**
    * Returns whether the file has valid batches from {@code start} to {@code end}. May precede
-   * {@link #recover}.
+   * {@link #recover}, and may be called on any thread.
    */
   public boolean isIntact(LogPosition start, LogPosition end) throws IOException {
     if (end.offset() > file.getLength()) {
       return false;
     }
+    FrameReader rangeReader = new FrameReader(file, CHUNK_BYTES);
     LogPosition position = start;
     try {
-      for (ByteReader frames = reader.readChunk(position.offset(), end.offset());
+      for (ByteReader frames = rangeReader.readChunk(position.offset(), end.offset());
           frames.hasRemaining();
-          frames = reader.readChunk(position.offset(), end.offset())) {
+          frames = rangeReader.readChunk(position.offset(), end.offset())) {
         while (frames.hasRemaining()) {
           position = LogBatch.readFrom(frames).computeEnd(position);
         }
@@ -111,14 +115,21 @@ public final class WriteAheadLog implements Closeable {
     history = extended;
   }
 
-  /** Returns one or more frames between two batch boundaries, valid until the next read. */
+  /**
+   * Returns one or more frames between two batch boundaries, valid until the next read. Fails if
+   * one is corrupt, because a replica would request it again indefinitely.
+   */
   public ByteReader readBatches(long startOffset, long endOffset) throws IOException {
-    ByteReader frames = reader.readChunk(startOffset, endOffset);
-    if (!frames.hasRemaining()) {
-      throw new IOException(
-          "log has no complete batch between offsets " + startOffset + " and " + endOffset);
+    try {
+      ByteReader frames = reader.readChunk(startOffset, endOffset);
+      if (!frames.hasRemaining()) {
+        throw new MalformedDataException("the first frame extends past offset " + endOffset);
+      }
+      Frames.verifyChecksums(frames);
+      return frames;
+    } catch (MalformedDataException e) {
+      throw new IOException("log is corrupt after offset " + startOffset, e);
     }
-    return frames;
   }
 
   /** Makes everything appended so far durable. May be called on any thread. */
@@ -142,6 +153,12 @@ public final class WriteAheadLog implements Closeable {
 
   private ByteReader readUnrecoveredFrames() throws IOException {
     return reader.readChunk(getEnd().offset(), file.getLength());
+  }
+
+  /** A length field that damage has raised to the end of the file or beyond is no torn write. */
+  private boolean hasCompleteUnrecoveredBody() throws IOException {
+    long byteCount = Math.min(file.getLength() - getEnd().offset(), Frames.MAX_FRAME_BYTES);
+    return Frames.hasCompleteBody(reader.readBytes(getEnd().offset(), (int) byteCount));
   }
 
   private LogHistory extendHistory(ByteReader frames) {

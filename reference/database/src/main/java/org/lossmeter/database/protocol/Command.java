@@ -27,6 +27,8 @@ public enum Command {
   REPLICATE(1, 1),
   SNAPSHOT(1, 2),
   COUNTROWS(0, 1),
+  SEGMENTS(0, 0),
+  CHECKSUM(1, 1),
   EXPORT(3, 3);
 
   private static final Command[] COMMANDS = values();

@@ -48,13 +48,14 @@ final class LocalStore implements Closeable {
         saveTermState(configured);
       }
     }
-    this.log = new WriteAheadLog(environment.storage());
+    this.log = new WriteAheadLog(environment.storage(), options.partBytes());
     this.state =
         new StateStore(
             environment.storage(),
             log,
             scheduler.createWorker("state-flush"),
             options.memtableBytes(),
+            options.partBytes(),
             () -> scheduler.scheduleTask(0, progressListener));
     log.recover(state.getCheckpointHistory(), () -> saveTermState(termState.withCaughtUp(false)));
     this.synced = log.getEnd();

@@ -8,6 +8,7 @@ import org.lossmeter.settings.ReplicationSettings;
  *
  * @param incarnation increases with every start of this node
  * @param memtableBytes the size at which applied rows are written to the state file
+ * @param partBytes the size from which the log and the state continue in a new file
  */
 public record NodeOptions(
     String name,
@@ -15,4 +16,5 @@ public record NodeOptions(
     ReplicationSettings replication,
     Duration groupCommitInterval,
     boolean restartAsPrimary,
-    int memtableBytes) {}
+    int memtableBytes,
+    int partBytes) {}

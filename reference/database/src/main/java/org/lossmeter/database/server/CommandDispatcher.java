@@ -107,6 +107,8 @@ public final class CommandDispatcher {
       }
       case SNAPSHOT -> exportCommands.sendSnapshot(request, connection);
       case COUNTROWS -> exportCommands.sendRowCounts(request, connection);
+      case SEGMENTS -> exportCommands.sendSegmentVersions(connection);
+      case CHECKSUM -> exportCommands.sendChecksum(request, connection);
       case EXPORT -> exportCommands.startExport(request, connection);
     }
   }

@@ -19,19 +19,27 @@ import org.lossmeter.database.replication.DatabaseNode;
 import org.lossmeter.database.runtime.RefusedCommandException;
 import org.lossmeter.database.state.Checkpoint;
 import org.lossmeter.database.state.StateStore;
+import org.lossmeter.database.state.StoredSegments;
 import org.lossmeter.network.Resp;
 import org.lossmeter.storage.StorageFile;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Bulk reads. {@code SNAPSHOT} divides a file into parts of similar size, whatever the key skew,
  * and {@code EXPORT} streams any run of parts from a thread of its own.
  */
 final class ExportCommands {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ExportCommands.class);
   private static final List<String> FILE_NAMES =
       List.of(StateStore.FILE_NAME, WriteAheadLog.FILE_NAME);
 
   private final DatabaseNode node;
   private final ServerLoop loop;
+
+  private interface FileQuery {
+    Object readResult() throws IOException;
+  }
 
   ExportCommands(DatabaseNode node, ServerLoop loop) {
     this.node = node;
@@ -65,6 +73,16 @@ final class ExportCommands {
     Resp.writeBulk(connection.getOutput(), new String(Json.toBytes(counts), UTF_8));
   }
 
+  void sendSegmentVersions(ClientConnection connection) {
+    sendJson(connection, new StoredSegments(node.getState())::readVersions);
+  }
+
+  void sendChecksum(ByteSlices request, ClientConnection connection) {
+    StoredSegments segments = new StoredSegments(node.getState());
+    int index = (int) Arguments.parseLong(request, 1, 0, segments.getCount() - 1L);
+    sendJson(connection, () -> segments.computeChecksum(index));
+  }
+
   void startExport(ByteSlices request, ClientConnection connection) throws IOException {
     StorageFile file = isLogSelected(request) ? node.getLog().getFile() : node.getState().getFile();
     long endOffset = Arguments.parseLong(request, 3, 0, file.getLength());
@@ -72,6 +90,23 @@ final class ExportCommands {
     Resp.writeStatus(connection.getOutput(), "OK");
     connection.replaceHandler(
         new ExportStream(loop.selectExportLoop(), file, startOffset, endOffset));
+  }
+
+  /** Runs {@code query} on an export loop. The reply is empty if it fails. */
+  private void sendJson(ClientConnection connection, FileQuery query) {
+    connection.sendDeferredBulk(
+        CompletableFuture.supplyAsync(
+            () -> {
+              ByteWriter reply = new ByteWriter();
+              try {
+                byte[] json = Json.toBytes(query.readResult());
+                reply.writeBytes(json, 0, json.length);
+              } catch (IOException e) {
+                LOGGER.warn("Reading the state file failed", e);
+              }
+              return reply;
+            },
+            loop.selectExportLoop()));
   }
 
   private Supplier<Snapshot> captureLog(LogPosition start) {

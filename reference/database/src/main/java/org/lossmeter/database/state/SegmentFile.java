@@ -11,6 +11,7 @@ import org.lossmeter.database.format.MalformedDataException;
 import org.lossmeter.database.log.LogHistory;
 import org.lossmeter.database.log.LogPosition;
 import org.lossmeter.database.log.WriteAheadLog;
+import org.lossmeter.storage.MultipartFile;
 import org.lossmeter.storage.Storage;
 import org.lossmeter.storage.StorageFile;
 import org.slf4j.Logger;
@@ -29,11 +30,13 @@ final class SegmentFile implements Closeable {
   private final Storage storage;
   private final StorageFile file;
   private final FrameReader reader;
+  private final FileVerifier verifier;
   private final Block block = new Block();
 
-  SegmentFile(Storage storage) throws IOException {
+  SegmentFile(Storage storage, WriteAheadLog log, int partBytes) throws IOException {
     this.storage = storage;
-    this.file = storage.openFile(StateStore.FILE_NAME);
+    this.file = new MultipartFile(storage, StateStore.FILE_NAME, partBytes);
+    this.verifier = new FileVerifier(log, file);
     this.reader = new FrameReader(file, SegmentEncoder.BLOCK_BYTES);
   }
 
@@ -41,13 +44,15 @@ final class SegmentFile implements Closeable {
     return file;
   }
 
-  /** Loads the checkpoint. Without a usable one the state is empty, and the log rebuilds it. */
-  Recovery recover(WriteAheadLog log) throws IOException {
+  /**
+   * Loads the checkpoint. It ends before the first damaged segment, and the log rebuilds the rest.
+   */
+  Recovery recover() throws IOException {
     byte[] content = storage.readFile(CHECKPOINT_FILE_NAME);
     Recovery recovery = new Recovery(Checkpoint.EMPTY, new KeyDictionary());
     if (content != null) {
       try {
-        recovery = decodeCheckpoint(content, log);
+        recovery = decodeCheckpoint(content);
       } catch (MalformedDataException e) {
         LOGGER.warn("Rebuilding the state from the log: {}", e.getMessage());
         saveCheckpoint(Checkpoint.EMPTY, new byte[0]);
@@ -67,7 +72,14 @@ final class SegmentFile implements Closeable {
     ListIndex index = base.index().copyWithKeyCount(keyCount);
     SegmentEncoder.writeSegment(memtable, index, file);
     file.sync();
-    Checkpoint checkpoint = base.withSegment(file.getLength(), history, index);
+    List<Checkpoint.Boundary> intact =
+        verifier.listIntactBoundaries(base.boundaries(), /* includeUnversioned= */ false);
+    if (intact.size() < base.boundaries().size()) {
+      throw new IOException(
+          "log or state is corrupt after " + intact.get(intact.size() - 1).position());
+    }
+    Checkpoint checkpoint =
+        base.withBoundaries(intact).withSegment(file.getLength(), history, index);
     saveCheckpoint(checkpoint, encodedKeys);
     return checkpoint;
   }
@@ -123,33 +135,22 @@ final class SegmentFile implements Closeable {
     return frames.getOffset();
   }
 
-  private Recovery decodeCheckpoint(byte[] content, WriteAheadLog log) throws IOException {
+  private Recovery decodeCheckpoint(byte[] content) throws IOException {
     ByteReader body = Frames.readBody(new ByteReader(content));
     Checkpoint checkpoint = Checkpoint.readFrom(body);
     if (checkpoint.getEnd().stateOffset() > file.getLength()) {
       throw new MalformedDataException("the state file ends before " + checkpoint.getEnd());
     }
     byte[] encodedKeys = body.readField();
-    LogPosition intactEnd = findIntactEnd(checkpoint.boundaries(), log);
-    if (!intactEnd.equals(checkpoint.getEnd().position())) {
+    List<Checkpoint.Boundary> intact =
+        verifier.listIntactBoundaries(checkpoint.boundaries(), /* includeUnversioned= */ true);
+    if (intact.size() < checkpoint.boundaries().size()) {
+      LogPosition intactEnd = intact.get(intact.size() - 1).position();
       checkpoint = removeSegments(checkpoint, intactEnd.offset(), encodedKeys);
     }
     return new Recovery(
-        checkpoint, KeyDictionary.decodeKeys(encodedKeys, checkpoint.getEnd().keyCount()));
-  }
-
-  /**
-   * Returns the end of the last segment whose part of the log is intact. A damaged tail can begin
-   * before the checkpoint.
-   */
-  private static LogPosition findIntactEnd(List<Checkpoint.Boundary> boundaries, WriteAheadLog log)
-      throws IOException {
-    int index = boundaries.size() - 1;
-    while (index > 0
-        && !log.isIntact(boundaries.get(index - 1).position(), boundaries.get(index).position())) {
-      index--;
-    }
-    return boundaries.get(index).position();
+        checkpoint.withBoundaries(intact),
+        KeyDictionary.decodeKeys(encodedKeys, checkpoint.getEnd().keyCount()));
   }
 
   private void saveCheckpoint(Checkpoint checkpoint, byte[] encodedKeys) throws IOException {

@@ -54,16 +54,17 @@ public final class StateStore implements Closeable {
       WriteAheadLog log,
       BackgroundWorker flushWorker,
       int memtableBytes,
+      int partBytes,
       Runnable flushListener)
       throws IOException {
     this.log = log;
-    this.segments = new SegmentFile(storage);
+    this.segments = new SegmentFile(storage, log, partBytes);
     this.flushWorker = flushWorker;
     this.memtableBytes = memtableBytes;
     this.flushListener = flushListener;
     this.activeMemtable = new Memtable(memtableBytes);
     this.flushingMemtable = new Memtable(memtableBytes);
-    SegmentFile.Recovery recovery = segments.recover(log);
+    SegmentFile.Recovery recovery = segments.recover();
     this.keys = recovery.keys();
     this.checkpoint = recovery.checkpoint();
     this.lengths = new ListLengths(checkpoint.index());

@@ -5,13 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.database.format.ByteReader;
+import org.lossmeter.database.format.Frames;
 import org.lossmeter.storage.MemoryStorage;
+import org.lossmeter.storage.MultipartFile;
 
 class WriteAheadLogTest {
   private MemoryStorage storage = new MemoryStorage();
@@ -48,6 +54,43 @@ class WriteAheadLogTest {
   }
 
   @Test
+  void shouldReportEveryChangedBitOfALengthAndKeepTheEarlierBatches() throws IOException {
+    WriteAheadLog log = openLog();
+    List<LogPosition> starts = new ArrayList<>();
+    for (int index = 0; index < 3; index++) {
+      starts.add(log.getEnd());
+      TestLogs.appendBatch(log, 1, List.of("a=" + index));
+    }
+    byte[] intact = Objects.requireNonNull(storage.readFile(WriteAheadLog.FILE_NAME));
+
+    for (LogPosition start : starts) {
+      for (int bit = 0; bit < Integer.SIZE; bit++) {
+        byte[] content = intact.clone();
+        content[(int) start.offset() + bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+        storage.replaceFile(WriteAheadLog.FILE_NAME, content);
+        corruptionReported = false;
+
+        LogPosition end = openLog().getEnd();
+        assertThat(corruptionReported).as("bit %s after %s", bit, start).isTrue();
+        assertThat(end).as("bit %s after %s", bit, start).isEqualTo(start);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, Frames.HEADER_BYTES})
+  void shouldFailToReadACorruptBatchForAReplica(int damageOffset) throws IOException {
+    WriteAheadLog log = openLog();
+    ByteReader frame = TestLogs.encodeBatch(1, 0, List.of("a=1"));
+    frame.getArray()[damageOffset] ^= 0x10;
+    log.getFile().append(frame.asByteBuffer());
+
+    assertThatThrownBy(() -> log.readBatches(0, log.getFile().getLength()))
+        .isInstanceOf(IOException.class)
+        .hasMessage("log is corrupt after offset 0");
+  }
+
+  @Test
   void shouldRefuseABatchThatDoesNotContinueTheLog() throws IOException {
     WriteAheadLog log = openLog();
     LogPosition end = TestLogs.appendBatch(log, 2, List.of("a=1"));
@@ -66,7 +109,8 @@ class WriteAheadLogTest {
   @Test
   void shouldKeepTheDivergentTailInAFile() throws IOException {
     WriteAheadLog log = openLog();
-    WriteAheadLog primaryLog = new WriteAheadLog(new MemoryStorage());
+    WriteAheadLog primaryLog =
+        new WriteAheadLog(new MemoryStorage(), MultipartFile.DEFAULT_PART_BYTES);
     LogPosition shared = TestLogs.appendBatch(log, 1, List.of("a=1"));
     TestLogs.appendBatch(log, 2, List.of("x,y=A", "z=B"));
     TestLogs.appendBatch(primaryLog, 1, List.of("a=1"));
@@ -98,7 +142,7 @@ class WriteAheadLogTest {
   }
 
   private WriteAheadLog openLog() throws IOException {
-    WriteAheadLog log = new WriteAheadLog(storage);
+    WriteAheadLog log = new WriteAheadLog(storage, MultipartFile.DEFAULT_PART_BYTES);
     log.recover(LogHistory.EMPTY, () -> corruptionReported = true);
     return log;
   }

@@ -23,6 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.database.format.ByteReader;
 import org.lossmeter.database.format.ByteWriter;
 import org.lossmeter.database.format.FrameReader;
+import org.lossmeter.database.format.Frames;
 import org.lossmeter.database.log.LogPosition;
 import org.lossmeter.database.log.TestLogs;
 import org.lossmeter.database.log.WriteAheadLog;
@@ -30,6 +31,8 @@ import org.lossmeter.database.runtime.BackgroundWorker;
 import org.lossmeter.database.runtime.IoTask;
 import org.lossmeter.database.runtime.RefusedCommandException;
 import org.lossmeter.storage.MemoryStorage;
+import org.lossmeter.storage.MultipartFile;
+import org.lossmeter.storage.StorageFile;
 
 class StateStoreTest {
   private static final int MEMTABLE_BYTES = 10_000;
@@ -59,6 +62,8 @@ class StateStoreTest {
   private MemoryStorage storage = new MemoryStorage();
   private final List<String> records = new ArrayList<>();
   private final List<LogPosition> boundaries = new ArrayList<>(List.of(LogPosition.START));
+  private int partBytes = 2 * MEMTABLE_BYTES;
+  private boolean corruptionReported;
   private DeferredWorker worker;
   private WriteAheadLog log;
   private StateStore state;
@@ -128,12 +133,8 @@ class StateStoreTest {
   @ValueSource(booleans = {true, false})
   void shouldKeepTheEarlierSegmentsIfTheLogIsDamagedBeforeTheCheckpoint(boolean truncated)
       throws IOException {
-    Random random = new Random(1);
-    openStore();
-    while (state.listBoundariesFrom(LogPosition.START).size() < 4) {
-      appendRandomBatch(random);
-      applyWholeLog();
-    }
+    partBytes = MultipartFile.DEFAULT_PART_BYTES;
+    writeSegments(3);
     LogPosition previousBoundary = state.listBoundariesFrom(LogPosition.START).get(2).position();
     int damageOffset = (int) state.getCheckpointHistory().getEnd().offset() - 1;
     byte[] content = Objects.requireNonNull(storage.readFile(WriteAheadLog.FILE_NAME));
@@ -150,6 +151,55 @@ class StateStoreTest {
         .containsExactlyInAnyOrderElementsOf(records.subList(0, (int) log.getEnd().recordCount()));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2 * MEMTABLE_BYTES, MultipartFile.DEFAULT_PART_BYTES})
+  void shouldReportACorruptLogBeforeIntactSegments(int partBytes) throws IOException {
+    this.partBytes = partBytes;
+    writeSegments(12);
+    LogPosition intactEnd = state.listBoundariesFrom(LogPosition.START).get(1).position();
+    invertByte(WriteAheadLog.FILE_NAME, (int) intactEnd.offset() + Frames.HEADER_BYTES);
+
+    recoverStore(() -> corruptionReported = true);
+
+    assertThat(corruptionReported).isTrue();
+    assertThat(log.getEnd()).isEqualTo(intactEnd);
+    assertThat(exportRows())
+        .containsExactlyInAnyOrderElementsOf(records.subList(0, (int) intactEnd.recordCount()));
+  }
+
+  @Test
+  void shouldRebuildACorruptOlderSegmentFromTheLog() throws IOException {
+    writeSegments(12);
+    invertByte(StateStore.FILE_NAME, Frames.HEADER_BYTES);
+
+    openStore();
+    applyWholeLog();
+
+    assertThat(exportRows()).containsExactlyInAnyOrderElementsOf(records);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {WriteAheadLog.FILE_NAME, StateStore.FILE_NAME})
+  void shouldFailAtTheNextFlushIfAnOlderFileBecomesCorrupt(String fileName) throws IOException {
+    writeSegments(12);
+    invertByte(fileName, Frames.HEADER_BYTES);
+
+    assertThatThrownBy(() -> appendSegments(13)).hasMessageContaining("log or state is corrupt");
+  }
+
+  @Test
+  void shouldNotReadUnchangedFilesAtARestart() throws IOException {
+    writeSegments(30);
+    LogPosition end = log.getEnd();
+    long byteCount = end.offset() + state.getFile().getLength();
+    long earlierReadBytes = storage.countReadBytes();
+
+    openStore();
+
+    assertThat(log.getEnd()).isEqualTo(end);
+    assertThat(storage.countReadBytes() - earlierReadBytes).isLessThan(byteCount / 2);
+  }
+
   @Test
   void shouldRefuseARangeBeyondTheReplyLimit() {
     ByteWriter value = new ByteWriter();
@@ -163,14 +213,39 @@ class StateStoreTest {
   }
 
   private void openStore() throws IOException {
-    worker = new DeferredWorker();
-    log = new WriteAheadLog(storage);
-    state = new StateStore(storage, log, worker, MEMTABLE_BYTES, () -> {});
-    log.recover(
-        state.getCheckpointHistory(),
+    recoverStore(
         () -> {
           throw new AssertionError("intact log reported as corrupt");
         });
+  }
+
+  private void recoverStore(IoTask corruptionHandler) throws IOException {
+    worker = new DeferredWorker();
+    log = new WriteAheadLog(storage, partBytes);
+    state = new StateStore(storage, log, worker, MEMTABLE_BYTES, partBytes, () -> {});
+    log.recover(state.getCheckpointHistory(), corruptionHandler);
+  }
+
+  private void writeSegments(int segmentCount) throws IOException {
+    openStore();
+    appendSegments(segmentCount);
+  }
+
+  private void appendSegments(int totalCount) throws IOException {
+    Random random = new Random(1);
+    while (state.listBoundariesFrom(LogPosition.START).size() <= totalCount) {
+      appendRandomBatch(random);
+      applyWholeLog();
+    }
+  }
+
+  /** Changes the file in place, so that an open handle sees the change. */
+  private void invertByte(String fileName, int offset) throws IOException {
+    byte[] content = Objects.requireNonNull(storage.readFile(fileName));
+    content[offset] ^= (byte) 0xff;
+    StorageFile file = storage.openFile(fileName);
+    file.truncate(0);
+    file.append(ByteBuffer.wrap(content));
   }
 
   private void applyWholeLog() throws IOException {

@@ -1,0 +1,68 @@
+package org.lossmeter.database.state;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.database.format.ByteReader;
+import org.lossmeter.database.format.FrameReader;
+import org.lossmeter.database.format.Frames;
+import org.lossmeter.database.format.MalformedDataException;
+import org.lossmeter.database.log.WriteAheadLog;
+import org.lossmeter.database.state.Checkpoint.Boundary;
+import org.lossmeter.storage.StorageFile;
+
+/**
+ * Verifies the checksums of a checkpoint's segments, in the log and in the state file. It reads no
+ * segment whose files still have the {@link Boundary#verifiedVersion}, so the time of a restart
+ * does not depend on the size of the files.
+ */
+record FileVerifier(WriteAheadLog log, StorageFile stateFile) {
+  private static final int CHUNK_BYTES = 256 << 10;
+
+  /**
+   * Returns the boundaries before the first damaged segment, with their current versions.
+   *
+   * @param includeUnversioned whether to read the segments in a file that still takes appends
+   */
+  List<Boundary> listIntactBoundaries(List<Boundary> boundaries, boolean includeUnversioned)
+      throws IOException {
+    List<Boundary> intact = new ArrayList<>(boundaries.subList(0, 1));
+    for (Boundary end : boundaries.subList(1, boundaries.size())) {
+      Boundary start = intact.get(intact.size() - 1);
+      String version = readVersion(start, end);
+      boolean readRequired =
+          version == null ? includeUnversioned : !version.equals(end.verifiedVersion());
+      if (readRequired
+          && !(log.isIntact(start.position(), end.position()) && isStateIntact(start, end))) {
+        break;
+      }
+      intact.add(end.withVerifiedVersion(version == null ? Boundary.UNVERIFIED : version));
+    }
+    return intact;
+  }
+
+  private @Nullable String readVersion(Boundary start, Boundary end) throws IOException {
+    String logVersion =
+        log.getFile().readVersion(start.position().offset(), end.position().offset());
+    String stateVersion = stateFile.readVersion(start.stateOffset(), end.stateOffset());
+    return logVersion == null || stateVersion == null ? null : logVersion + stateVersion;
+  }
+
+  private boolean isStateIntact(Boundary start, Boundary end) throws IOException {
+    FrameReader reader = new FrameReader(stateFile, CHUNK_BYTES);
+    try {
+      for (long offset = start.stateOffset(); offset < end.stateOffset(); ) {
+        ByteReader frames = reader.readChunk(offset, end.stateOffset());
+        if (!frames.hasRemaining()) {
+          return false;
+        }
+        offset += frames.getRemaining();
+        Frames.verifyChecksums(frames);
+      }
+      return true;
+    } catch (MalformedDataException damage) {
+      return false;
+    }
+  }
+}
