@@ -111,11 +111,13 @@ final class PostgresqlSetup implements ServerSetup {
     if (restarted ? restartsAsStandby : !node.name().equals(FIRST_NODE)) {
       directory.writeFile(STANDBY_FILE, "");
     }
-    return List.of(
-        serverProgram.toString(),
-        "-D",
-        directory.resolveServerPath(""),
-        "--data-directory=" + directory.resolveServerPath(DATA_DIRECTORY));
+    return SharedMemory.wrapServerCommand(
+        LOCK_FILE,
+        List.of(
+            serverProgram.toString(),
+            "-D",
+            directory.resolveServerPath(""),
+            "--data-directory=" + directory.resolveServerPath(DATA_DIRECTORY)));
   }
 
   /**

@@ -10,6 +10,7 @@ import static org.lossmeter.adapters.testkit.ServerCluster.TIMEOUT;
 import static org.lossmeter.adapters.testkit.ServerCluster.awaitReply;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -196,6 +197,30 @@ class PostgresqlReplicationTest {
       assertThat(admin.getStatus(NODE_2).primary()).isTrue();
       assertThat(cluster.getAdmin().getStatus(NODE_2).primary()).isTrue();
     }
+  }
+
+  @Test
+  void sharedMemoryEndsWithAKilledServerWithoutAnAgent() throws IOException {
+    startCluster();
+    String segment =
+        Files.readAllLines(directory.resolve(NODE_1 + "-data/server/data/postmaster.pid")).get(6);
+    String segmentId = segment.substring(segment.lastIndexOf(' ') + 1);
+    Path table = Path.of("/proc/sysvipc/shm");
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () ->
+                Files.readAllLines(table).stream()
+                    .anyMatch(line -> line.matches(" *0 +" + segmentId + " .*")));
+
+    cluster.killNode(NODE_1);
+
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () ->
+                Files.readAllLines(table).stream()
+                    .noneMatch(line -> line.matches(" *\\S+ +" + segmentId + " .*")));
   }
 
   @Test
