@@ -23,6 +23,9 @@ import org.postgresql.util.PSQLException;
  * It counts as acknowledged, because that is how an application sees it.
  */
 final class PostgresqlDialect implements SqlDialect {
+  /** With {@code load.retries}, identifies the server process that inserted a row. */
+  static final String ORIGIN_COLUMN = "probe_origin";
+
   private static final String SERVER_IDENTITY =
       "extract(epoch FROM pg_postmaster_start_time())::text";
   private static final String READ_ONLY_SQL_STATE = "25006";
@@ -44,12 +47,13 @@ final class PostgresqlDialect implements SqlDialect {
     String key =
         ", probe_identity bytea GENERATED ALWAYS AS (%s) STORED PRIMARY KEY"
             .formatted(PostgresqlRowReader.IDENTITY_EXPRESSION);
+    String origin = ", " + ORIGIN_COLUMN + " timestamptz DEFAULT pg_postmaster_start_time()";
     return "CREATE TABLE IF NOT EXISTS %s (%s bytea NOT NULL, %s bytea NOT NULL%s)"
         .formatted(
             ProbeTable.forAttempt(plan.attemptId()).name(),
             ProbeTable.KEY_COLUMN,
             ProbeTable.VALUE_COLUMN,
-            plan.settings().load().retries() > 0 ? key : "");
+            plan.settings().load().retries() > 0 ? key + origin : "");
   }
 
   @Override

@@ -11,17 +11,19 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.assertj.core.groups.Tuple;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.adapter.RowReader;
 import org.lossmeter.adapters.sql.ProbeTable;
-import org.lossmeter.adapters.sql.SqlRow;
 import org.lossmeter.adapters.sql.SqlSessionPool;
 import org.lossmeter.adapters.testkit.RoundsCheck;
 import org.lossmeter.adapters.testkit.ServerCluster;
@@ -32,56 +34,51 @@ import org.lossmeter.recording.observation.RestoreObservation;
 @Tag("postgresql")
 class PostgresqlRoundsTest {
   @RegisterExtension final ServerCluster cluster = new ServerCluster();
+  @TempDir Path directory;
+  private final SqlSessionPool pool =
+      new SqlSessionPool(
+          (node, timeout) ->
+              PostgresqlConnector.forAdministration(cluster.getContext())
+                  .openConnection(node, timeout));
 
-  @ParameterizedTest
-  @ValueSource(strings = {"postgresql"})
-  void readsNewRowsAndRestoresADivergedPrimary(String type, @TempDir Path directory)
-      throws IOException {
-    RoundsCheck.checkRounds(cluster, directory, type, "data/global/pg_control");
+  @AfterEach
+  void closePool() {
+    pool.close();
   }
 
+  @Test
+  void readsNewRowsAndRestoresADivergedPrimary() throws IOException {
+    RoundsCheck.checkRounds(cluster, directory, "postgresql", "data/global/pg_control");
+  }
+
+  /** The table has 20 rows, 7 to a page. */
   @ParameterizedTest
-  @CsvSource({"false, false", "true, false", "true, true"})
+  @CsvSource({
+    "0, false, 0, 0",
+    "0, false, 1, 7",
+    "0, true, 1, 7",
+    "1, false, 1, 7",
+    "0, true, 3, 20"
+  })
   void restoreReportsMissingRowsBeforeItRewinds(
-      boolean damaged, boolean hasCursor, @TempDir Path directory) throws Exception {
-    cluster.startCluster(directory, "postgresql", "replication.mode=sync", "fault.count=2");
-    String attemptId = cluster.getContext().plan().attemptId();
-    String table = ProbeTable.forAttempt(attemptId).name();
-    SqlRow firstPage;
-    try (SqlSessionPool pool =
-        new SqlSessionPool(PostgresqlConnector.forAdministration(cluster.getContext()))) {
-      firstPage =
-          pool.runQuery(
-              NODE_1,
-              TIMEOUT,
-              session -> {
-                byte[] key = {'k'};
-                byte[] value = new byte[1_000];
-                for (int sequence = 1; sequence <= 20; sequence++) {
-                  new ProbeCodec(attemptId)
-                      .encodeHeader(1, sequence, key, 0, key.length, value, 0, value.length);
-                  session.executeStatement("INSERT INTO " + table + " VALUES (?, ?)", key, value);
-                }
-                // A first read after the checkpoint would log a page image that repairs the damage.
-                SqlRow page =
-                    session.queryRow(
-                        "SELECT pg_relation_filepath('%1$s') AS file, count(*) FROM %1$s WHERE ctid < '(1,0)'"
-                            .formatted(table));
-                session.executeStatement("CHECKPOINT");
-                return page;
-              });
-    }
+      int retries, boolean hasCursor, int zeroedPageCount, long expectedCount) throws IOException {
+    cluster.startCluster(
+        directory,
+        "postgresql",
+        "replication.mode=sync",
+        "fault.count=2",
+        "load.retries=" + retries);
+    insertProbes(NODE_1, LongStream.rangeClosed(1, 20).toArray());
+    String file = flushTable(NODE_1);
     String cursor;
     try (RowReader reader = cluster.createRowReader()) {
       cursor = hasCursor ? reader.takeCursor(NODE_1, RowReader.NO_CURSOR) : RowReader.NO_CURSOR;
     }
     cluster.killNode(NODE_1);
-    if (damaged) {
-      Files.write(
-          directory.resolve(NODE_1 + "-data/server/data/" + firstPage.getText("file")),
-          new byte[8192],
-          StandardOpenOption.WRITE);
-    }
+    Files.write(
+        directory.resolve(NODE_1 + "-data/server/data/" + file),
+        new byte[8192 * zeroedPageCount],
+        StandardOpenOption.WRITE);
     cluster.getAdmin().fence(NODE_2, 2);
     cluster.getAdmin().promote(NODE_2, 2, List.of(NODE_3), true);
 
@@ -91,10 +88,80 @@ class PostgresqlRoundsTest {
     assertThat(observations)
         .extracting(RestoreObservation::kind, RestoreObservation::rowCount)
         .isEqualTo(
-            damaged
-                ? List.of(
-                    tuple(RestoreObservation.Kind.MISSING_ROWS, firstPage.getLong("count")),
-                    rewound)
+            expectedCount > 0
+                ? List.of(tuple(RestoreObservation.Kind.MISSING_ROWS, expectedCount), rewound)
                 : List.of(rewound));
+  }
+
+  @Test
+  void retryOnBothTimelinesIsNoDamage() throws IOException {
+    cluster.startCluster(
+        directory, "postgresql", "replication.mode=async", "fault.count=2", "load.retries=1");
+    insertProbes(NODE_1, 1, 3);
+    cluster.getAdmin().restoreReplication(NODE_1);
+    cluster.getAdmin().fence(NODE_2, 2);
+    insertProbes(NODE_1, 6, 7, 5);
+    cluster.killNode(NODE_1);
+    cluster.getAdmin().promote(NODE_2, 2, List.of(NODE_3), true);
+    insertProbes(NODE_2, 2, 4, 5, 6);
+
+    assertThat(cluster.restoreNode(NODE_1, NODE_2, RowReader.NO_CURSOR))
+        .extracting(RestoreObservation::kind)
+        .containsExactly(RestoreObservation.Kind.REWOUND);
+  }
+
+  @Test
+  void restoreReportsAChangedOlderRow() throws IOException {
+    cluster.startCluster(directory, "postgresql", "replication.mode=async", "fault.count=2");
+    insertProbes(NODE_1, 2, 3);
+    cluster.getAdmin().restoreReplication(NODE_1);
+    cluster.getAdmin().fence(NODE_2, 2);
+    // The table is append-only, so each node inserts its own version of row 1.
+    String insert =
+        "INSERT INTO " + getTableName() + " VALUES ('k', '\\x00000001000000000000000100000000')";
+    pool.runUpdate(NODE_1, TIMEOUT, session -> session.executeStatement(insert));
+    cluster.killNode(NODE_1);
+    cluster.getAdmin().promote(NODE_2, 2, List.of(NODE_3), true);
+    insertProbes(NODE_2, 1);
+    String cursor;
+    try (RowReader reader = cluster.createRowReader()) {
+      cursor = reader.takeCursor(NODE_2, RowReader.NO_CURSOR);
+    }
+
+    assertThat(cluster.restoreNode(NODE_1, NODE_2, cursor))
+        .extracting(RestoreObservation::kind, RestoreObservation::rowCount)
+        .startsWith(tuple(RestoreObservation.Kind.MISSING_ROWS, 1L));
+  }
+
+  private void insertProbes(String node, long... sequences) throws IOException {
+    ProbeCodec codec = new ProbeCodec(cluster.getContext().plan().attemptId());
+    String insert = "INSERT INTO " + getTableName() + " VALUES (?, ?)";
+    byte[] key = {'k'};
+    byte[] value = new byte[1_000];
+    Arrays.fill(value, (byte) 'v');
+    for (long sequence : sequences) {
+      codec.encodeHeader(1, sequence, key, 0, key.length, value, 0, value.length);
+      pool.runUpdate(node, TIMEOUT, session -> session.executeStatement(insert, key, value));
+    }
+  }
+
+  /** Returns the table's file, relative to the data directory. */
+  private String flushTable(String node) throws IOException {
+    return pool.runQuery(
+        node,
+        TIMEOUT,
+        session -> {
+          // A first read after the checkpoint would log a page image that repairs the damage.
+          String file =
+              session.queryText(
+                  "SELECT pg_relation_filepath('%1$s'), count(*) FROM %1$s"
+                      .formatted(getTableName()));
+          session.executeStatement("CHECKPOINT");
+          return file;
+        });
+  }
+
+  private String getTableName() {
+    return ProbeTable.forAttempt(cluster.getContext().plan().attemptId()).name();
   }
 }

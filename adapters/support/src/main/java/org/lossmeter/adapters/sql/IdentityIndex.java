@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.lossmeter.adapter.RowReader;
@@ -78,9 +79,10 @@ public record IdentityIndex(
     return hidesChange ? OptionalLong.empty() : OptionalLong.of(sums.rowCount());
   }
 
-  /** Counts the rows that {@link #readRows} skips and {@code cursor} lists. */
-  public long countOlderRows(String node, String cursor) throws IOException {
-    return sumOlderRows(node, cursor).rowCount();
+  /** Returns whether {@code node} has, unchanged, the rows of {@code cursor} that a read skips. */
+  public boolean hasOlderRows(String node, String cursor) throws IOException {
+    long rowCount = selectOlder(parseCursor(cursor)).getCardinality();
+    return rowCount == 0 || countUnchangedRows(node, cursor).equals(OptionalLong.of(rowCount));
   }
 
   /**
@@ -162,9 +164,22 @@ public record IdentityIndex(
 
   /** Checks the rows of {@code identities}. */
   public RowScan findRows(String node, IdentitySet identities) throws IOException {
+    return findRows(node, identities, clientId -> "TRUE");
+  }
+
+  /**
+   * Checks each row of {@code identities} that matches the SQL predicate that {@code predicates}
+   * returns for its client ID.
+   */
+  public RowScan findRows(String node, IdentitySet identities, IntFunction<String> predicates)
+      throws IOException {
     RowCollector rows = new RowCollector(attemptId);
-    readWhere(
-        node, identities.streamRanges().map(this::formatCondition).toList(), rows::createSink);
+    List<String> conditions =
+        identities
+            .streamRanges()
+            .map(range -> formatCondition(range) + " AND " + predicates.apply(range.clientId()))
+            .toList();
+    readWhere(node, conditions, rows::createSink);
     return rows.finish();
   }
 

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.lossmeter.common.KnownIssue;
 import org.lossmeter.settings.SettingsLoader;
 import org.lossmeter.settings.TrialSettings;
 
@@ -63,6 +64,24 @@ class ServerDirectoryTest {
     directory.attachDirectory();
 
     assertThat(directory.resolveLocalPath("log")).hasContent("synced");
+  }
+
+  /** A direct write leaves a block where a running fsync does: on the device, but not flushed. */
+  @Test
+  void powerCutDiscardsABlockThatTheDeviceHasNotFlushed() throws IOException {
+    ServerDirectory directory = attachDirectory("server", createImage("server.ext4"));
+    String flushed = "f".repeat(4096);
+    directory.writeFile("log", flushed);
+    directory.runProgram(
+        List.of(
+            "dd", "if=/dev/zero", "of=log", "bs=4096", "count=1", "oflag=direct", "conv=notrunc"));
+
+    directory.cutPower();
+    directory.attachDirectory();
+
+    String content = Files.readString(directory.resolveLocalPath("log"));
+    KnownIssue.expectFailure(
+        "power-cut-keeps-submitted-writes", () -> assertThat(content).isEqualTo(flushed));
   }
 
   @Test
