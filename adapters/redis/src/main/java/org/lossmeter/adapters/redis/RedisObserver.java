@@ -63,6 +63,10 @@ class RedisObserver implements ClusterObserver {
   @Override
   public NodeStatus getStatus(String node) throws IOException {
     ServerInfo info = connector.queryInfo(node);
+    if (info.getText("role").equals("master") && !info.isPrimary()) {
+      // As a replica's status, it would make the end of the loading look like a promotion.
+      throw new IOException(node + " is a master that is loading its data");
+    }
     String upstream =
         "up".equals(info.fields().get("master_link_status"))
             ? plan.findRouteTarget(

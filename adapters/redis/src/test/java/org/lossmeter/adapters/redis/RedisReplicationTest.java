@@ -151,6 +151,26 @@ class RedisReplicationTest {
   }
 
   @Test
+  void shouldNotReportALoadingMasterAsAReplica() throws IOException {
+    cluster.startCluster(directory, "redis", "failover.manager=external");
+    RedisConnector connector = new RedisConnector(cluster.getContext());
+    List<List<String>> writes =
+        IntStream.range(0, 60_000).mapToObj(index -> List.of("RPUSH", "key", "value")).toList();
+    connector.runQuery(NODE_1, TIMEOUT, jedis -> RedisConnector.runPipeline(jedis, writes));
+    cluster.killNode(NODE_1);
+
+    // The server answers once per 1,024 commands, and needs over a minute for all.
+    cluster.startProcess(NODE_1, "--key-load-delay", "1000");
+
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThatThrownBy(() -> cluster.getObserver().getStatus(NODE_1))
+                    .hasMessageContaining("loading its data"));
+  }
+
+  @Test
   void shouldReadAPrimaryThatRefusesWritesWithoutReplicas() throws IOException {
     cluster.startCluster(directory, "redis", "database.settings.min-replicas-to-write=1");
     assertThat(awaitReply(cluster.sendWrite(NODE_1, "replicated"))).isEqualTo("ACKNOWLEDGED");
