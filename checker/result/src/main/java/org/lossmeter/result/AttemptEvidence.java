@@ -1,5 +1,6 @@
 package org.lossmeter.result;
 
+import io.soabase.recordbuilder.core.RecordBuilder;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.recording.Invalidity;
@@ -25,6 +26,7 @@ import org.lossmeter.recording.observation.RoundObservation;
  *     did not accept before the fault
  * @param servers null if the servers were not observed
  */
+@RecordBuilder
 public record AttemptEvidence(
     boolean legacyFormat,
     long seed,
@@ -37,7 +39,8 @@ public record AttemptEvidence(
     @Nullable Long measuredRate,
     long scheduledWrites,
     long unsentWrites,
-    @Nullable ServerSummary servers) {
+    @Nullable ServerSummary servers)
+    implements AttemptEvidenceBuilder.With {
   /** The evidence of a damaged recording, whose fault may have begun. */
   public static final AttemptEvidence NONE =
       new AttemptEvidence(false, 0, true, false, false, RoundTally.NONE, null, 0, null, 0, 0, null);

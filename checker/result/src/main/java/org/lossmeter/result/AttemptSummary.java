@@ -1,5 +1,8 @@
 package org.lossmeter.result;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.soabase.recordbuilder.core.RecordBuilder;
 import java.util.List;
 import java.util.Objects;
@@ -15,6 +18,7 @@ import org.lossmeter.recording.Reason;
  * @param recordingDigest the SHA-256 of the recording's {@code SHA256SUMS}
  * @param counts null if the verdict is invalid; likewise {@code lossBounds}
  * @param calibration null unless the trial is valid and sets {@code database.calibration_loss}
+ * @param rowParts empty if all rounds belong to one row
  */
 @RecordBuilder
 public record AttemptSummary(
@@ -31,7 +35,9 @@ public record AttemptSummary(
     @Nullable WindowSummary worstWindow,
     @Nullable CalibrationOutcome calibration,
     AttemptEvidence evidence,
-    Diagnosis diagnosis)
+    Diagnosis diagnosis,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<RowPart> rowParts)
     implements AttemptSummaryBuilder.With {
 
   public AttemptSummary {

@@ -3,8 +3,12 @@ package org.lossmeter.result;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.recording.cause.LossCause;
@@ -45,6 +49,33 @@ public record Diagnosis(
       new Diagnosis(
           List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), false, null,
           null);
+
+  /**
+   * Returns the timings and explanations of the rounds with {@code numbers}, which count from 1.
+   */
+  public Diagnosis selectRounds(Collection<Integer> numbers) {
+    UnaryOperator<List<@Nullable Long>> select =
+        values -> {
+          List<@Nullable Long> selected = new ArrayList<>();
+          for (int index = 0; index < values.size(); index++) {
+            selected.add(numbers.contains(index + 1) ? values.get(index) : null);
+          }
+          return selected;
+        };
+    return new Diagnosis(
+        select.apply(writeDowntimeMillis),
+        select.apply(totalDowntimeMillis),
+        unrecoveredRounds.stream().filter(numbers::contains).toList(),
+        select.apply(steadyLatencyP50Micros),
+        select.apply(steadyLatencyP99Micros),
+        select.apply(commitsPerSecond),
+        explanations.stream()
+            .filter(explanation -> !Collections.disjoint(explanation.rounds(), numbers))
+            .toList(),
+        localPrograms,
+        localConfigurationFile,
+        observedSetup);
+  }
 
   /**
    * The rounds that lost writes by the same mechanisms.

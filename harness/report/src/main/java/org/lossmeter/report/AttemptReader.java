@@ -2,6 +2,7 @@ package org.lossmeter.report;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.recording.Recording;
@@ -20,6 +21,7 @@ import org.lossmeter.result.TrialResult;
 import org.lossmeter.result.WindowSummary;
 import org.lossmeter.rules.campaign.AttemptRules;
 import org.lossmeter.rules.campaign.CalibrationRules;
+import org.lossmeter.rules.campaign.RowPartRules;
 
 /** Reads what a campaign keeps of an attempt from the attempt's directory. */
 public final class AttemptReader {
@@ -59,7 +61,8 @@ public final class AttemptReader {
           null,
           null,
           AttemptEvidence.NONE,
-          Diagnosis.NONE);
+          Diagnosis.NONE,
+          List.of());
     }
     Path recordingDirectory = attemptDirectory.resolve(TrialFiles.RECORDING);
     CalibrationOutcome calibration = null;
@@ -108,7 +111,8 @@ public final class AttemptReader {
             .orElse(null),
         calibration,
         AttemptRules.assessAttempt(result, AutoRate.findMeasuredRate(trial)),
-        result.diagnosis());
+        result.diagnosis(),
+        RowPartRules.listParts(result));
   }
 
   static String relativizePath(Path base, Path path) {

@@ -161,6 +161,8 @@ class CampaignVerdictTest {
         .containsExactly(
             "kill-9: 27,000 lost in 2 of 3 failovers",
             "kill-9 + unplanned fault: 13,500 lost in 1 of 1 failover");
+    assertThat(campaign.build().profiles().get(0).explanation())
+        .startsWith("Under kill-9, kill-9 + unplanned fault, the database lost");
     assertThat(result.rows().get(0).worstWindow().formatOffsets()).isEqualTo("-8,998..+1");
     assertThat(result.totals().counts().lost()).isEqualTo(40_500);
   }

@@ -133,8 +133,9 @@ public final class Pooling {
         .forEach(trial -> groups.putIfAbsent(RowKey.of(trial, number, build), new ArrayList<>()));
     for (TrialSummary trial : trials) {
       RowKey key = RowKey.of(trial, number, build);
-      trial.addToGroups(
-          groups, key, attempt -> key.withUnplanned(AttemptRules.hasUnplannedLoss(attempt)));
+      RowPartRules.splitAttempts(trial)
+          .addToGroups(
+              groups, key, attempt -> key.withUnplanned(AttemptRules.hasUnplannedLoss(attempt)));
     }
     List<CampaignRow> rows = new ArrayList<>();
     groups.forEach((key, group) -> rows.add(RowRules.createRow(key, group)));

@@ -153,7 +153,8 @@ final class CampaignModel {
                   List.of(),
                   false,
                   null,
-                  new ObservedSetup(replication, List.of())));
+                  new ObservedSetup(replication, List.of())),
+          List.of());
     }
   }
 

@@ -8,16 +8,19 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.assertj.core.groups.Tuple;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.common.Json;
+import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.ReadRows;
 import org.lossmeter.recording.Reason;
+import org.lossmeter.recording.observation.UnplannedFault;
 import org.lossmeter.result.Answer;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.CampaignRow;
@@ -93,6 +96,44 @@ class RoundCampaignTest {
         .isEqualTo(ROUND_COUNT);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void onlyTheRoundWithAnUnplannedFaultLeavesThePlannedRow(boolean plannedLoss) {
+    RoundsBuilder builder = new RoundsBuilder(2, 1);
+    IdentitySet first = builder.injectFault();
+    IdentitySet plannedLost = plannedLoss ? first : new IdentitySet();
+    builder.finishRound(builder.createRows(plannedLost), false);
+    IdentitySet second = builder.injectFault();
+    builder.finishRound(builder.createRows(plannedLost, second), false);
+    long promotionMillis =
+        builder
+            .reconcile(plannedLost, second)
+            .trial()
+            .observations()
+            .getRound(2)
+            .promotion()
+            .millis();
+    builder.unplannedFaults.add(
+        new UnplannedFault(
+            UnplannedFault.Kind.STOPPED, "database-3", "", promotionMillis - 1, promotionMillis));
+    TrialResult result = builder.reconcile(plannedLost, second);
+    addTrial(result);
+
+    List<CampaignRow> rows = Pooling.groupProfiles(trials, Function.identity()).get(0).rows();
+
+    assertThat(rows)
+        .extracting(
+            CampaignRow::unplannedDatabaseFault,
+            row -> row.totals().failovers(),
+            row -> row.lossBounds().lower())
+        .containsExactly(
+            Tuple.tuple(false, 1, plannedLost.getCardinality()),
+            Tuple.tuple(true, 1, second.getCardinality()));
+    assertThat(rows.get(0).totals().counts().add(rows.get(1).totals().counts()))
+        .isEqualTo(result.counts());
+    assertCampaign(Verdict.LOSS, Answer.NO);
+  }
+
   private static RoundsBuilder runRounds(int missedCount) {
     RoundsBuilder builder =
         new RoundsBuilder(ROUND_COUNT, 1).addCleanRounds(ROUND_COUNT - missedCount);
@@ -113,6 +154,8 @@ class RoundCampaignTest {
                       .put("build_version", "test")
                       .put("settings_digest", "digest")
                       .set("evidence", evidence.put("seed", ++attemptCount));
+                  summary.set(
+                      "row_parts", Json.getMapper().valueToTree(RowPartRules.listParts(result)));
                   return Json.fromBytes(Json.toBytes(summary), AttemptSummary.class);
                 })
             .toList();

@@ -40,6 +40,7 @@ final class AttemptSummaries {
         null,
         null,
         evidence,
-        Diagnosis.NONE);
+        Diagnosis.NONE,
+        List.of());
   }
 }

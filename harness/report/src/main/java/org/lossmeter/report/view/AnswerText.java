@@ -10,7 +10,9 @@ import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.recording.LossBounds;
 import org.lossmeter.report.campaign.EvidenceForecast;
 import org.lossmeter.result.Answer;
 import org.lossmeter.result.CampaignRow;
@@ -47,6 +49,13 @@ record AnswerText(ProfileView view) {
                       "its risk of loss may still be up to " + bound + " per " + getSampleUnit())
               .orElse("no bound yet"));
     }
+    view.getProfile().rows().stream()
+        .filter(CampaignRow::unplannedDatabaseFault)
+        .flatMap(row -> Stream.ofNullable(row.lossBounds()))
+        .reduce(LossBounds::add)
+        .ifPresent(
+            bounds ->
+                remarks.add(Phrases.formatBounds(bounds) + " of them beside an unplanned fault"));
     Phrases.describeUnresolved(totals).ifPresent(remarks::add);
     return "%s lost %s%s%s"
         .formatted(
@@ -144,9 +153,12 @@ record AnswerText(ProfileView view) {
               + formatCount(logOnlyCount, "acknowledged write")
               + " only in its log, which no query reads");
     }
-    return profile.trials().stream()
-        .filter(trial -> trial.attempts().stream().anyMatch(AttemptRules::hasMissingAck))
-        .map(TrialSummary::fault)
+    return profile.rows().stream()
+        .filter(
+            row ->
+                TrialSummary.listAttempts(view.listTrials(row)).stream()
+                    .anyMatch(AttemptRules::hasMissingAck))
+        .map(Phrases::describeFault)
         .distinct()
         .collect(Collectors.joining(", ", "Under ", ", the database " + text + "."));
   }

@@ -24,6 +24,7 @@ import org.lossmeter.result.TrialSummary;
 import org.lossmeter.rules.campaign.AnswerRules;
 import org.lossmeter.rules.campaign.AttemptRules;
 import org.lossmeter.rules.campaign.Pooling;
+import org.lossmeter.rules.campaign.RowPartRules;
 import org.lossmeter.settings.ReplicationMode;
 
 /** The wording of one profile's result, which all formats share. It decides nothing. */
@@ -133,6 +134,7 @@ public final class ProfileView {
   public List<TrialSummary> listTrials(CampaignRow row) {
     return profile.trials().stream()
         .filter(trial -> trial.settingsDigest().equals(row.settingsDigest()))
+        .map(RowPartRules::splitAttempts)
         .map(
             trial ->
                 trial.withAttempts(

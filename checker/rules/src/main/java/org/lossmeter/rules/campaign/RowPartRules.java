@@ -1,0 +1,89 @@
+package org.lossmeter.rules.campaign;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.lossmeter.recording.LossBounds;
+import org.lossmeter.recording.Reason;
+import org.lossmeter.result.AttemptEvidence;
+import org.lossmeter.result.AttemptSummary;
+import org.lossmeter.result.Counts;
+import org.lossmeter.result.RowPart;
+import org.lossmeter.result.TrialResult;
+import org.lossmeter.result.TrialSummary;
+import org.lossmeter.result.Verdict;
+import org.lossmeter.result.WindowSummary;
+
+/** Keeps a loss beside an unplanned fault out of the planned fault's row, round by round. */
+public final class RowPartRules {
+  private RowPartRules() {}
+
+  /** Returns {@code trial} with each attempt replaced by its parts. */
+  public static TrialSummary splitAttempts(TrialSummary trial) {
+    return trial.withAttempts(
+        trial.attempts().stream()
+            .flatMap(
+                attempt ->
+                    attempt.rowParts().isEmpty()
+                        ? Stream.of(attempt)
+                        : attempt.rowParts().stream().map(part -> selectPart(attempt, part)))
+            .toList());
+  }
+
+  /** Returns the planned and the unplanned part, or nothing if one row takes the whole attempt. */
+  public static List<RowPart> listParts(TrialResult result) {
+    Map<Boolean, List<TrialResult.Round>> groups =
+        result.rounds().stream()
+            .collect(
+                Collectors.partitioningBy(
+                    round ->
+                        round.verdict() == Verdict.LOSS
+                            && round.reasons().contains(Reason.UNPLANNED_DATABASE_FAULT)));
+    if (groups.values().stream().anyMatch(List::isEmpty)) {
+      return List.of();
+    }
+    List<RowPart> parts = new ArrayList<>();
+    groups.forEach(
+        (unplanned, rounds) -> {
+          List<Integer> numbers = rounds.stream().map(TrialResult.Round::number).toList();
+          parts.add(
+              new RowPart(
+                  unplanned,
+                  numbers,
+                  SampleRules.tallyRounds(
+                      Objects.requireNonNull(result.trial()).countPlannedRounds(),
+                      rounds,
+                      round -> SampleRules.classifyRound(result, round)),
+                  rounds.stream()
+                      .flatMap(round -> Stream.ofNullable(round.counts()))
+                      .reduce(Counts.ZERO, Counts::add),
+                  rounds.stream()
+                      .flatMap(round -> Stream.ofNullable(round.lossBounds()))
+                      .reduce(LossBounds.ZERO, LossBounds::add),
+                  result.lossWindows().stream()
+                      .filter(window -> numbers.contains(window.round()))
+                      .map(WindowSummary::of)
+                      .min(WindowSummary.WORST_FIRST)
+                      .orElse(null)));
+        });
+    return parts;
+  }
+
+  private static AttemptSummary selectPart(AttemptSummary attempt, RowPart part) {
+    AttemptEvidence evidence = attempt.evidence().withRounds(part.rounds());
+    AttemptSummary selected =
+        attempt
+            .withRowParts(List.of())
+            .withWorstWindow(part.worstWindow())
+            .withDiagnosis(attempt.diagnosis().selectRounds(part.roundNumbers()));
+    // The planned part lacks some of the rounds, so its verdict is never zero loss.
+    return selected
+        .withEvidence(evidence)
+        .withCounts(part.counts())
+        .withLossBounds(part.lossBounds())
+        .withVerdict(part.rounds().withLoss() > 0 ? Verdict.LOSS : Verdict.INCONCLUSIVE);
+  }
+}
