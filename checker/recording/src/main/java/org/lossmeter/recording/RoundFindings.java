@@ -39,6 +39,9 @@ public record RoundFindings(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<Reason> permanentReasons)
     implements RoundFindingsBuilder.With {
+  /** The revision of the findings that include the final read. */
+  public static final int FINAL_REVISION = Integer.MAX_VALUE;
+
   public RoundFindings {
     Objects.requireNonNull(lossBounds, "lossBounds");
     lostWrites = List.copyOf(lostWrites);

@@ -110,6 +110,20 @@ class SupervisionTest extends AgentFixture {
   }
 
   @Test
+  void endOfAContinuedStopDoesNotContinueALaterOne() {
+    long pid = startShell().get(0).pid();
+    applyFault("first", STOP);
+    applyFault("continue", FaultStep.of(new ProcessActions.SendSignal(Signal.CONT, true)));
+    applyFault("second", STOP);
+
+    api.revertFaults(ATTEMPT_ID, "first").join();
+
+    await().during(OBSERVATION_PERIOD).until(() -> readState(pid) == 'T');
+    api.revertFaults(ATTEMPT_ID, "second").join();
+    waitUntil(() -> readState(pid) == 'S');
+  }
+
+  @Test
   void revertsStepAfterItsDuration() {
     long pid = startShell().get(0).pid();
 

@@ -10,6 +10,7 @@ import org.lossmeter.common.BuildInfo;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.Json;
 import org.lossmeter.control.Phase;
+import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.cluster.ClusterSetup;
 import org.lossmeter.controller.cluster.FinalRead;
 import org.lossmeter.controller.cluster.PrimaryRead;
@@ -19,6 +20,7 @@ import org.lossmeter.controller.round.Round;
 import org.lossmeter.controller.round.RoundRead;
 import org.lossmeter.controller.round.RoundReport;
 import org.lossmeter.recording.Invalidity;
+import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.SealEvidence;
 import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.observation.LoadObservation;
@@ -26,6 +28,7 @@ import org.lossmeter.recording.observation.Observations;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.rules.trial.HarnessFailureRules;
 import org.lossmeter.rules.trial.ManagerFailureRule;
+import org.lossmeter.rules.trial.Reconciler;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.TrialSettings;
 
@@ -103,7 +106,22 @@ final class RecordingPhase {
                     recorded ->
                         ports
                             .recording()
-                            .stageRecording(trial, recorded, read.failure() == null, reads)));
+                            .writeRecording(trial, recorded, read.failure() == null, reads)))
+        .thenCompose(
+            written ->
+                CompletableFuture.allOf(
+                        publishFinalLoss(written.recording()),
+                        ports.recording().stageRecording(written.checksums()))
+                    .thenApply(unused -> written.checksums()));
+  }
+
+  /** The ledger or its machines can still fail before the recording is committed. */
+  private CompletableFuture<Void> publishFinalLoss(Recording recording) {
+    return ports
+        .recording()
+        .runComputation(() -> Reconciler.listFinalLosses(recording))
+        .thenCompose(
+            losses -> Futures.awaitAll(losses.stream().map(context.agents()::recordRoundFindings)));
   }
 
   private TrialRecord createRecord(

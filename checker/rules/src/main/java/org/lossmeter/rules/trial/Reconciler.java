@@ -77,6 +77,20 @@ public final class Reconciler {
         .toList();
   }
 
+  /**
+   * Returns the last findings of a valid recording's rounds that lost an ack, or have it only in
+   * the log.
+   */
+  public static List<RoundFindings> listFinalLosses(Recording recording) {
+    if (VerdictRules.findInvalidity(recording.trial()).isPresent()) {
+      return List.of();
+    }
+    return listRoundFindings(recording).stream()
+        .filter(round -> round.lossBounds().lower() > 0 || round.acknowledgedLogOnly() > 0)
+        .map(round -> round.withRevision(RoundFindings.FINAL_REVISION))
+        .toList();
+  }
+
   private static List<Round> decideRounds(
       Rounds rounds, Classification classes, AnomalyFinder finder, UnverifiedAcks unverified) {
     List<Round> results = new ArrayList<>();

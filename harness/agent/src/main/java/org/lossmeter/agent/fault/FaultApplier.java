@@ -44,6 +44,11 @@ public final class FaultApplier {
   private final List<AppliedStep> appliedSteps = new CopyOnWriteArrayList<>();
   private final Set<Incarnation> shuttingDown = ConcurrentHashMap.newKeySet();
 
+  /**
+   * The number of {@code cont} steps so far. Each has ended every earlier SIGSTOP of its target.
+   */
+  private final Map<Incarnation, Integer> continuationCounts = new ConcurrentHashMap<>();
+
   public FaultApplier(
       Map<String, ManagedProcess> processes,
       LinkFaults links,
@@ -240,6 +245,10 @@ public final class FaultApplier {
     }
     List<Incarnation> running = List.copyOf(runningByName.values());
     links.saveCounts(running);
+    if (signal == Signal.CONT) {
+      running.forEach(incarnation -> continuationCounts.merge(incarnation, 1, Integer::sum));
+    }
+    Map<Incarnation, Integer> countsAtSignal = Map.copyOf(continuationCounts);
     Incarnation.sendSignal(signal, running);
     // A graceful shutdown can outlast any timeout, for example while a commit waits for a replica.
     if (signal == Signal.KILL) {
@@ -256,7 +265,13 @@ public final class FaultApplier {
       @Override
       public void revertEffect() throws IOException {
         if (signal == Signal.STOP) {
-          Incarnation.revertStop(running);
+          Incarnation.revertStop(
+              running.stream()
+                  .filter(
+                      incarnation ->
+                          Objects.equals(
+                              countsAtSignal.get(incarnation), continuationCounts.get(incarnation)))
+                  .toList());
         }
       }
     };

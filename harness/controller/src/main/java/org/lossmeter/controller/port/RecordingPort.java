@@ -45,13 +45,16 @@ public interface RecordingPort {
   <T> CompletableFuture<T> runComputation(Supplier<T> computation);
 
   /**
-   * Stores the recording uncommitted, and returns its checksums.
+   * Writes the recording's files on the controller's machine.
    *
    * @param includeRows false if no read succeeded, so that the state and the log stay empty
    * @param reads the rows of the reads under load, by name
    */
-  CompletableFuture<String> stageRecording(
+  CompletableFuture<WrittenRecording> writeRecording(
       TrialRecord trial, List<Event> events, boolean includeRows, Map<String, StoredRows> reads);
+
+  /** Stores the written recording, uncommitted, on a majority of the ledger's machines. */
+  CompletableFuture<Void> stageRecording(String checksums);
 
   /** Commits the recording that this controller or an earlier one staged. */
   CompletableFuture<Void> commitRecording(String checksums);

@@ -25,6 +25,7 @@ import org.lossmeter.controller.port.NewRows;
 import org.lossmeter.controller.port.ReadRequest;
 import org.lossmeter.controller.port.RecordingPort;
 import org.lossmeter.controller.port.StoredRows;
+import org.lossmeter.controller.port.WrittenRecording;
 import org.lossmeter.ledger.LedgerSession;
 import org.lossmeter.load.Checkpoint;
 import org.lossmeter.load.CommittedWrites;
@@ -146,7 +147,7 @@ final class StoredRecording implements RecordingPort {
   }
 
   @Override
-  public CompletableFuture<String> stageRecording(
+  public CompletableFuture<WrittenRecording> writeRecording(
       TrialRecord trial, List<Event> events, boolean includeRows, Map<String, StoredRows> reads) {
     CompletableFuture<StreamReplay> replay = latestReplay;
     CompletableFuture<FinalRows> read = latestRead;
@@ -163,13 +164,19 @@ final class StoredRecording implements RecordingPort {
           for (Map.Entry<String, StoredRows> stored : reads.entrySet()) {
             rowsByRead.put(stored.getKey(), decodeRows(stored.getValue()));
           }
-          String checksums =
-              RecordingWriter.writeFiles(recording.withReads(rowsByRead), stagingDirectory);
-          retryUntilMajority(
-              "staging the recording",
-              agent -> agent.stageRecording(plan.attemptId(), stagingDirectory, checksums));
-          return checksums;
+          Recording complete = recording.withReads(rowsByRead);
+          return new WrittenRecording(
+              complete, RecordingWriter.writeFiles(complete, stagingDirectory));
         });
+  }
+
+  @Override
+  public CompletableFuture<Void> stageRecording(String checksums) {
+    return BlockingTasks.runAsync(
+        () ->
+            retryUntilMajority(
+                "staging the recording",
+                agent -> agent.stageRecording(plan.attemptId(), stagingDirectory, checksums)));
   }
 
   @Override

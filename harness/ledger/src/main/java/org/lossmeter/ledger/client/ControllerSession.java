@@ -37,14 +37,20 @@ public final class ControllerSession implements Participant {
   private final StreamReader reader;
   private final MajorityMonitor monitor;
   private final CompletableFuture<RuntimeException> failure = new CompletableFuture<>();
-  private final int nodeCount;
+  private final Membership membership;
   private final List<EndedStreams> streamQueries = new ArrayList<>();
+  private final List<Confirmation> confirmations = new ArrayList<>();
+  private long confirmationCount;
   private boolean fencing;
+  private boolean sealed;
+
+  /** Awaits a majority without a gap among the replies to the requests from {@code number} on. */
+  private record Confirmation(long number, Sealer majority) {}
 
   public ControllerSession(Membership membership, long controllerId, Network network) {
     this.controllerId = controllerId;
     this.network = network;
-    nodeCount = membership.nodeCount();
+    this.membership = membership;
     proposer = new Proposer(membership, controllerId, network);
     sealer = new Sealer(membership);
     reader = new StreamReader(membership, network);
@@ -64,7 +70,17 @@ public final class ControllerSession implements Participant {
     if (key.equals(SEAL_KEY)) {
       throw new IllegalArgumentException("Decision key " + key + " is reserved");
     }
-    return proposer.decide(key, proposal);
+    return sealed
+        ? confirmMajority().thenCompose(unused -> proposer.decide(key, proposal))
+        : proposer.decide(key, proposal);
+  }
+
+  /** The seal's evidence ends at the seal, and the monitor needs time to confirm a later gap. */
+  private CompletableFuture<?> confirmMajority() {
+    Confirmation confirmation = new Confirmation(++confirmationCount, new Sealer(membership));
+    confirmations.add(confirmation);
+    network.broadcast(createStatusRequest());
+    return confirmation.majority().awaitCandidate();
   }
 
   public CompletableFuture<Map<String, byte[]>> recoverDecisions() {
@@ -82,7 +98,12 @@ public final class ControllerSession implements Participant {
         .thenCompose(
             unused ->
                 proposer.hasDecree(SEAL_KEY) ? proposer.awaitDecision(SEAL_KEY) : proposeSeal())
-        .thenApply(value -> Json.fromBytes(value, SealEvidence.class));
+        .thenApply(
+            value -> {
+              fencing = true;
+              sealed = true;
+              return Json.fromBytes(value, SealEvidence.class);
+            });
   }
 
   public CompletableFuture<Void> readStream(SealedStream stream, Consumer<byte[]> consumer) {
@@ -95,7 +116,7 @@ public final class ControllerSession implements Participant {
   }
 
   public CompletableFuture<Map<String, Long>> measureEndedStreams(Predicate<String> nameFilter) {
-    EndedStreams query = new EndedStreams(nodeCount, nameFilter);
+    EndedStreams query = new EndedStreams(membership.nodeCount(), nameFilter);
     streamQueries.add(query);
     return query.entryCounts;
   }
@@ -157,6 +178,12 @@ public final class ControllerSession implements Participant {
     if (fencing) {
       sealer.handleStatus(nodeIndex, status);
     }
+    for (Confirmation confirmation : List.copyOf(confirmations)) {
+      if (status.requestSentNanos() >= confirmation.number()) {
+        confirmation.majority().handleStatus(nodeIndex, status);
+      }
+    }
+    confirmations.removeIf(confirmation -> confirmation.majority().awaitCandidate().isDone());
   }
 
   private CompletableFuture<byte[]> proposeSeal() {
@@ -169,6 +196,10 @@ public final class ControllerSession implements Participant {
 
   private StatusRequest createStatusRequest() {
     return new StatusRequest(
-        /* sentNanos= */ 0, /* epoch= */ null, controllerId, fencing, !awaitReady().isDone());
+        /* sentNanos= */ confirmationCount,
+        /* epoch= */ null,
+        controllerId,
+        fencing,
+        !awaitReady().isDone());
   }
 }

@@ -95,6 +95,14 @@ public final class ClientJournal {
     return ++client.sentThrough;
   }
 
+  /** Replaces the constructor's {@code windowSizes}. A reservation never shrinks. */
+  public void setWindowSizes(long[] windowSizes) {
+    for (int index = 0; index < clients.length; index++) {
+      clients[index].windowSize = windowSizes[index];
+      markChanged(clients[index]);
+    }
+  }
+
   /** Resolves the client's oldest unresolved write. */
   public void recordOutcome(int clientIndex, Outcome outcome, String node) {
     Client client = clients[clientIndex];

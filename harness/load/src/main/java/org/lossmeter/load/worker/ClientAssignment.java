@@ -1,6 +1,5 @@
 package org.lossmeter.load.worker;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -59,8 +58,8 @@ final class ClientAssignment {
     return slots.stream().mapToDouble(slot -> shareBySlot[slot]).toArray();
   }
 
-  long[] computeWindowSizes(Duration reservation) {
-    double writeCount = load.getPeakRate() * (reservation.toNanos() / 1e9);
+  /** {@code writeCount} is the number of writes of all workers that the reservations must cover. */
+  long[] computeWindowSizes(long writeCount) {
     return Arrays.stream(getShares())
         .map(share -> share * writeCount)
         .mapToLong(mean -> (long) (mean + WINDOW_DEVIATIONS * Math.sqrt(mean)) + MINIMUM_WINDOW)

@@ -43,6 +43,7 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
   private final TimeoutClock timeoutClock;
   private final BatchSchedule batches;
   private final LedgerStream ledger;
+  private final ReservationWindows windows;
   private final ClientJournal journal;
   private final OutcomeRecorder recorder;
   private final AckObserver acks;
@@ -84,11 +85,8 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
     this.ledger = ledgerFactory.apply(this);
     int[] clientIds = assignment.computeClientIds(incarnation);
     this.clientCount = clientIds.length;
-    this.journal =
-        new ClientJournal(
-            clientIds,
-            assignment.computeWindowSizes(plan.settings().ledger().reservation()),
-            ledger::appendEntry);
+    this.windows = new ReservationWindows(load, assignment, plan.settings().ledger().reservation());
+    this.journal = new ClientJournal(clientIds, windows.computeSizes(), ledger::appendEntry);
     this.recorder = new OutcomeRecorder(journal);
     long originMicros = TimeUnit.NANOSECONDS.toMicros(originNanos);
     this.acks =
@@ -265,6 +263,10 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
       lastMaintenanceMicros = nowMicros;
     }
     if (batches.handleTick(nowMicros, recorder.getResolvedCount())) {
+      if (state == WorkerStatus.State.RUNNING
+          && windows.followSchedule(generator.getSchedule(), elapsedMicros)) {
+        journal.setWindowSizes(windows.computeSizes());
+      }
       journal.flushEntries();
       advanceState();
     }

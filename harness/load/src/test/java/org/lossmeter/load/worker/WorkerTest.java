@@ -10,7 +10,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.load.Checkpoint;
+import org.lossmeter.load.RateSchedule;
 import org.lossmeter.load.StreamReplay;
 import org.lossmeter.load.WorkerStatus;
 import org.lossmeter.recording.IdentityRange;
@@ -41,6 +43,28 @@ class WorkerTest {
     simulated.runTicks(100);
     assertThat(simulated.getStatus().state()).isEqualTo(WorkerStatus.State.CONNECTING);
     assertThat(simulated.database.writes).isEmpty();
+  }
+
+  /** The limit is {@code n + 4 sqrt(c n) + 8 c} for 10 clients and 500 writes, and one batch. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "load.stages=[{duration: 10s, rate: 500}, {duration: 1s, rate: 20000}]",
+        "load.stages=[{duration: 1s, rate: 20000}, {duration: 5s, rate: 500}]",
+        "load.rate=auto"
+      })
+  void lostMachineLeavesOnlyTheCurrentRatesReservationUncovered(String rate) throws IOException {
+    SimulatedWorker simulated = createWorker(1, rate);
+    if (rate.endsWith("auto")) {
+      simulated.worker.setRateSchedule(RateSchedule.UNCHANGED.withChange(0, 500));
+    }
+    simulated.startLoad();
+    simulated.runTicks(8_500);
+
+    assertThat(simulated.countUncoveredWrites(/* machineSurvived= */ false))
+        .isBetween(375L, 863L + 50);
+    simulated.runTicks(3_000);
+    assertThat(simulated.getStatus().sent()).isEqualTo(simulated.getStatus().scheduledSlots());
   }
 
   @Test

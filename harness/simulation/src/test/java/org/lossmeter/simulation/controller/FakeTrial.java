@@ -24,11 +24,14 @@ import org.lossmeter.controller.port.ProgressPort;
 import org.lossmeter.controller.port.ReadRequest;
 import org.lossmeter.controller.port.RecordingPort;
 import org.lossmeter.controller.port.StoredRows;
+import org.lossmeter.controller.port.WrittenRecording;
 import org.lossmeter.load.Checkpoint;
 import org.lossmeter.load.CommittedWrites;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.Outcomes;
 import org.lossmeter.recording.ReadRows;
+import org.lossmeter.recording.Recording;
+import org.lossmeter.recording.RowScan;
 import org.lossmeter.recording.SealEvidence;
 import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.observation.Observations;
@@ -72,6 +75,9 @@ final class FakeTrial implements RecordingPort, ProgressPort {
   Map<String, StoredRows> stagedReads = Map.of();
   final CompletableFuture<Void> stopRequest = new CompletableFuture<>();
   List<Event> stagedEvents = List.of();
+  final Outcomes sealedOutcomes = new Outcomes();
+  RowScan finalState = RowScan.empty();
+  Supplier<CompletableFuture<Void>> staging = Futures::createCompleted;
   boolean streamsReplayed;
   boolean rowsIncluded;
   private AttemptPlan plan;
@@ -256,13 +262,20 @@ final class FakeTrial implements RecordingPort, ProgressPort {
   }
 
   @Override
-  public CompletableFuture<String> stageRecording(
+  public CompletableFuture<WrittenRecording> writeRecording(
       TrialRecord trial, List<Event> events, boolean includeRows, Map<String, StoredRows> reads) {
     stagedEvents = events;
     stagedReads = reads;
     stagedRecord = trial;
     rowsIncluded = includeRows;
-    return CompletableFuture.completedFuture("checksums");
+    Recording recording =
+        new Recording(trial, events, sealedOutcomes, List.of(), finalState, RowScan.empty());
+    return CompletableFuture.completedFuture(new WrittenRecording(recording, "checksums"));
+  }
+
+  @Override
+  public CompletableFuture<Void> stageRecording(String checksums) {
+    return staging.get();
   }
 
   @Override

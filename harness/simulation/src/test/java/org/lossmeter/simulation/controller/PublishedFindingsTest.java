@@ -5,14 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.EventKinds;
 import org.lossmeter.controller.port.ReadRequest;
+import org.lossmeter.recording.IdentityRange;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.LossBounds;
+import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.RoundFindings;
+import org.lossmeter.recording.RowScan;
 import org.lossmeter.simulation.kernel.Simulator;
 
 /** Each kill promotes the next node after 3 s, the first at 13 s. The log is not linear. */
@@ -130,6 +134,27 @@ class PublishedFindingsTest {
     trial.runToAbort();
 
     assertThat(listRounds()).extracting(round -> round.lossBounds().lower()).containsExactly(20L);
+  }
+
+  @Test
+  void lossOfTheFinalReadOutlastsALedgerThatFailsBeforeTheCommit() {
+    FakeTrial single = FakeTrial.ofRounds(1).electAfterEachKill();
+    single.sealedOutcomes.add(1, 1, 100, Outcome.ACKNOWLEDGED, "database-1");
+    IdentitySet stored = new IdentitySet();
+    stored.add(1, 1, 80);
+    single.finalState = RowScan.of(stored);
+    single.staging =
+        () -> {
+          single.runAt(
+              single.simulator.getNowMillis() + 100,
+              () -> single.ledger.awaitMajorityLoss().complete("two nodes are dead"));
+          return new CompletableFuture<>();
+        };
+
+    assertThat(single.runToAbort().reason()).isEqualTo(Reason.LEDGER_MAJORITY_LOST);
+    assertThat(RoundFindings.mergeByRound(single.agent.roundFindings))
+        .extracting(RoundFindings::lostWrites)
+        .containsExactly(List.of(new IdentityRange(1, 81, 100)));
   }
 
   private void recordAckRun(String node) {

@@ -20,6 +20,8 @@ enum Invariant {
   DECISIONS_ARE_RECOVERED,
   /** No seal follows a moment at which a majority was dead or had not caught up. */
   MAJORITY_LOSS_PREVENTS_SEAL,
+  /** A controller that has the seal decides nothing once a majority was paused past the timeout. */
+  OUTAGE_PREVENTS_DECISION_AFTER_SEAL,
   /** The seal's longest gap covers each earlier pause of a majority, and is within the timeout. */
   GAPS_ARE_REPORTED,
   /** Faults of a minority, of writers and of controllers never cause a majority loss. */

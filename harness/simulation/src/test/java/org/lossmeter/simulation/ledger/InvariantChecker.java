@@ -25,6 +25,7 @@ final class InvariantChecker {
   private boolean sealRequested;
   private boolean majorityLostBeforeSeal;
   private long longestOutageMillis;
+  private long longestOutageAfterSealNanos;
 
   InvariantChecker(List<SimulatedNode> nodes, List<SimulatedWriter> writers) {
     this.nodes = nodes;
@@ -60,10 +61,18 @@ final class InvariantChecker {
 
   /** Records that a majority of in-service nodes is paused from now on. */
   void recordOutage(long durationNanos) {
+    if (seal != null) {
+      longestOutageAfterSealNanos = Math.max(longestOutageAfterSealNanos, durationNanos);
+    }
     if (!sealRequested) {
       longestOutageMillis =
           Math.max(longestOutageMillis, TimeUnit.NANOSECONDS.toMillis(durationNanos));
     }
+  }
+
+  boolean hasLostMajorityAfterSeal() {
+    return seal != null
+        && longestOutageAfterSealNanos > TimeUnit.MILLISECONDS.toNanos(seal.quorumTimeoutMillis());
   }
 
   void checkSeal(SealEvidence result) {

@@ -23,6 +23,7 @@ final class SimulatedController {
   private final SimulatedProcess process;
   private final ControllerSession session;
   private final int controllerId;
+  private boolean sealed;
 
   /** The host number is the controller ID, so later controllers need higher hosts. */
   SimulatedController(
@@ -62,13 +63,20 @@ final class SimulatedController {
   CompletableFuture<Void> proposeValue() {
     String key = "key-" + TimeUnit.NANOSECONDS.toMillis(simulator.getNowNanos()) / 500;
     byte[] proposal = (key + " from " + controllerId).getBytes(UTF_8);
-    return checkResult(session.decide(key, proposal), value -> checker.checkDecision(key, value));
+    boolean afterOutage = sealed && checker.hasLostMajorityAfterSeal();
+    return checkResult(
+        session.decide(key, proposal),
+        value -> {
+          Invariant.OUTAGE_PREVENTS_DECISION_AFTER_SEAL.check(!afterOutage);
+          checker.checkDecision(key, value);
+        });
   }
 
   CompletableFuture<Void> sealAndRead() {
     checker.recordSealRequest();
     CompletableFuture<SealEvidence> seal = session.seal();
     return checkResult(seal, checker::checkSeal)
+        .thenRun(() -> sealed = true)
         .thenCompose(
             unused ->
                 CompletableFuture.allOf(

@@ -73,7 +73,13 @@ final class FindingsChecker {
       TrialInvariant.FINDINGS_AGREE_WITH_RESULT.check(
           last ? lost.subtract(expectedLost).isEmpty() : lost.equals(expectedLost),
           round + " instead of " + expectedLost);
-      if (!last) {
+    }
+    List<RoundFindings> running =
+        versions.stream()
+            .filter(version -> version.revision() != RoundFindings.FINAL_REVISION)
+            .toList();
+    for (RoundFindings round : RoundFindings.mergeByRound(running)) {
+      if (round.number() < result.rounds().size()) {
         RoundFindings expected = withoutFinalRead.get(round.number() - 1);
         TrialInvariant.FINDINGS_AGREE_WITH_RESULT.check(
             listConclusions(round).equals(listConclusions(expected)),
@@ -104,6 +110,9 @@ final class FindingsChecker {
   private IdentitySet findLackedWrites() {
     Set<Integer> writeIds = new HashSet<>(truth.getMissingAtReads());
     losses.forEach(loss -> writeIds.addAll(loss.writeIds()));
+    if (truth.getFinalRead() != null) {
+      writeIds.addAll(truth.getFinalRead().missingWriteIds());
+    }
     return Identities.createScan(writeIds).valid();
   }
 

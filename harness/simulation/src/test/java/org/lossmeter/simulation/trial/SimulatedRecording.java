@@ -19,6 +19,7 @@ import org.lossmeter.controller.port.NewRows;
 import org.lossmeter.controller.port.ReadRequest;
 import org.lossmeter.controller.port.RecordingPort;
 import org.lossmeter.controller.port.StoredRows;
+import org.lossmeter.controller.port.WrittenRecording;
 import org.lossmeter.load.Checkpoint;
 import org.lossmeter.load.CommittedWrites;
 import org.lossmeter.recording.IdentitySet;
@@ -214,7 +215,7 @@ final class SimulatedRecording implements RecordingPort, CommittedWrites {
   }
 
   @Override
-  public CompletableFuture<String> stageRecording(
+  public CompletableFuture<WrittenRecording> writeRecording(
       TrialRecord trial, List<Event> events, boolean includeRows, Map<String, StoredRows> reads) {
     Recording recording =
         includeRows
@@ -225,7 +226,13 @@ final class SimulatedRecording implements RecordingPort, CommittedWrites {
         (name, stored) -> rowsByRead.put(name, storedRows.get((int) stored.firstIndex())));
     stagedRecordings.add(recording.withReads(rowsByRead));
     String checksums = Integer.toString(stagedRecordings.size() - 1);
-    return awaitLedgerMachines(STORAGE_TIMEOUT_NANOS).thenApply(machines -> checksums);
+    return CompletableFuture.completedFuture(
+        new WrittenRecording(recording.withReads(rowsByRead), checksums));
+  }
+
+  @Override
+  public CompletableFuture<Void> stageRecording(String checksums) {
+    return awaitLedgerMachines(STORAGE_TIMEOUT_NANOS).thenRun(() -> {});
   }
 
   @Override
