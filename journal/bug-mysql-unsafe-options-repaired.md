@@ -11,4 +11,8 @@ node's log counts as partial, and the restore rewinds a replica that its primary
 because they are ordinary. The other three options cannot run, and are refused by name. An async file still gets all four
 changes, and its suggested fix names the options.
 
+**Cost.** If the only replica lags behind a node that has been the primary before, MariaDB refuses it with error 1236, and the
+successor acknowledges nothing. That happened in 3 of 12 trials of three rounds, on a busy machine. Under `AFTER_SYNC` the round's
+read then times out, so the round is unresolved.
+
 **Tests.** `MysqlRoleTest`, `MysqlInspectionTest`, `ServerDifferentialTest`.

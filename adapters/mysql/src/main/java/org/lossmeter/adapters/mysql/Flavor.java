@@ -78,9 +78,14 @@ interface Flavor {
   /** Returns false for a session that would log under an earlier term's GTID source. */
   boolean usesCurrentGtidSource(SqlSession session) throws SQLException;
 
-  /** Returns the server's notation for every transaction that it has committed. */
-  String queryLoggedGtids(SqlSession session) throws SQLException;
+  /**
+   * Returns, in the server's notation, the GTIDs from which a rewound replica follows this primary.
+   * They omit a commit that waits for a replica, which would otherwise never be confirmed.
+   *
+   * @param replicaApplied what the replica has applied, and must not receive again
+   */
+  String queryRewindGtids(SqlSession session, GtidPosition replicaApplied) throws SQLException;
 
-  /** Deletes the binary log, and declares the result of {@link #queryLoggedGtids} as applied. */
+  /** Deletes the binary log, and declares the result of {@link #queryRewindGtids} as applied. */
   void resetBinaryLog(SqlSession session, String loggedGtids) throws SQLException;
 }

@@ -3,6 +3,7 @@ package org.lossmeter.adapters.mysql;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.lossmeter.adapters.sql.SqlRow;
 import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.common.Endpoint;
@@ -182,10 +183,28 @@ final class MariadbFlavor implements Flavor {
         .equals("1");
   }
 
+  /**
+   * The position includes waiting commits. The replica receives the last transaction, and its
+   * confirmation ends every earlier wait too. A domain has one writer, so its last GTID is its
+   * whole state.
+   */
   @Override
-  public String queryLoggedGtids(SqlSession session) throws SQLException {
-    // A started server's domain has one writer, so its last GTID is its whole state.
-    return queryApplied(session).formatList();
+  public String queryRewindGtids(SqlSession session, GtidPosition replicaApplied)
+      throws SQLException {
+    GtidPosition logged = queryApplied(session);
+    String domain = session.queryText("SELECT @@GLOBAL.gtid_domain_id");
+    Map<String, GtidPosition.Gtid> gtids = new TreeMap<>(logged.lastBySource());
+    long previous = logged.getSequence(domain) - 1;
+    if (previous >= replicaApplied.getSequence(domain)) {
+      gtids.computeIfPresent(
+          domain,
+          (unused, last) ->
+              previous == 0
+                  ? null
+                  : new GtidPosition.Gtid(
+                      previous, last.text().replaceFirst("\\d+$", Long.toString(previous))));
+    }
+    return new GtidPosition(gtids).formatList();
   }
 
   @Override

@@ -84,7 +84,7 @@ final class MysqlFlavor implements Flavor {
 
   @Override
   public GtidPosition queryApplied(SqlSession session) throws SQLException {
-    return GtidPosition.parseMysqlSet(queryLoggedGtids(session), Math::min);
+    return GtidPosition.parseMysqlSet(queryExecutedGtids(session), Math::min);
   }
 
   @Override
@@ -147,7 +147,12 @@ final class MysqlFlavor implements Flavor {
   }
 
   @Override
-  public String queryLoggedGtids(SqlSession session) throws SQLException {
+  public String queryRewindGtids(SqlSession session, GtidPosition replicaApplied)
+      throws SQLException {
+    return queryExecutedGtids(session);
+  }
+
+  private static String queryExecutedGtids(SqlSession session) throws SQLException {
     return session.queryText("SELECT @@GLOBAL.gtid_executed");
   }
 

@@ -240,7 +240,10 @@ final class ReplicaRewind implements AutoCloseable {
           server.stopReceiver();
           server.resetReplication(TIMEOUT);
           // Read after the applier has stopped, these GTIDs include all that it applied.
-          flavor.resetBinaryLog(session, pool.runQuery(primary, TIMEOUT, flavor::queryLoggedGtids));
+          GtidPosition applied = flavor.queryApplied(session);
+          flavor.resetBinaryLog(
+              session,
+              pool.runQuery(primary, TIMEOUT, source -> flavor.queryRewindGtids(source, applied)));
           // An interrupted restore may have left a stall.
           NodeControl.storeApplyStalled(session, false);
           if (workload.hasDerivedState()) {

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,6 +17,7 @@ import org.lossmeter.adapter.ClusterAdmin;
 import org.lossmeter.adapter.RowReader;
 import org.lossmeter.adapters.ReplicaCatchUp;
 import org.lossmeter.adapters.sql.ProbeTable;
+import org.lossmeter.adapters.testkit.RecordingListener;
 import org.lossmeter.adapters.testkit.RoundsCheck;
 import org.lossmeter.adapters.testkit.ServerCluster;
 import org.lossmeter.recording.observation.RestoreObservation;
@@ -50,5 +52,29 @@ class MysqlRoundsTest {
         .extracting(RestoreObservation::kind)
         .containsExactly(
             RestoreObservation.Kind.MISSING_ROWS, RestoreObservation.Kind.ROWS_CORRECTED);
+  }
+
+  @Test
+  void rewoundReplicaConfirmsTheCommitThatWaitsForIt(@TempDir Path directory) throws IOException {
+    cluster.startCluster(
+        directory,
+        "mariadb",
+        "fault.count=2",
+        "database.settings.rpl_semi_sync_master_wait_point=AFTER_SYNC");
+    for (String replica : List.of(NODE_2, ServerCluster.NODE_3)) {
+      MysqlStatements.executeStatements(cluster, replica, "STOP REPLICA");
+    }
+    RecordingListener reply = cluster.sendWrite(NODE_1, "a waiting commit");
+    MysqlStatements.runWithRetries(
+        () ->
+            assertThat(
+                    MysqlStatements.runQuery(cluster, NODE_1, SemiSyncStatus::queryStatus)
+                        .waitingSessionCount())
+                .isOne());
+
+    cluster.restoreNode(NODE_2, NODE_1, RowReader.NO_CURSOR);
+
+    assertThat(ServerCluster.awaitReply(reply)).isEqualTo("ACKNOWLEDGED");
+    assertThat(cluster.readValues(NODE_2)).containsExactly("a waiting commit");
   }
 }
