@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -124,6 +125,36 @@ class BuiltinProtocolTest {
                   values.add(new String(value, valueOffset, valueLength, UTF_8)));
       assertThat(values).containsExactly("earlier");
       assertThat(snapshot.unflushedFrames().hasRemaining()).isFalse();
+    }
+  }
+
+  @Test
+  @Tag("extended")
+  void shouldLimitUnreadRepliesAndServeAWaitingReadOnceOneIsTaken() throws IOException {
+    cluster = new BuiltinCluster(directory);
+    int valueCount = 60;
+    for (int index = 0; index < valueCount; index++) {
+      cluster.pushValues(NODE_1, "x".repeat(1_000_000));
+    }
+    byte[] request = Resp.encodeRequest(List.of("LRANGE", "list", "0", "-1"));
+    int valueBytes = "$1000000\r\n\r\n".length() + 1_000_000;
+    try (Socket first = cluster.sendRequest(NODE_1, request);
+        Socket second = cluster.sendRequest(NODE_1, request);
+        Socket third = cluster.sendRequest(NODE_1, request);
+        Jedis other = cluster.connectJedis(NODE_1)) {
+      for (Socket socket : List.of(first, second, third)) {
+        assertThat(socket.getInputStream().readNBytes(5)).asString(UTF_8).isEqualTo("*60\r\n");
+      }
+
+      assertThatThrownBy(() -> other.lrange("list", 0, 0)).hasMessageStartingWith("BUSY");
+      assertThat(other.rpush("other", "a")).isEqualTo(1);
+
+      first.getInputStream().skipNBytes(10L * valueBytes);
+      try (Socket waiting = cluster.sendRequest(NODE_1, request)) {
+        first.getInputStream().skipNBytes((valueCount - 10L) * valueBytes);
+        assertThat(waiting.getInputStream().readNBytes(5)).asString(UTF_8).isEqualTo("*60\r\n");
+        waiting.getInputStream().skipNBytes((long) valueCount * valueBytes);
+      }
     }
   }
 

@@ -6,6 +6,7 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.IoFutures;
 import org.lossmeter.database.format.ByteReader;
@@ -28,6 +29,8 @@ public final class ClientConnection extends DirectHandler implements WriteSessio
   private static final int MAX_UNAUTHENTICATED_REQUEST_BYTES = 16 << 10;
   private static final int REPLY_CHUNK_BYTES = 64 << 10;
 
+  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
   /** This many empty reads cost about as much as a return to epoll. */
   private static final int MAX_EMPTY_POLL_COUNT = 8;
 
@@ -42,6 +45,8 @@ public final class ClientConnection extends DirectHandler implements WriteSessio
   private String name = "";
   private int pendingWriteCount;
   private int emptyPollCount;
+  private long deferredBytes;
+  private boolean retryScheduled;
   private boolean polled;
   private boolean readSuspended;
   private boolean requestWaiting;
@@ -157,13 +162,39 @@ public final class ClientConnection extends DirectHandler implements WriteSessio
     unsentRange = range;
   }
 
-  /** Replies with {@code content} once it is complete. Later requests wait until then. */
-  void sendDeferredBulk(CompletableFuture<ByteWriter> content) {
+  /** Returns the memory of the replies that the client has not taken yet. */
+  long countUnsentBytes() {
+    return deferredBytes
+        + (unsentRange == null ? 0 : unsentRange.getBufferedBytes())
+        + (channel.isActive() ? channel.bytesBeforeWritable() : 0);
+  }
+
+  /** Has the waiting request executed again after a short delay. */
+  void scheduleRetry() {
+    if (!retryScheduled) {
+      retryScheduled = true;
+      loop.scheduleTask(
+          RETRY_DELAY_NANOS,
+          () -> {
+            retryScheduled = false;
+            processRequests();
+          });
+    }
+  }
+
+  /**
+   * Replies with {@code content} once it is complete. Later requests wait until then.
+   *
+   * @param reservedBytes the memory that computing {@code content} may need
+   */
+  void sendDeferredBulk(CompletableFuture<ByteWriter> content, long reservedBytes) {
     replyDeferred = true;
+    deferredBytes = reservedBytes;
     IoTask sendTask =
         () -> {
           ByteWriter bytes = IoFutures.awaitResult(content);
           replyDeferred = false;
+          deferredBytes = 0;
           if (!finished) {
             // The content can be too large for a second copy on the heap.
             Resp.writeBulkHeader(output, bytes.getLength());

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.security.MessageDigest;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -18,12 +19,16 @@ import org.lossmeter.settings.AttemptPlan;
 
 /** Authenticates connections and routes their requests. Confined to the event loop. */
 public final class CommandDispatcher {
+  private static final Set<Command> LARGE_REPLY_COMMANDS =
+      EnumSet.of(Command.LRANGE, Command.SCAN, Command.SNAPSHOT);
+
   private final DatabaseNode node;
   private final ServerLoop loop;
   private final byte[] token;
   private final ListCommands listCommands;
   private final RoleCommands roleCommands;
   private final ExportCommands exportCommands;
+  private final ReplyMemory replyMemory;
   private final Set<ClientConnection> connections = new HashSet<>();
 
   public CommandDispatcher(
@@ -34,6 +39,7 @@ public final class CommandDispatcher {
     this.listCommands = new ListCommands(node.getState(), calibration);
     this.roleCommands = new RoleCommands(node, plan);
     this.exportCommands = new ExportCommands(node, loop);
+    this.replyMemory = new ReplyMemory(connections, loop);
   }
 
   void addConnection(ClientConnection connection) {
@@ -45,7 +51,8 @@ public final class CommandDispatcher {
   }
 
   /**
-   * Returns false, having done nothing, if the reply would overtake the ack of an earlier write.
+   * Returns false, having done nothing, if the reply would overtake the ack of an earlier write, or
+   * must wait for {@link ReplyMemory}.
    */
   boolean tryExecute(ClientConnection connection, ByteSlices request) throws IOException {
     try {
@@ -58,6 +65,10 @@ public final class CommandDispatcher {
           && command != Command.HELLO
           && command != Command.REPLICATE) {
         throw new RefusedCommandException("NOAUTH Authentication required.");
+      }
+      if (LARGE_REPLY_COMMANDS.contains(command) && !replyMemory.checkCapacity()) {
+        connection.scheduleRetry();
+        return false;
       }
       executeCommand(command, connection, request);
     } catch (RefusedCommandException refusal) {

@@ -34,6 +34,9 @@ final class ExportCommands {
   private static final List<String> FILE_NAMES =
       List.of(StateStore.FILE_NAME, WriteAheadLog.FILE_NAME);
 
+  /** Both memtables are copied, and then encoded. */
+  private static final long SNAPSHOT_BYTES = 4L * StateStore.DEFAULT_MEMTABLE_BYTES;
+
   private final DatabaseNode node;
   private final ServerLoop loop;
 
@@ -61,7 +64,8 @@ final class ExportCommands {
               snapshot.get().writeTo(encoded);
               return encoded;
             },
-            loop.selectExportLoop()));
+            loop.selectExportLoop()),
+        SNAPSHOT_BYTES);
   }
 
   void sendRowCounts(ByteSlices request, ClientConnection connection) {
@@ -106,7 +110,8 @@ final class ExportCommands {
               }
               return reply;
             },
-            loop.selectExportLoop()));
+            loop.selectExportLoop()),
+        /* reservedBytes= */ 0);
   }
 
   private Supplier<Snapshot> captureLog(LogPosition start) {

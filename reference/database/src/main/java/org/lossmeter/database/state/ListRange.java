@@ -15,12 +15,16 @@ public final class ListRange {
 
   private static final int ROW_OVERHEAD_BYTES = 7;
 
+  /** The header of an array, and the reference to it. */
+  private static final int PART_OVERHEAD_BYTES = 32;
+
   private final ArrayDeque<byte[]> parts = new ArrayDeque<>();
   private final ByteWriter fields = new ByteWriter();
   private final long startIndex;
   private final long endIndex;
   private long unreadRowCount;
   private long byteCount;
+  private long bufferedBytes;
 
   /** Selects the rows from {@code startIndex} inclusive to {@code endIndex} exclusive. */
   ListRange(long listLength, long startIndex, long endIndex) {
@@ -36,7 +40,16 @@ public final class ListRange {
   /** Removes and returns the next length-prefixed values in list order; null after the last. */
   public @Nullable ByteReader pollValues() {
     byte[] part = parts.poll();
-    return part == null ? null : new ByteReader(part);
+    if (part == null) {
+      return null;
+    }
+    bufferedBytes -= part.length + PART_OVERHEAD_BYTES;
+    return new ByteReader(part);
+  }
+
+  /** Returns the memory of the values that {@link #pollValues} has not returned yet. */
+  public long getBufferedBytes() {
+    return bufferedBytes;
   }
 
   boolean isComplete() {
@@ -76,6 +89,7 @@ public final class ListRange {
     }
     if (values.getOffset() > startOffset) {
       parts.addFirst(Arrays.copyOfRange(values.getArray(), startOffset, values.getOffset()));
+      bufferedBytes += values.getOffset() - startOffset + PART_OVERHEAD_BYTES;
     }
   }
 }
