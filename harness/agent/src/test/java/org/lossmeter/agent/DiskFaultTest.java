@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.lossmeter.recording.observation.UnplannedFault;
 import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.WipeMode;
 import org.lossmeter.settings.action.DiskActions;
@@ -122,12 +123,28 @@ class DiskFaultTest extends AgentFixture {
   }
 
   @Test
+  void killFromOutsideAfterAWipeIsUnplanned() {
+    applyFault("kill", KILL);
+    wipeDisk(WipeMode.EMPTY);
+    applyFault("restart", RESTART);
+
+    ProcessHandle.of(awaitIncarnation(2).pid()).orElseThrow().destroyForcibly();
+
+    waitUntil(() -> countUnplannedExits() > 0);
+    assertThat(countUnplannedExits()).isEqualTo(1);
+  }
+
+  @Test
   void refusedWipeKeepsFiles() {
     assertThatThrownBy(() -> wipeDisk(WipeMode.EMPTY)).hasMessageContaining("while it runs");
     applyFault("kill", KILL);
     assertThatThrownBy(() -> wipeDisk(WipeMode.SNAPSHOT)).hasMessageContaining("earlier snapshot");
 
     assertThat(log).isNotEmptyFile();
+  }
+
+  private long countUnplannedExits() {
+    return getProcess().unplannedCounts().getOrDefault(UnplannedFault.Kind.EXITED, 0L);
   }
 
   private void wipeDisk(WipeMode mode) {

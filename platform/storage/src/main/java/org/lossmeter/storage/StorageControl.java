@@ -14,6 +14,9 @@ import java.util.random.RandomGenerator;
  * lengths in the other. Thread-safe.
  */
 public final class StorageControl {
+  /** The message of a write that a {@code disk-full} step has refused. */
+  public static final String FULL_FAULT_MESSAGE = "No space left on device (disk-full fault)";
+
   private static final int STALLED = 0;
   private static final int DELAY_NANOS = 1;
   private static final int FULL = 2;
@@ -125,7 +128,7 @@ public final class StorageControl {
   void checkSpace() throws IOException {
     if (faults.getValue(FULL) != 0) {
       faults.incrementValue(AFFECTED_COUNT);
-      throw new IOException("No space left on device (disk-full fault)");
+      throw new IOException(FULL_FAULT_MESSAGE);
     }
   }
 

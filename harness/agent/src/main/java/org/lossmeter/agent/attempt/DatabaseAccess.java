@@ -65,20 +65,21 @@ public record DatabaseAccess(
       throw new IOException(node + " is not a database node of this agent");
     }
     // A replaced controller's request may still be running.
-    synchronized (process.getRestoreLock()) {
-      checkRoles(node, primary);
-      process
-          .getNodeLauncher()
-          .restoreNode(
-              new RestoreRequest(
-                  context,
-                  process.getConfiguration(),
-                  new RestoredProcess(process),
-                  primary,
-                  cursor,
-                  round,
-                  observation -> addObservation(process, observation)));
-    }
+    process.runRestore(
+        () -> {
+          checkRoles(node, primary);
+          process
+              .getNodeLauncher()
+              .restoreNode(
+                  new RestoreRequest(
+                      context,
+                      process.getConfiguration(),
+                      new RestoredProcess(process),
+                      primary,
+                      cursor,
+                      round,
+                      observation -> addObservation(process, observation)));
+        });
   }
 
   /** A node that does not start on a full disk may have intact files. */

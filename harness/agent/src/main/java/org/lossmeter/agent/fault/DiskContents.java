@@ -38,6 +38,7 @@ final class DiskContents {
     }
     return process.modifyFiles(
         directories -> {
+          process.recordWipe();
           if (step.wipe().damagesLogTail()) {
             return damageTail(
                 directories, launcher, launcher.listLogFiles(process.getConfiguration()), step);

@@ -36,11 +36,19 @@ final class FailureTracker {
     recordFailure(/* killed= */ false, message);
   }
 
+  static boolean isKilled(int exitCode) {
+    return KILLED_EXIT_CODES.contains(exitCode);
+  }
+
+  /** Returns the last errors that the latest incarnation logged. */
+  synchronized String readCause() {
+    return ErrorLines.readCause(logFile, logOffset);
+  }
+
   synchronized void recordExit(int exitCode) {
     recordFailure(
-        KILLED_EXIT_CODES.contains(exitCode),
-        "%s exited with code %s: %s"
-            .formatted(process.name(), exitCode, ErrorLines.readCause(logFile, logOffset)));
+        isKilled(exitCode),
+        "%s exited with code %s: %s".formatted(process.name(), exitCode, readCause()));
   }
 
   Optional<ProcessFailure> findFailure() {

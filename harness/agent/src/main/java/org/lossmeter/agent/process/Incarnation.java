@@ -112,6 +112,11 @@ public final class Incarnation {
     return ready && isAlive();
   }
 
+  /** Unlike {@link #isReady}, it stays true after the exit. */
+  boolean wasReady() {
+    return ready;
+  }
+
   /** Completes when a role process reports that it is ready, and fails if it exits first. */
   CompletableFuture<Void> awaitControlReady() {
     return Objects.requireNonNull(control).awaitReady();

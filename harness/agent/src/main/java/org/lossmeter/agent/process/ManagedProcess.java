@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.apache.commons.io.function.IORunnable;
 import org.lossmeter.adapter.NodeLauncher;
 import org.lossmeter.common.EventKinds;
 import org.lossmeter.control.ProcessFailure;
@@ -45,6 +46,7 @@ public final class ManagedProcess {
   private final Runnable changeListener;
   private final EventLog eventLog;
   private final FailureTracker failures;
+  private final InducedExits inducedExits = new InducedExits();
   private final int inheritedCount;
   private final List<Incarnation> incarnations = new CopyOnWriteArrayList<>();
   private final AtomicLong unplannedExits = new AtomicLong();
@@ -211,9 +213,30 @@ public final class ManagedProcess {
     return launcher.nodeLauncher();
   }
 
-  /** Returns the monitor that serializes restores. It does not delay {@link #retireProcess}. */
-  public Object getRestoreLock() {
-    return restoreLock;
+  /** Makes a refusal of the next incarnation to start a planned exit. */
+  public void recordWipe() {
+    inducedExits.recordWipe(getIncarnationNumber() + 1);
+  }
+
+  /**
+   * Runs one {@code restore} at a time, without delaying {@link #retireProcess}. The exit of an
+   * incarnation that it starts is planned if it was never ready, or if the restore replaces it.
+   */
+  public void runRestore(IORunnable restore) throws IOException {
+    synchronized (restoreLock) {
+      inducedExits.beginRestore(getIncarnationNumber() + 1);
+      try {
+        restore.run();
+      } finally {
+        if (findRunning().isEmpty()) {
+          awaitExit().exceptionally(timeout -> null).join();
+        }
+        if (inducedExits.endRestore(getIncarnationNumber())) {
+          unplannedExits.incrementAndGet();
+          changeListener.run();
+        }
+      }
+    }
   }
 
   public ProcessFiles getFiles() {
@@ -270,13 +293,20 @@ public final class ManagedProcess {
   }
 
   private void handleExit(Incarnation incarnation, ProcessConfiguration configuration) {
-    if (!incarnation.isExitPlanned()) {
+    boolean planned = incarnation.isExitPlanned();
+    if (!planned) {
       sampleFreeSpace();
       failures.recordExit(incarnation.getExitCode());
+      planned =
+          getRole() == Role.DATABASE
+              && !FailureTracker.isKilled(incarnation.getExitCode())
+              && inducedExits.recordExit(
+                  configuration.incarnation(), incarnation.wasReady(), failures.readCause());
+    }
+    if (!planned) {
       unplannedExits.incrementAndGet();
     }
-    recordEvent(
-        EventKinds.PROCESS_EXIT, Map.of("planned", Boolean.toString(incarnation.isExitPlanned())));
+    recordEvent(EventKinds.PROCESS_EXIT, Map.of("planned", Boolean.toString(planned)));
     exitListener.accept(configuration);
     changeListener.run();
     scheduleRestart(RESTART_INTERVAL.minus(incarnation.getAge()));

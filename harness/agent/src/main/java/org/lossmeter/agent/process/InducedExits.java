@@ -1,0 +1,54 @@
+package org.lossmeter.agent.process;
+
+import org.lossmeter.storage.StorageControl;
+
+/**
+ * Recognizes the exits that a database node performs itself because of a fault step or a restore.
+ * An exit by a signal is never one of them. Thread-safe.
+ */
+final class InducedExits {
+  private static final int NO_INCARNATION = Integer.MAX_VALUE;
+
+  private int incarnationAfterWipe = NO_INCARNATION;
+  private int firstRestoreIncarnation = NO_INCARNATION;
+  private int lastRestoreExit = NO_INCARNATION;
+  private boolean lastRestoreExitWasReady;
+
+  /** {@code nextIncarnation} may refuse to start on the wiped disk. */
+  synchronized void recordWipe(int nextIncarnation) {
+    incarnationAfterWipe = nextIncarnation;
+  }
+
+  /** Until {@link #endRestore}, the restore handles the exits from {@code nextIncarnation} on. */
+  synchronized void beginRestore(int nextIncarnation) {
+    firstRestoreIncarnation = nextIncarnation;
+    lastRestoreExit = NO_INCARNATION;
+  }
+
+  /**
+   * Returns whether {@code lastIncarnation} started and then crashed during the restore. The
+   * restore did not replace it, so that exit is unplanned after all.
+   */
+  synchronized boolean endRestore(int lastIncarnation) {
+    firstRestoreIncarnation = NO_INCARNATION;
+    return lastRestoreExit == lastIncarnation && lastRestoreExitWasReady;
+  }
+
+  /**
+   * Returns whether the exit of {@code incarnation} was induced.
+   *
+   * @param cause the last errors in its log
+   */
+  synchronized boolean recordExit(int incarnation, boolean wasReady, String cause) {
+    if (cause.contains(StorageControl.FULL_FAULT_MESSAGE)
+        || (incarnation == incarnationAfterWipe && !wasReady)) {
+      return true;
+    }
+    if (incarnation >= firstRestoreIncarnation) {
+      lastRestoreExit = incarnation;
+      lastRestoreExitWasReady = wasReady;
+      return true;
+    }
+    return false;
+  }
+}
