@@ -252,6 +252,7 @@ public final class FaultApplier {
     Incarnation.sendSignal(signal, running);
     // A graceful shutdown can outlast any timeout, for example while a commit waits for a replica.
     if (signal == Signal.KILL) {
+      runningByName.keySet().forEach(links::startDiscard);
       running.stream().map(Incarnation::awaitExit).forEach(CompletableFuture::join);
     } else if (signal == Signal.TERM) {
       shuttingDown.addAll(running);

@@ -63,6 +63,12 @@ public final class LinkFaults {
     callControls(() -> {}, control -> control.discardFrom(deadProcess));
   }
 
+  /** Does not wait, because a slow process must not fail the step that killed another. */
+  synchronized void startDiscard(String killedProcess) {
+    backendControl.get().discardFrom(killedProcess);
+    controls.values().forEach(control -> control.discardFrom(killedProcess));
+  }
+
   /** Reads the counts of {@code incarnations}, which a signal is about to make unreadable. */
   void saveCounts(List<Incarnation> incarnations) throws IOException {
     if (countsByRule.isEmpty()) {

@@ -155,7 +155,7 @@ public final class StepInjector {
     return "power/" + target + "/";
   }
 
-  CompletableFuture<Void> discardHeldBytes(List<String> senders) {
+  CompletableFuture<Void> discardHeldBytes(List<String> senders, boolean onOwnAgent) {
     return Futures.awaitAll(
         senders.stream()
             .map(
@@ -164,7 +164,10 @@ public final class StepInjector {
                         List.of(sender),
                         listAllProcesses(),
                         APPLY_TIMEOUT,
-                        agent -> agent.discardFrom(sender))));
+                        agent ->
+                            onOwnAgent || !agents.getHosts(List.of(sender)).contains(agent)
+                                ? agent.discardFrom(sender)
+                                : Futures.createCompleted())));
   }
 
   /** Fails unless every agent that the step needs confirms it. */

@@ -166,7 +166,12 @@ final class StepOperations implements StepDriver {
 
   @Override
   public CompletableFuture<Void> discardHeldBytes() {
-    return injector.discardHeldBytes(bound.targets());
+    return injector.discardHeldBytes(bound.targets(), /* onOwnAgent= */ true);
+  }
+
+  @Override
+  public CompletableFuture<Void> discardRemoteBytes() {
+    return injector.discardHeldBytes(bound.targets(), /* onOwnAgent= */ false);
   }
 
   @Override

@@ -37,7 +37,13 @@ public final class ProcessActions {
     @Override
     public CompletableFuture<Void> injectFault(StepDriver driver) {
       CompletableFuture<Void> sent = driver.applyOnAgents();
-      return signal == Signal.KILL ? sent.thenCompose(unused -> driver.discardHeldBytes()) : sent;
+      if (signal != Signal.KILL) {
+        return sent;
+      }
+      // A server can take seconds to exit, in which a delayed link would deliver its backlog. The
+      // kernel's own buffers can be discarded only after the exit.
+      return CompletableFuture.allOf(sent, driver.discardRemoteBytes())
+          .thenCompose(unused -> driver.discardHeldBytes());
     }
 
     @Override

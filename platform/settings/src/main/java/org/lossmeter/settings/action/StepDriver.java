@@ -28,6 +28,11 @@ public interface StepDriver {
   /** Drops the bytes from the targets that link faults hold. */
   CompletableFuture<Void> discardHeldBytes();
 
+  /**
+   * Like {@link #discardHeldBytes}, without each target's own agent, which discards as it kills.
+   */
+  CompletableFuture<Void> discardRemoteBytes();
+
   CompletableFuture<Void> stallAppliers();
 
   CompletableFuture<Void> startBurst(int factor);
