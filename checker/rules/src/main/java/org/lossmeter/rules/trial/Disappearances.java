@@ -17,7 +17,10 @@ final class Disappearances {
   /** The rows that the latest settled primary is known to have. */
   private IdentitySet found = new IdentitySet();
 
-  Disappearances(int roundCount) {
+  private final IdentitySet acks;
+
+  Disappearances(int roundCount, IdentitySet acks) {
+    this.acks = acks;
     rowsByRound = Stream.generate(IdentitySet::new).limit(roundCount).toList();
     firstAbsentByRound = Stream.generate(IdentitySet::new).limit(roundCount).toList();
   }
@@ -31,6 +34,8 @@ final class Disappearances {
     if (read.settled()) {
       found = disappeared.isEmpty() ? found : found.subtract(disappeared);
       found.addRanges(read.covered().subtract(absent));
+      // An ack that returned lies outside this read's own writes, and can disappear again.
+      found.addRanges(everAbsent.intersect(acks).intersect(read.rows().state().valid()));
     }
   }
 

@@ -88,7 +88,9 @@ record FailoverRules(RoundRules round, RoleHistory history, Reasons reasons) {
     Optional<RoleObservation> settled =
         history.findSettledPrimary(fromMillis, read.startMillis(), settleMillis);
     return settled.filter(primary -> primary.node().equals(read.node())).isPresent()
-        && settled.equals(history.findSettledPrimary(fromMillis, read.endMillis(), settleMillis));
+        && settled.equals(
+            history.findSettledPrimary(
+                fromMillis, history.findObservedEnd(read.endMillis()), settleMillis));
   }
 
   private TrialRecord getTrial() {

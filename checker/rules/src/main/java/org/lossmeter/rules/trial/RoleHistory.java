@@ -140,6 +140,19 @@ public final class RoleHistory {
     return settled.filter(listPrimaries(untilMillis)::contains);
   }
 
+  /**
+   * Returns {@code millis}, or the millisecond before it if only a gap starts there. A gap starts
+   * at the last time that its controller had saved, which was still observed.
+   */
+  long findObservedEnd(long millis) {
+    List<State> changes = states.listBetween(millis - 1, millis);
+    boolean gapStarts =
+        !changes.isEmpty()
+            && changes.stream()
+                .allMatch(state -> state.facts().role().role() == NodeRole.UNOBSERVED);
+    return gapStarts ? millis - 1 : millis;
+  }
+
   /** Returns whether {@code primary} is the only one at the end, with no promotion in between. */
   public boolean isUninterrupted(RoleObservation primary, long fromMillis, long untilMillis) {
     return listPrimaries(untilMillis).equals(List.of(primary))

@@ -92,7 +92,10 @@ public final class Rounds {
       round.intermediateReads().forEach(read -> addRead(round, read, false));
       roundEnds.add(round.read() == null ? new IdentitySet() : addRead(round, round.read(), true));
     }
-    disappearances = new Disappearances(Math.max(1, roundEnds.size()));
+    disappearances =
+        new Disappearances(
+            Math.max(1, roundEnds.size()),
+            recording.outcomes().getIdentities(Outcome.ACKNOWLEDGED));
     reads.stream().filter(read -> read.undecided().isEmpty()).forEach(disappearances::addRead);
     if (hasFinalRead()) {
       disappearances.addFinalRead(recording.state().valid());

@@ -16,6 +16,7 @@ import org.lossmeter.recording.observation.ReadObservation;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.result.Reasons;
+import org.lossmeter.result.Verdict;
 
 /** Each test alters the first of two clean rounds, which reads database-2. */
 class FailoverRulesTest {
@@ -103,6 +104,15 @@ class FailoverRulesTest {
     assertThat(new Rounds(builder.build(builder.createRows())).reads)
         .extracting(Rounds.Read::round)
         .startsWith(expectedFirstRound);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, ZERO_LOSS", "1, INCONCLUSIVE"})
+  void gapThatStartsAtTheEndOfTheReadLeavesItSettled(long overlapMillis, Verdict expected) {
+    builder.roles.add(RoleObservation.ofGap(read.endMillis() - overlapMillis, "database-2", false));
+    builder.roles.sort(Comparator.comparingLong(RoleObservation::millis));
+
+    assertThat(builder.reconcile().rounds().get(0).verdict()).isEqualTo(expected);
   }
 
   private String describeReasons() {

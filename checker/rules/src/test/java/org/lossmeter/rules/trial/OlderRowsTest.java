@@ -58,6 +58,24 @@ class OlderRowsTest {
   }
 
   @Test
+  void writeThatWasOnlyInALogCountsOnceAndLeavesNoLosingRoundClean() {
+    RoundsBuilder trial = new RoundsBuilder(3, 1);
+    IdentitySet writes = trial.injectFault();
+    trial.finishRound(
+        new ReadRows(trial.createRows(writes).state(), trial.createRows().log()), true);
+    trial.injectFault();
+    trial.finishRound(trial.createRows(), true);
+    trial.injectFault();
+
+    TrialResult result = trial.reconcile(writes);
+
+    assertThat(result.lossBounds()).isEqualTo(new LossBounds(10, 10));
+    assertThat(result.rounds())
+        .extracting(TrialResult.Round::verdict)
+        .containsExactly(LOSS, ZERO_LOSS, INCONCLUSIVE);
+  }
+
+  @Test
   void unverifiedPrimaryMayHaveLackedRowsThatALaterRoundLoses() {
     builder.addCleanRounds(1).changeLastRound(round -> setOlderRowCount(round, null));
     builder.injectFault();

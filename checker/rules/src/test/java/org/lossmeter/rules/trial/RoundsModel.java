@@ -137,7 +137,11 @@ public final class RoundsModel {
       }
       if (kind == ReadKind.SETTLED) {
         write.verified = write.inState || (write.verified && !complete);
-        write.found = write.verified && (write.found || write.sendingRound == round);
+        write.found =
+            write.verified
+                && (write.found
+                    || write.sendingRound == round
+                    || write.outcome == Outcome.ACKNOWLEDGED);
       }
     }
     return new ReadRows(

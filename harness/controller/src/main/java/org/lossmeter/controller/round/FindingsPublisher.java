@@ -14,9 +14,9 @@ import org.lossmeter.controller.agents.AgentGroup;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.fault.HarnessFaults;
 import org.lossmeter.controller.log.LogSequence;
-import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.observation.RoundObservation;
+import org.lossmeter.rules.trial.RoundRules;
 
 /**
  * Leaves the findings of the decided reads with the agents, in case the attempt ends without a
@@ -118,9 +118,7 @@ final class FindingsPublisher {
   private CompletableFuture<?> transferChanges(List<RoundFindings> findings, int revision) {
     List<RoundFindings> changed = new ArrayList<>();
     for (RoundFindings round : findings) {
-      if (round.finished()
-          && !round.reasons().contains(Reason.UNREAD_PRIMARY)
-          && verifiedRounds.add(round.number())) {
+      if (RoundRules.hasVerifiedPrimaries(round) && verifiedRounds.add(round.number())) {
         context.timers().superviseTask(verifiedLog.appendValue(round.number()));
       }
       if (!round.equals(publishedByRound.put(round.number(), round))) {

@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.lossmeter.common.Lists;
+import org.lossmeter.result.TrialResult;
+import org.lossmeter.result.Verdict;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.Role;
 import org.lossmeter.simulation.kernel.Simulator;
@@ -90,10 +92,10 @@ final class FailureHistory {
    * Counts the rounds with a loss, except the last one if a failed machine may have prevented its
    * read.
    */
-  int countUnexcusedRounds(List<RoundLoss> losses) {
+  int countUnexcusedRounds(List<RoundLoss> losses, TrialResult result) {
+    boolean unread = result.verdict() == Verdict.INVALID && mayExcuseAttempt();
     return Lists.countMatches(
-        losses.subList(0, losses.size() - (mayExcuseAttempt() ? 1 : 0)),
-        loss -> !loss.writeIds().isEmpty());
+        losses.subList(0, losses.size() - (unread ? 1 : 0)), loss -> !loss.writeIds().isEmpty());
   }
 
   private boolean hitsLedger(MachineFailure failure) {

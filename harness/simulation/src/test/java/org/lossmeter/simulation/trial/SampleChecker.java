@@ -46,7 +46,7 @@ final class SampleChecker {
     }
     result.roundFindings().stream().filter(RoundFindings::finished).forEach(this::checkFindings);
     TrialInvariant.TRUE_LOSS_STAYS_IN_SAMPLE.check(
-        countRoundsAgainstProfile() >= failures.countUnexcusedRounds(losses),
+        countRoundsAgainstProfile() >= failures.countUnexcusedRounds(losses, result),
         evidence.rounds() + " for " + losses);
     TrialInvariant.EXCUSE_NEEDS_MACHINE_FAILURE.check(
         !evidence.stoppedByHarness() || failures.mayExcuseAttempt() || !evidence.faultBegan(),

@@ -75,7 +75,7 @@ final class TrialChecker {
         previous = end;
       }
     }
-    if (!Objects.equals(settings.fault().varied(), true) && scenario.machineFailures().isEmpty()) {
+    if (scenario.machineFailures().isEmpty()) {
       checkOpenEffects(result.trial().observations());
     }
     TrialInvariant.SAFE_PRESET_REACHES_ZERO_LOSS.check(

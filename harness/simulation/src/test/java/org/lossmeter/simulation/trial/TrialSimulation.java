@@ -110,7 +110,7 @@ final class TrialSimulation {
       runUntilUnchanged();
     }
     List<? extends SimulatedServer> primaries = undisturbed ? cluster.listPrimaries() : List.of();
-    List<GroundTruth.RoundEnd> ends = new ArrayList<>(truth.listRoundEnds(hasTrailingRound()));
+    List<GroundTruth.RoundEnd> ends = new ArrayList<>(truth.listRoundEnds(hasReadLastRound()));
     ends.add(
         undisturbed || result.verdict() == Verdict.INVALID
             ? truth.observeEnd(primaries)
@@ -125,7 +125,7 @@ final class TrialSimulation {
         recording,
         result,
         failures.getMachineFailures(),
-        failures.countUnexcusedRounds(losses),
+        failures.countUnexcusedRounds(losses, result),
         simulator.getEventCount());
   }
 
@@ -136,9 +136,13 @@ final class TrialSimulation {
         .toList();
   }
 
-  private boolean hasTrailingRound() {
-    return result.verdict() != Verdict.INVALID
-        && result.rounds().size() > Math.max(1, result.trial().observations().rounds().size());
+  /** Returns whether the result judges the last round by its own read, without the later writes. */
+  private boolean hasReadLastRound() {
+    return result.verdict() == Verdict.INVALID
+        ? result.roundFindings().stream()
+            .anyMatch(
+                round -> round.finished() && round.number() > truth.listRoundEnds(false).size())
+        : result.rounds().size() > Math.max(1, result.trial().observations().rounds().size());
   }
 
   private TrialResult repeatWithoutMachineFailures() {
