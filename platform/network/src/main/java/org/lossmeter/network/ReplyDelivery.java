@@ -4,6 +4,7 @@ package org.lossmeter.network;
 public final class ReplyDelivery {
   private volatile boolean stalled;
   private volatile boolean drained;
+  private volatile boolean inHandshake;
 
   /** Returns whether {@code conditions.timeout_share} has begun to withhold the replies. */
   public boolean isStalled() {
@@ -16,6 +17,15 @@ public final class ReplyDelivery {
    */
   public boolean isDrained() {
     return drained;
+  }
+
+  public boolean isInHandshake() {
+    return inHandshake;
+  }
+
+  /** No reply is withheld during a handshake. Without this call, the first reply ends it. */
+  public void setInHandshake(boolean newInHandshake) {
+    inHandshake = newInHandshake;
   }
 
   public void markStalled() {

@@ -38,6 +38,12 @@ final class DriverSocket extends SocketImpl {
 
   DriverSocket(BiFunction<ChannelHandler, ReplyDelivery, ChannelFuture> dialer) {
     this.dialer = dialer;
+    delivery.setInHandshake(true);
+  }
+
+  /** Tells the transport that each further reply is that of a write. */
+  void endHandshake() {
+    delivery.setInHandshake(false);
   }
 
   /**

@@ -173,6 +173,7 @@ final class SqlWriteConnection implements WriteConnection {
       // The worker enforces load.timeout.
       connection.setNetworkTimeout(Runnable::run, 0);
       statement.setEscapeProcessing(false);
+      socket.endHandshake();
       loop.execute(() -> connected.complete(this));
 
       for (List<WriteQueue.Write> writes = awaitWrites();

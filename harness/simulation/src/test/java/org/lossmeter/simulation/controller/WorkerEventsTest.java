@@ -9,6 +9,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.EventKinds;
+import org.lossmeter.common.KnownIssue;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.RoundFindings;
 
@@ -35,6 +36,24 @@ class WorkerEventsTest {
     trial.runToRecording();
 
     assertThat(trial.agent.roundFindings.get(0).reasons()).contains(Reason.UNREAD_PRIMARY);
+  }
+
+  /** The primary keeps its process and answers polls until the hook kills it at 12.9 s. */
+  @Test
+  void reconnectJustBeforeAHooksKillLeavesNoPrimaryUnverified() {
+    FakeTrial trial =
+        createTrial(
+            2, "fault.steps=[{name: fault, action: external, hook: kill, target: primary}]");
+    recordAcks(trial, 12_000);
+    trial.runAt(12_900, () -> trial.cluster.removeNode("database-1"));
+    trial.agent.restoreListener =
+        () -> trial.ledger.awaitMajorityLoss().complete("two nodes are dead");
+    trial.runToAbort();
+
+    List<Reason> reasons = listPublishedReasons(trial);
+    KnownIssue.expectFailure(
+        "reconnect-before-external-kill",
+        () -> assertThat(reasons).doesNotContain(Reason.UNREAD_PRIMARY));
   }
 
   @Test
@@ -146,8 +165,8 @@ class WorkerEventsTest {
         .containsExactly(0L, trial.getRead().endMillis());
   }
 
-  private static FakeTrial createTrial(int roundCount) {
-    FakeTrial trial = FakeTrial.ofRounds(roundCount);
+  private static FakeTrial createTrial(int roundCount, String... overrides) {
+    FakeTrial trial = FakeTrial.ofRounds(roundCount, overrides);
     trial.cluster.linearLog = null;
     trial.rows.firstNodeAckCount = 10;
     trial.rows.readsPerPrimary = 2;

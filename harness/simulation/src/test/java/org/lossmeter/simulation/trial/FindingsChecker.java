@@ -6,15 +6,10 @@ import java.util.Set;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RoundFindings;
-import org.lossmeter.recording.RowScan;
-import org.lossmeter.recording.TrialRecord;
-import org.lossmeter.recording.observation.Observations;
-import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.result.Verdict;
 import org.lossmeter.result.WriteClass;
 import org.lossmeter.rules.trial.Classification;
-import org.lossmeter.rules.trial.InvalidityRules;
 import org.lossmeter.rules.trial.Reconciler;
 import org.lossmeter.rules.trial.Rounds;
 
@@ -65,7 +60,8 @@ final class FindingsChecker {
     List<IdentitySet> lostByRound =
         recorded.splitByRound(new Classification(recorded).getIdentities(WriteClass.LOST));
     // The final read is further evidence, which can refute a proof from a linear log.
-    List<RoundFindings> withoutFinalRead = Reconciler.listRoundFindings(removeFinalRead(recording));
+    List<RoundFindings> withoutFinalRead =
+        Reconciler.listRoundFindings(RunningEvidence.selectEvidence(recording));
     for (RoundFindings round : rounds) {
       IdentitySet expectedLost = lostByRound.get(round.number() - 1);
       IdentitySet lost = collectLostWrites(List.of(round));
@@ -86,20 +82,6 @@ final class FindingsChecker {
             round + " instead of " + expected);
       }
     }
-  }
-
-  private static Recording removeFinalRead(Recording recording) {
-    Observations observed = recording.trial().observations();
-    List<RoundObservation> unread =
-        observed.rounds().stream()
-            .map(round -> round.read().name() == null ? round.withRead(null) : round)
-            .toList();
-    TrialRecord trial =
-        recording
-            .trial()
-            .withObservations(observed.withRounds(unread))
-            .withInvalidity(InvalidityRules.describeFailedRead(""));
-    return recording.withTrial(trial).withState(RowScan.empty()).withLog(RowScan.empty());
   }
 
   private static List<Object> listConclusions(RoundFindings round) {

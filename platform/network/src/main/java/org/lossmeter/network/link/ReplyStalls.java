@@ -30,8 +30,8 @@ public final class ReplyStalls {
   }
 
   /**
-   * Schedules the stall of {@code channel}, counting from its first reply. A stall before the reply
-   * to the handshake would time out no write, and delay the set-up by the connect timeout.
+   * Schedules the stall of {@code channel}, counting from the first reply after its handshake. An
+   * earlier stall would time out no write, and delay the set-up by the connect timeout.
    */
   public void scheduleStall(Channel channel, ReplyDelivery delivery) {
     channel.pipeline().addFirst(new ReplyDiscarder(delivery));
@@ -57,7 +57,7 @@ public final class ReplyStalls {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-      if (!scheduled) {
+      if (!scheduled && !delivery.isInHandshake()) {
         scheduled = true;
         startTimer(context.channel());
       }

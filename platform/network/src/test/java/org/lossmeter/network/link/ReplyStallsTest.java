@@ -4,12 +4,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.time.Duration;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.lossmeter.network.ReplyDelivery;
 
 class ReplyStallsTest {
+  @Test
+  void deliversEveryReplyOfAHandshakeWithSeveralRoundTrips() {
+    EmbeddedChannel channel = new EmbeddedChannel();
+    ReplyDelivery delivery = new ReplyDelivery();
+    new ReplyStalls(1, Duration.ofSeconds(5), new SplittableRandom(1))
+        .scheduleStall(channel, delivery);
+
+    for (String reply : List.of("greeting", "login", "role", "first ack", "second ack")) {
+      delivery.setInHandshake(!reply.endsWith("ack"));
+      channel.writeInbound(reply);
+      channel.runPendingTasks();
+    }
+
+    assertThat(channel.inboundMessages()).containsExactly("greeting", "login", "role", "first ack");
+  }
+
   @Test
   void deliversTheFirstReplyAndDropsLaterOnes() {
     EmbeddedChannel channel = new EmbeddedChannel();
