@@ -16,3 +16,7 @@ with more evidence counts. `--resume` deletes the earlier reports. The cost is t
 until it is resumed; `--deadline 1s` does that without a further trial.
 
 **Test.** `UnfinishedCampaignTest` and `AnswerRulesTest.pendingTrialRulesOutYesUntilItEnds`.
+
+**On real processes.** A losing campaign was interrupted at nine stages from its first finding to its clean-up, by killing a local
+coordinator, a remote one or the controller's agent: 27 runs. Pooled with a clean night before and after `--resume`, no command said "yes"
+or reported less than `status`. After `--resume`, the total equalled the distinct writes that `writes --class lost` lists.

@@ -8,7 +8,8 @@ had recorded its end.
 **Cause.** Any campaign on the agents without an end marker was taken for one that had lost its directory.
 
 **Fix.** The marker names the output directory. A campaign is rebuilt at that path. At another path it is rebuilt only if it is the
-latest, did not reach its deadline, and its own directory is gone or still has a coordinator, which is then fenced. A killed night
+latest,
+and its own directory is gone or still has a coordinator, which is then fenced. A killed night
 whose directory was moved away cannot be told from one that lost its disk, so the next night finishes it.
 
 **Test.** `NightlyCampaignTest`.

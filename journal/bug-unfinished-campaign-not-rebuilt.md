@@ -9,8 +9,6 @@ finished attempt's loss.
 of it counted, even one that a later coordinator had revoked elsewhere.
 
 **Fix.** A `CampaignMarker` has a status and its coordinator's generation, and the latest copy counts. A campaign ends when no trial is
-left, or at its deadline if it has no finding. Otherwise the agents keep its recordings and logs, until it is finished or `data
---prune-all` runs. Keeping them after every deadline was rejected: nights that are planned to end there would fill the agents' disks.
+left, or at its deadline. After a signal, the agents keep its recordings and logs until it is resumed or `data --prune-all` runs.
 
-**Test.** `CampaignRebuildTest.campaignThatASignalStoppedIsRebuilt`, `.campaignThatItsDeadlineStoppedAfterALossIsRebuilt` and
-`.agentThatMissedTheResumeDoesNotEndTheCampaign`.
+**Test.** `CampaignRebuildTest.campaignThatASignalStoppedIsRebuilt` and `.agentThatMissedTheResumeDoesNotEndTheCampaign`.

@@ -8,7 +8,8 @@ which reran the trial and exited with 0.
 **Cause.** An attempt that no reachable agent listed counted as interrupted, although remote attempts continue.
 
 **Fix.** Such an attempt keeps its trial `pending` until a majority of its ledger's machines have replied, even with empty disks. The
-trial is still rerun. The campaign exits with 5, names the agents, and leaves its files on the others. If those machines never return,
+trial is still rerun. The campaign exits with 5
+and names the agents. If those machines never return,
 the operator deletes the attempt's directory. A rebuild cannot know of an attempt that had shown nothing and of which every agent is
 unreachable.
 

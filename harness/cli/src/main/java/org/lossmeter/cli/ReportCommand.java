@@ -21,6 +21,7 @@ import org.lossmeter.common.DurableFiles;
 import org.lossmeter.common.Json;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.coordinator.campaign.CampaignSnapshot;
+import org.lossmeter.coordinator.campaign.OutputLock;
 import org.lossmeter.report.CampaignPool;
 import org.lossmeter.report.CampaignReport;
 import org.lossmeter.report.ReportFormat;
@@ -75,9 +76,15 @@ final class ReportCommand implements Callable<Integer> {
     }
     CampaignPool pool = new CampaignPool(outputDirectory == null ? Path.of("") : outputDirectory);
     for (Path directory : campaignDirectories) {
+      boolean running =
+          Files.isReadable(directory.resolve(OutputLock.FILE_NAME))
+              && OutputLock.isLocked(directory);
       CampaignSnapshot snapshot = CampaignSnapshot.read(directory);
-      List<String> problems =
-          new ArrayList<>(Verification.verifyWithCache(directory, snapshot.published()).problems());
+      Verification verification =
+          running
+              ? Verification.verifyRunningCampaign(directory, snapshot.published())
+              : Verification.verifyWithCache(directory, snapshot.published());
+      List<String> problems = new ArrayList<>(verification.problems());
       problems.addAll(snapshot.problems());
       if (!problems.isEmpty()) {
         return VerifyCommand.reportProblems(directory, problems);

@@ -28,9 +28,8 @@ public record CampaignMarker(
   public enum Status {
     /** The campaign runs, or was interrupted. */
     OPEN,
-    /** It reached its deadline with trials left and with findings. */
-    EXPIRED,
-    /** The agents' copies of its attempts are no longer needed. */
+
+    /** It ran all its trials or reached its deadline, so the agents' copies are not needed. */
     ENDED
   }
 

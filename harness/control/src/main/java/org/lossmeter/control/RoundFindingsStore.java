@@ -55,6 +55,10 @@ public final class RoundFindingsStore {
     return versions;
   }
 
+  public int countVersions() throws IOException {
+    return listNames().size();
+  }
+
   public synchronized void deleteVersions() throws IOException {
     FileUtils.deleteDirectory(directory.toFile());
   }

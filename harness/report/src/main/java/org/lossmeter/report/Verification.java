@@ -46,7 +46,7 @@ public record Verification(int recordingCount, List<String> problems, List<Strin
    */
   public static Verification verifyCampaign(Path campaignDirectory, CampaignResult campaign)
       throws IOException {
-    return checkCampaign(campaignDirectory, campaign, /* useCache= */ false);
+    return checkCampaign(campaignDirectory, campaign, /* useCache= */ false, /* running= */ false);
   }
 
   /**
@@ -55,11 +55,21 @@ public record Verification(int recordingCount, List<String> problems, List<Strin
    */
   public static Verification verifyWithCache(Path campaignDirectory, CampaignResult campaign)
       throws IOException {
-    return checkCampaign(campaignDirectory, campaign, /* useCache= */ true);
+    return checkCampaign(campaignDirectory, campaign, /* useCache= */ true, /* running= */ false);
+  }
+
+  /**
+   * Like {@link #verifyWithCache}, but permits the recordings that a live coordinator has yet to
+   * list.
+   */
+  public static Verification verifyRunningCampaign(Path campaignDirectory, CampaignResult campaign)
+      throws IOException {
+    return checkCampaign(campaignDirectory, campaign, /* useCache= */ true, /* running= */ true);
   }
 
   private static Verification checkCampaign(
-      Path campaignDirectory, CampaignResult campaign, boolean useCache) throws IOException {
+      Path campaignDirectory, CampaignResult campaign, boolean useCache, boolean running)
+      throws IOException {
     List<String> problems = new ArrayList<>();
     List<String> corrections = new ArrayList<>();
     Set<Path> listedDirectories = new HashSet<>();
@@ -87,9 +97,11 @@ public record Verification(int recordingCount, List<String> problems, List<Strin
           "campaign.json: the verdict, rows or totals differ from those that its attempts give");
     }
     corrections.addAll(CampaignFiles.listCorrections(campaignDirectory, campaign));
-    problems.addAll(
-        findUnlistedRecordings(
-            campaignDirectory.resolve(TRIALS_DIRECTORY), MAX_ATTEMPT_DEPTH, listedDirectories));
+    if (!running) {
+      problems.addAll(
+          findUnlistedRecordings(
+              campaignDirectory.resolve(TRIALS_DIRECTORY), MAX_ATTEMPT_DEPTH, listedDirectories));
+    }
     return new Verification(listedDirectories.size(), problems, corrections);
   }
 

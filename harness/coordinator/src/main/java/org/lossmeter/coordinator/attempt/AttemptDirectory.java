@@ -1,6 +1,7 @@
 package org.lossmeter.coordinator.attempt;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -9,6 +10,7 @@ import org.apache.commons.io.FileUtils;
 import org.lossmeter.common.DurableFiles;
 import org.lossmeter.common.Event;
 import org.lossmeter.control.CampaignMarker;
+import org.lossmeter.control.RoundFindingsStore;
 import org.lossmeter.recording.DamagedRecordingException;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.Recording;
@@ -33,6 +35,27 @@ public record AttemptDirectory(Path path) {
   /** Returns whether a coordinator has stored anything of a round, or the reason for an abort. */
   public boolean hasFindings() throws IOException {
     return !describeUnfinished().equals(InvalidityRules.UNFINISHED);
+  }
+
+  /**
+   * Returns the number of stored versions of the rounds' findings; 0 once they are being deleted.
+   */
+  public int countFindingVersions() throws IOException {
+    try {
+      return new RoundFindingsStore(path).countVersions();
+    } catch (IOException | UncheckedIOException e) {
+      if (TrialFiles.hasOutcome(path)) {
+        return 0;
+      }
+      throw e;
+    }
+  }
+
+  /** Returns whether the attempt has neither a recording nor {@code versionCount} versions. */
+  public boolean lacksFindings(int versionCount) throws IOException {
+    // Earlier formats state no count. The recording arrives before the versions are deleted.
+    return (versionCount == 0 ? !hasFindings() : countFindingVersions() < versionCount)
+        && !TrialFiles.hasOutcome(path);
   }
 
   /** Returns the result that the attempt would have without a recording. */

@@ -6,7 +6,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import org.lossmeter.common.Numbers;
+import org.lossmeter.coordinator.attempt.AttemptDirectory;
 import org.lossmeter.coordinator.attempt.JsonFiles;
 
 /**
@@ -15,6 +17,8 @@ import org.lossmeter.coordinator.attempt.JsonFiles;
  * @param finishedTrials trials with a conclusive attempt, or with no rerun left
  * @param runningAttempts a line of progress by attempt directory
  * @param findings what the rounds of running attempts have found, by attempt directory
+ * @param findingVersions the number of files in {@code round-findings} behind each of {@code
+ *     findings}
  */
 public record CampaignProgress(
     int plannedTrials,
@@ -23,12 +27,14 @@ public record CampaignProgress(
     int machines,
     int reachableMachines,
     Map<String, String> runningAttempts,
-    Map<String, String> findings) {
+    Map<String, String> findings,
+    Map<String, Integer> findingVersions) {
   private static final String FILE_NAME = "progress.json";
 
   /** Earlier releases wrote no {@code findings}. */
   public CampaignProgress {
     findings = Objects.requireNonNullElse(findings, Map.of());
+    findingVersions = Objects.requireNonNullElse(findingVersions, Map.of());
   }
 
   /** Returns empty if no coordinator has published any progress. */
@@ -36,9 +42,19 @@ public record CampaignProgress(
     return JsonFiles.readIfExists(campaignDirectory.resolve(FILE_NAME), CampaignProgress.class);
   }
 
-  /** Returns the attempt directories for which {@code status} has shown findings. */
-  static Set<String> listDirectoriesWithFindings(Path campaignDirectory) throws IOException {
-    return readFrom(campaignDirectory).map(progress -> progress.findings.keySet()).orElse(Set.of());
+  /** Returns the attempt directories that lack findings which {@code status} has shown. */
+  static Set<String> listDirectoriesWithMissingFindings(Path campaignDirectory) throws IOException {
+    Set<String> names = new TreeSet<>();
+    CampaignProgress progress = readFrom(campaignDirectory).orElse(null);
+    if (progress != null) {
+      for (String name : progress.findings.keySet()) {
+        if (new AttemptDirectory(campaignDirectory.resolve(name))
+            .lacksFindings(progress.findingVersions.getOrDefault(name, 0))) {
+          names.add(name);
+        }
+      }
+    }
+    return names;
   }
 
   void writeTo(Path campaignDirectory) throws IOException {

@@ -67,21 +67,14 @@ public final class CampaignScheduler {
     return result;
   }
 
-  /** The deadline ends a night as planned, so only a finding keeps its attempts on the agents. */
+  /** The deadline ends a night as planned. The next night must not continue it. */
   private CampaignMarker.Status decideStatus() {
     Cancellation cancellation = context.getCancellation();
-    if (queue.hasUnobservedAttempt()) {
-      return CampaignMarker.Status.OPEN;
-    }
-    if (queue.countQueuedTrials() == 0) {
-      return CampaignMarker.Status.ENDED;
-    }
-    if (cancellation.isCancelled() && !cancellation.getCause().equals(DEADLINE_CAUSE)) {
-      return CampaignMarker.Status.OPEN;
-    }
-    return queue.getFindings().getFindings().isEmpty()
-        ? CampaignMarker.Status.ENDED
-        : CampaignMarker.Status.EXPIRED;
+    boolean interrupted =
+        cancellation.isCancelled() && !cancellation.getCause().equals(DEADLINE_CAUSE);
+    return interrupted && queue.countQueuedTrials() > 0
+        ? CampaignMarker.Status.OPEN
+        : CampaignMarker.Status.ENDED;
   }
 
   private void drainQueue() throws IOException, InterruptedException {

@@ -40,11 +40,12 @@ public record CampaignSnapshot(
     List<String> problems) {
 
   public static CampaignSnapshot read(Path campaignDirectory) throws IOException {
-    // A running coordinator writes progress.json after the findings that it names.
-    Set<String> shownDirectories = CampaignProgress.listDirectoriesWithFindings(campaignDirectory);
     CampaignResult published = CampaignFiles.read(campaignDirectory);
-    Collector collector = new Collector(campaignDirectory, published, shownDirectories);
-    for (String directory : listOpenDirectories(campaignDirectory, published, shownDirectories)) {
+    Collector collector = new Collector(campaignDirectory, published);
+    for (String name : CampaignProgress.listDirectoriesWithMissingFindings(campaignDirectory)) {
+      collector.problems.add(name + ": progress.json shows findings, but their files are missing");
+    }
+    for (String directory : listOpenDirectories(campaignDirectory, published)) {
       collector.addDirectory(directory);
     }
     List<TrialSummary> trials = List.copyOf(collector.trialsById.values());
@@ -56,10 +57,9 @@ public record CampaignSnapshot(
   }
 
   /** Returns the unlisted attempts, and the invalid ones that a coordinator may have reopened. */
-  private static Set<String> listOpenDirectories(
-      Path campaignDirectory, CampaignResult published, Set<String> shownDirectories)
+  private static Set<String> listOpenDirectories(Path campaignDirectory, CampaignResult published)
       throws IOException {
-    Set<String> directories = new TreeSet<>(shownDirectories);
+    Set<String> directories = new TreeSet<>();
     for (Path directory : AttemptKey.listDirectories(campaignDirectory)) {
       directories.add(campaignDirectory.relativize(directory).toString());
     }
@@ -76,11 +76,10 @@ public record CampaignSnapshot(
     final List<String> omissions = new ArrayList<>();
     final List<String> problems = new ArrayList<>();
     private final Path campaignDirectory;
-    private final Set<String> shownDirectories;
 
-    Collector(Path campaignDirectory, CampaignResult published, Set<String> shownDirectories) {
+    Collector(Path campaignDirectory, CampaignResult published) {
       this.campaignDirectory = campaignDirectory;
-      this.shownDirectories = shownDirectories;
+
       published.trials().forEach(trial -> trialsById.put(trial.trialId(), trial));
     }
 
@@ -106,9 +105,7 @@ public record CampaignSnapshot(
         }
       }
       boolean hasOutcome = TrialFiles.hasOutcome(directory);
-      if (!hasFindings && !hasOutcome && shownDirectories.contains(name)) {
-        problems.add(name + ": progress.json shows findings, but their files are missing");
-      } else if (info != null) {
+      if (info != null) {
         addAttempt(name, info, findings, hasOutcome ? readRecording(directory) : null);
       } else if (hasFindings || hasOutcome) {
         problems.add(name + ": the attempt has results but no attempt.json");
@@ -142,7 +139,7 @@ public record CampaignSnapshot(
         attempts.add(recorded);
       }
       if (findings != null && addsEvidence(findings, recorded)) {
-        attempts.add(findings);
+        attempts.add(findings.withBuildVersion(trial.buildVersion()));
         omissions.add(
             name
                 + ": campaign.json omits the findings of this unfinished attempt; wait for a running campaign, or continue a stopped one with --resume");

@@ -18,7 +18,7 @@ import org.lossmeter.common.UsageException;
 
 /** Exclusive use of an output directory. The kernel releases it when the process dies. */
 public final class OutputLock implements Closeable {
-  private static final String FILE_NAME = ".lock";
+  public static final String FILE_NAME = ".lock";
   private static final Set<String> REMAINS_OF_FAILED_START =
       Set.of(FILE_NAME, CampaignIdentity.FILE_NAME + DurableFiles.TEMPORARY_SUFFIX);
   private static final long OWNER_OFFSET = 0;

@@ -4,9 +4,12 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.lossmeter.common.Numbers;
 import org.lossmeter.control.CampaignMarker;
+import org.lossmeter.coordinator.attempt.AttemptDirectory;
 import org.lossmeter.coordinator.attempt.Cancellation;
 import org.lossmeter.coordinator.attempt.ProgressText;
 import org.lossmeter.coordinator.campaign.RunningAttempts.Completion;
@@ -107,6 +110,12 @@ final class ProgressPublisher {
   }
 
   private CampaignProgress writeProgress() throws IOException {
+    Map<String, String> findings = running.describeFindings();
+    Map<String, Integer> findingVersions = new TreeMap<>();
+    for (String name : findings.keySet()) {
+      findingVersions.put(
+          name, new AttemptDirectory(context.directory().resolve(name)).countFindingVersions());
+    }
     CampaignProgress progress =
         new CampaignProgress(
             queue.countPlannedTrials(),
@@ -115,7 +124,8 @@ final class ProgressPublisher {
             context.getFleet().listAgents().size(),
             context.getFleet().listAvailableMachines().size(),
             running.describeAttempts(),
-            running.describeFindings());
+            findings,
+            findingVersions);
     progress.writeTo(context.directory());
     return progress;
   }

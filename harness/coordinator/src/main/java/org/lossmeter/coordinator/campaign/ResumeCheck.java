@@ -60,9 +60,9 @@ final class ResumeCheck {
         storedKeys.stream()
             .map(key -> key.resolveDirectory(campaignDirectory))
             .collect(Collectors.toSet());
-    for (String name : CampaignProgress.listDirectoriesWithFindings(campaignDirectory)) {
+    for (String name : CampaignProgress.listDirectoriesWithMissingFindings(campaignDirectory)) {
       Path directory = campaignDirectory.resolve(name);
-      if (!storedDirectories.contains(directory) && !hasEvidence(directory)) {
+      if (!storedDirectories.contains(directory)) {
         throw createRefusal(directory, "lacks the findings that progress.json shows");
       }
     }

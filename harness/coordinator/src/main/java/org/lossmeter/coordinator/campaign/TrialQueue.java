@@ -126,10 +126,6 @@ final class TrialQueue {
     }
   }
 
-  boolean hasUnobservedAttempt() {
-    return entries.values().stream().anyMatch(entry -> !entry.unobserved.isEmpty());
-  }
-
   KnownFindings getFindings() {
     return findings;
   }

@@ -65,9 +65,7 @@ public final class UnfinishedCampaigns {
       return Optional.empty();
     }
     CampaignIdentity identity = CampaignIdentity.parseLabels(marker.labels());
-    if (own.isEmpty()
-        && (marker.status() == CampaignMarker.Status.EXPIRED
-            || hasIdleDirectory(marker, identity))) {
+    if (own.isEmpty() && hasIdleDirectory(marker, identity)) {
       log.accept(
           "The campaign of %s is unfinished; --resume with --output %s continues it."
               .formatted(identity.startedAt(), marker.outputDirectory()));

@@ -11,6 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.Reason;
+import org.lossmeter.result.TrialSummary;
 import org.lossmeter.result.Verdict;
 import org.lossmeter.systemtests.LossmeterProcess;
 
@@ -57,20 +58,23 @@ class CampaignRebuildTest extends SimulatedCampaignFixture {
   }
 
   @Test
-  void campaignThatItsDeadlineStoppedAfterALossIsRebuilt() throws Exception {
-    fixture.writeCampaign(2, 0, LOAD);
+  void resumeReopensNoAttemptWhoseAgentsHoldNothingNew() throws Exception {
+    fixture.writeCampaign(3, 0, LOAD);
     LossmeterProcess first = startNight("out");
-    awaitNextController().finishAttempt(7);
-    awaitNextController();
+    SimulatedController losing = awaitNextController();
+    losing.publishRound(1, 7, losing.getPlan().getAgents());
+    losing.abortAttempt();
+    SimulatedController clean = awaitNextController();
+    clean.publishRound(1, 0, clean.getPlan().getAgents());
     first.getHandle().destroy();
     first.awaitExit(3);
-    fixture.startCampaign("out", "--resume", "--deadline=1s").awaitExit(3);
-    Files.move(directory.resolve("out"), directory.resolve("archived"));
-    assertThat(fixture.startCampaign("next", "--resume", "--deadline=1s").awaitExit(5).readStderr())
-        .contains("Starting campaign");
-    Files.move(directory.resolve("archived"), directory.resolve("out"));
+    List<TrialSummary> expected = fixture.readVerifiedResult("out").trials();
+    assertThat(fleet.countStoredAttempts()).isPositive();
 
-    assertRebuiltWithLoss();
+    LossmeterProcess second = fixture.startCampaign("out", "--resume", "--deadline=1s");
+
+    assertThat(second.awaitExit(3).readStderr()).doesNotContain(", attempt 1: ");
+    assertThat(fixture.readVerifiedResult("out").trials()).isEqualTo(expected);
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,8 +37,9 @@ class InterruptedCampaignTest {
               CampaignProgress.readFrom(directory.resolve("out"))
                   .filter(progress -> !progress.findings().isEmpty())
                   .isPresent());
-      assertThat(fixture.readStatus("out"))
-          .containsPattern("attempt-1-\\w+: (at least )?[1-9][\\d,]* lost in");
+      // The count is exact, without "at least", only while no losing round is unfinished.
+      Pattern exactLoss = Pattern.compile("attempt-1-\\w+: [1-9][\\d,]* lost in");
+      campaign.waitUntil(() -> exactLoss.matcher(fixture.readStatus("out")).find());
       campaign.getHandle().destroy();
 
       assertThat(campaign.awaitExit(3).readStdout()).contains("Profile default: no");

@@ -3,6 +3,7 @@ package org.lossmeter.systemtests.campaign;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -53,6 +54,23 @@ class NightlyCampaignTest extends SimulatedCampaignFixture {
     assertThat(
             fixture.startCampaign("tuesday", "--resume", "--deadline=1s").awaitExit(5).readStderr())
         .contains("Starting campaign");
+  }
+
+  @Test
+  void nightThatReachedItsDeadlineAfterALossIsNotContinuedAtItsPath() throws Exception {
+    fixture.writeCampaign(2, 0, LOAD);
+    LossmeterProcess first = startNight("night");
+    awaitNextController().finishAttempt(7);
+    awaitNextController();
+    first.getHandle().destroy();
+    first.awaitExit(3);
+    fixture.startCampaign("night", "--resume", "--deadline=1s").awaitExit(3);
+    Files.move(directory.resolve("night"), directory.resolve("archive"));
+
+    fixture.startCampaign("night", "--resume", "--deadline=1s").awaitExit(5);
+
+    assertThat(fixture.readCampaignId("night")).isNotEqualTo(fixture.readCampaignId("archive"));
+    assertThat(fleet.countStoredAttempts()).isZero();
   }
 
   private void runCleanNight(String output) throws IOException {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Json;
+import org.lossmeter.coordinator.campaign.OutputLock;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.report.CampaignResult;
 import org.lossmeter.result.Verdict;
@@ -88,6 +90,11 @@ class UnfinishedCampaignTest extends SimulatedCampaignFixture {
     assertThat(fixture.readStatus("out"))
         .contains("Profile safe: no", "lost 7 acknowledged writes");
     assertThat(fixture.runCommand(4, "verify", "out")).contains("not listed in campaign.json");
+    assertThat(fixture.runCommand(4, "report", "out")).contains("not listed in campaign.json");
+    OutputLock liveCoordinator = OutputLock.acquire(directory.resolve("out"));
+    try (liveCoordinator) {
+      assertThat(readPooledLoss("out")).isEqualTo(7);
+    }
 
     Path attempt = fixture.findFirstAttempt("out");
     Files.delete(attempt.resolve("recording/SHA256SUMS"));
@@ -193,6 +200,25 @@ class UnfinishedCampaignTest extends SimulatedCampaignFixture {
     startNight("out").awaitExit(3);
     assertThat(fixture.readVerdicts("out"))
         .containsExactly(List.of(Verdict.LOSS, Verdict.ZERO_LOSS));
+  }
+
+  @Test
+  void attemptDirectoryFromBeforeAShownLossIsRefused() throws Exception {
+    fixture.writeCampaign(1, 0, LOAD);
+    LossmeterProcess campaign = startNight("out");
+    SimulatedController controller = awaitNextController();
+    controller.publishRound(1, 0, controller.getPlan().getAgents());
+    controller.publishRound(2, 7, controller.getPlan().getAgents());
+    fixture.awaitFinding(campaign, "out");
+    campaign.killProcess();
+    fleet.restartAgents(/* keepFiles= */ false);
+
+    try (Stream<Path> versions =
+        Files.list(fixture.findFirstAttempt("out").resolve("round-findings"))) {
+      Files.delete(versions.max(Comparator.naturalOrder()).orElseThrow());
+    }
+
+    assertRefused("out", "progress.json shows");
   }
 
   private void assertRefused(String output, String expectedCause) throws IOException {
