@@ -11,4 +11,8 @@ own commits passed the backlog's numbers, so the backlog looked empty.
 **Fix.** The applier is idle only if `gtid_slave_pos` holds the last received GTIDs themselves, or if it has reached the
 receiver's file position.
 
-**Test.** `AttachedSetupTest.readWaitsForTheApplierOfAPromotedNode`.
+The first version read the column `Gtid_Slave_Pos`, which also includes the node's own commits. A former primary whose relay log
+ended inside a transaction then never looked idle, and a failback timed out. `FaultTimingTest` found that.
+
+**Tests.** `AttachedSetupTest.readWaitsForTheApplierOfAPromotedNode`,
+`MysqlRoundsTest.divergedReplicaIsIdleIfItsRelayLogEndsInsideATransaction`.

@@ -1,6 +1,8 @@
 package org.lossmeter.adapters.mysql;
 
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -117,14 +119,19 @@ final class MariadbFlavor implements Flavor {
                 >= replicaStatus.getLong("Read_Master_Log_Pos"))) {
       return true;
     }
-    GtidPosition received = parseReceived(replicaStatus);
-    if (received.lastBySource().isEmpty()) {
-      return replicaStatus.getText("Slave_SQL_Running_State").contains("has read all relay log");
+    // Despite its name, the column Gtid_Slave_Pos also includes the node's own commits.
+    SqlRow node = session.queryRow("SELECT @@gtid_slave_pos AS applied, @@server_id AS id");
+    Collection<GtidPosition.Gtid> received = parseReceived(replicaStatus).lastBySource().values();
+    List<GtidPosition.Gtid> unapplied = new ArrayList<>(received);
+    unapplied.removeAll(
+        GtidPosition.parseMariadbList(node.getText("applied")).lastBySource().values());
+    if (unapplied.isEmpty() && !received.isEmpty()) {
+      return true;
     }
-    return GtidPosition.parseMariadbList(replicaStatus.getText("Gtid_Slave_Pos"))
-        .lastBySource()
-        .values()
-        .containsAll(received.lastBySource().values());
+    // The applier records no GTID of its own server, and a receiver by file position none at all.
+    String ownServer = "-" + node.getText("id") + "-";
+    return unapplied.stream().allMatch(gtid -> gtid.text().contains(ownServer))
+        && replicaStatus.getText("Slave_SQL_Running_State").contains("has read all relay log");
   }
 
   /**

@@ -6,7 +6,9 @@ import static org.lossmeter.adapters.testkit.ServerCluster.NODE_2;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -17,6 +19,7 @@ import org.lossmeter.adapter.ClusterAdmin;
 import org.lossmeter.adapter.RowReader;
 import org.lossmeter.adapters.ReplicaCatchUp;
 import org.lossmeter.adapters.sql.ProbeTable;
+import org.lossmeter.adapters.sql.SqlRow;
 import org.lossmeter.adapters.testkit.RecordingListener;
 import org.lossmeter.adapters.testkit.RoundsCheck;
 import org.lossmeter.adapters.testkit.ServerCluster;
@@ -76,5 +79,32 @@ class MysqlRoundsTest {
 
     assertThat(ServerCluster.awaitReply(reply)).isEqualTo("ACKNOWLEDGED");
     assertThat(cluster.readValues(NODE_2)).containsExactly("a waiting commit");
+  }
+
+  @Test
+  void divergedReplicaIsIdleIfItsRelayLogEndsInsideATransaction(@TempDir Path directory)
+      throws IOException {
+    cluster.startCluster(directory, "mariadb", "replication.mode=async");
+    MysqlStatements.failOver(cluster, 2, NODE_2, ServerCluster.NODE_3);
+    MysqlStatements.insertProbe(cluster, NODE_1, 1);
+    cluster.getAdmin().repoint(NODE_1, 2, NODE_2);
+    MysqlStatements.insertProbe(cluster, NODE_2, 2);
+    MysqlStatements.awaitRowCount(cluster, NODE_1, 2);
+    Flavor flavor = new MariadbFlavor();
+
+    MysqlStatements.runWithRetries(
+        () -> {
+          boolean applied =
+              MysqlStatements.runQuery(
+                  cluster,
+                  NODE_1,
+                  session -> {
+                    Map<String, String> status =
+                        new HashMap<>(flavor.queryChannels(session).get(0).values());
+                    status.put("Read_Master_Log_Pos", Integer.toString(Integer.MAX_VALUE));
+                    return flavor.isRelayLogApplied(session, new SqlRow(status));
+                  });
+          assertThat(applied).isTrue();
+        });
   }
 }
