@@ -50,6 +50,19 @@ public interface AgentApi {
    */
   CompletableFuture<Void> startAttempt(long generation, AttemptPlan plan);
 
+  /**
+   * Starts the attempt's lease on an attached cluster at {@code start}, a result of {@link
+   * #readUptime}. Call before {@link #startAttempt}, or to allow a deferred {@code cleanup_hook}
+   * while no other attempt runs. See {@link ClusterLeaseLimits}.
+   */
+  CompletableFuture<Void> grantClusterLease(long generation, String attemptId, Uptime start);
+
+  /** Like {@link #grantClusterLease}, but leaves a missing or expired lease as it is. */
+  CompletableFuture<Void> renewClusterLease(long generation, String attemptId, Uptime start);
+
+  /** Returns the attempts that got a lease on an attached cluster and are not cleaned up yet. */
+  CompletableFuture<List<String>> listClusterLeases();
+
   /** Durably records why a coordinator ends the attempt, for a later one that adopts it. */
   CompletableFuture<Void> abortAttempt(long generation, String attemptId, Invalidity invalidity);
 

@@ -38,6 +38,7 @@ import org.lossmeter.settings.TrialSettings;
 /** Runs one attempt directly in the output directory. Used once. */
 public final class TrialRun {
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration CLUSTER_POLL_INTERVAL = Duration.ofSeconds(1);
 
   private final TrialSettings settings;
   private final RunOptions options;
@@ -73,6 +74,7 @@ public final class TrialRun {
           AttemptPlans.createInfo(settings, options.fleet().createAttemptLabels(), placement);
       ClaimCheck.requireUnclaimed(fleet, info.attemptId());
       fleet.claimAgents(info.attemptId());
+      awaitCluster(fleet);
       logStart(info, placement);
 
       AttemptContext context =
@@ -101,10 +103,20 @@ public final class TrialRun {
           new DataRetention(options.keepData(), options.dataBudgetBytes()),
           result,
           isLossExpected());
+      fleet.getClusterLeases().finishRun();
       if (!DataRetention.isKept(directory)) {
         runner.deleteAgentFiles();
       }
       return result;
+    }
+  }
+
+  /** A cancellation ends the wait, and then interrupts the attempt at its first poll. */
+  private void awaitCluster(Fleet fleet) throws IOException, InterruptedException {
+    while (settings.database().cluster() != null
+        && !fleet.getClusterLeases().tryAcquireCluster()
+        && !options.cancellation().await(CLUSTER_POLL_INTERVAL)) {
+      fleet.requireControl();
     }
   }
 

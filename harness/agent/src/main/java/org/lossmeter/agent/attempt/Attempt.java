@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.lossmeter.agent.network.NamespaceBackend;
 import org.lossmeter.agent.network.NetworkBackend;
 import org.lossmeter.agent.network.ProxyBackend;
+import org.lossmeter.agent.process.HookRunner;
 import org.lossmeter.agent.process.OsProcesses;
 import org.lossmeter.agent.process.ProcessFiles;
 import org.lossmeter.agent.service.AgentContext;
@@ -30,26 +31,31 @@ import org.lossmeter.control.KeptData;
 import org.lossmeter.control.Phase;
 import org.lossmeter.control.RoundFindingsStore;
 import org.lossmeter.process.BlockingTasks;
+import org.lossmeter.process.Uptime;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.Role;
 import org.lossmeter.settings.TrialSettings;
+import org.slf4j.LoggerFactory;
 
 /** The life cycle of one attempt on one agent: prepared, running, stopped. Thread-safe. */
 public final class Attempt {
   private static final Duration LEASE = Duration.ofSeconds(60);
+  private static final Duration CLUSTER_LEASE_CHECK_INTERVAL = Duration.ofSeconds(1);
 
   /** Exists from the start to the stop, so that a stop needs no free disk space. */
   private static final String RUNNING_MARKER = "running";
 
   private static final String FAULT_MARKER = "fault-began";
   private static final String ABORT_FILE_NAME = "abort.json";
+  private static final String CLUSTER_LEASE_FILE_NAME = "cluster-lease.json";
 
   private final String attemptId;
   private final AttemptFiles files;
   private final AgentContext context;
   private final RoundFindingsStore roundFindings;
+  private final ClusterLease clusterLease;
 
   private final ChangeCounter changes = new ChangeCounter();
   private final Set<String> confirmedSteps = ConcurrentHashMap.newKeySet();
@@ -80,6 +86,8 @@ public final class Attempt {
     this.files = files;
     this.context = context;
     this.roundFindings = new RoundFindingsStore(resolveMarker("."));
+    this.clusterLease =
+        new ClusterLease(files.getDataDirectory().resolveSibling(CLUSTER_LEASE_FILE_NAME));
     this.network = new ProxyBackend(context.options(), context.group().next());
   }
 
@@ -101,6 +109,7 @@ public final class Attempt {
   /** Starts the local processes of {@code plan}, or moves the controller as a newer plan says. */
   public synchronized void applyPlan(AttemptPlan plan) throws IOException {
     requireActive();
+    requireClusterLease();
     AttemptPlan current = state.plan();
     if (current == null || plan.controllerGeneration() > current.controllerGeneration()) {
       saveState(new State(state.addresses(), plan, true));
@@ -108,6 +117,7 @@ public final class Attempt {
       if (deployment == null) {
         deployment =
             new Deployment(plan, state.addresses(), network, files, context, changes::recordChange);
+        scheduleClusterLeaseCheck();
         getDeployment().startProcesses();
       } else {
         if (current != null && hasLocalController(current)) {
@@ -140,9 +150,10 @@ public final class Attempt {
       selectNetwork(plan.settings());
       deployment =
           new Deployment(plan, state.addresses(), network, files, context, changes::recordChange);
-      if (context.options().resumeAttempts() && abort == null) {
+      if (context.options().resumeAttempts() && abort == null && clusterLease.allowsRun()) {
         resumed = true;
         startLease();
+        scheduleClusterLeaseCheck();
         for (Endpoint address : state.addresses()) {
           network.restoreAddress(address);
         }
@@ -173,18 +184,50 @@ public final class Attempt {
     }
   }
 
-  /** Writes no file, so it succeeds on a full disk. */
+  /**
+   * Writes no file, so it succeeds on a full disk. After the cluster lease has expired, a later
+   * attempt may be running, so the clean-up is deferred to a stop under a new lease.
+   */
   public synchronized void stopAttempt(boolean keepData) throws IOException {
     suspendAttempt();
-    if (deployment != null && Files.exists(resolveMarker(RUNNING_MARKER))) {
+    boolean needsCleanup = deployment != null && Files.exists(resolveMarker(RUNNING_MARKER));
+    boolean cleanupDeferred = needsCleanup && !clusterLease.allowsCleanup();
+    if (needsCleanup && !cleanupDeferred) {
       getDeployment().cleanUpCluster();
     }
     if (!keepData) {
       DirectoryDeletion.deleteDirectory(files.getDataDirectory());
     }
+    if (cleanupDeferred) {
+      LoggerFactory.getLogger(Attempt.class)
+          .warn(
+              "The cluster lease of attempt {} has expired; its cleanup_hook, if any, is deferred until a coordinator allows it",
+              attemptId);
+      return;
+    }
     if (Files.deleteIfExists(resolveMarker(RUNNING_MARKER))) {
       DurableFiles.syncParent(resolveMarker(RUNNING_MARKER));
     }
+    clusterLease.releaseLease();
+  }
+
+  public void grantClusterLease(Uptime start) throws IOException {
+    State current = state;
+    clusterLease.grantLease(start, /* create= */ current.active() && current.plan() == null);
+  }
+
+  public void renewClusterLease(Uptime start) throws IOException {
+    clusterLease.renewLease(start);
+  }
+
+  public boolean hasClusterLease() {
+    return clusterLease.isPresent();
+  }
+
+  /** Throws if the cluster lease has expired. */
+  public HookRunner requireHookRunner() throws IOException {
+    requireClusterLease();
+    return getDeployment().getHooks();
   }
 
   public synchronized void retainData(Set<String> processes) throws IOException {
@@ -399,6 +442,28 @@ public final class Attempt {
     if (!state.active()) {
       throw new IOException("attempt " + attemptId + " has been stopped");
     }
+  }
+
+  private void requireClusterLease() throws IOException {
+    if (!clusterLease.allowsRun()) {
+      throw new IOException("the cluster lease of attempt " + attemptId + " has expired");
+    }
+  }
+
+  private void scheduleClusterLeaseCheck() {
+    if (state.active() && clusterLease.isPresent()) {
+      BlockingTasks.scheduleTask(
+          "checking the cluster lease of " + attemptId,
+          CLUSTER_LEASE_CHECK_INTERVAL,
+          this::checkClusterLease);
+    }
+  }
+
+  private synchronized void checkClusterLease() throws IOException {
+    if (state.active() && !clusterLease.allowsRun()) {
+      stopAttempt(false);
+    }
+    scheduleClusterLeaseCheck();
   }
 
   private void saveState(State newState) throws IOException {

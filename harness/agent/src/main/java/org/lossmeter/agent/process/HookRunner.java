@@ -4,13 +4,13 @@ import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import org.apache.commons.io.file.PathUtils;
+import org.lossmeter.control.ClusterLeaseLimits;
 import org.lossmeter.process.BlockingTasks;
 import org.lossmeter.settings.AttachedCluster;
 import org.lossmeter.settings.LocalConfiguration;
@@ -22,8 +22,6 @@ public final class HookRunner {
   /** Other names could change what a hook executes; LOSSMETER_OPTS, for one, holds JVM options. */
   private static final Set<String> VARIABLE_NAMES =
       Set.of("step", "targets", "addresses", "cluster");
-
-  private static final Duration CLEANUP_TIMEOUT = Duration.ofMinutes(2);
 
   private final String attemptId;
   private final Path logFile;
@@ -72,7 +70,8 @@ public final class HookRunner {
       return;
     }
     HookRunner runner = new HookRunner(attemptId, logFile, watchdog);
-    BlockingTasks.scheduleTask("stopping the cleanup_hook", CLEANUP_TIMEOUT, runner::stopHooks);
+    BlockingTasks.scheduleTask(
+        "stopping the cleanup_hook", ClusterLeaseLimits.CLEANUP_TIMEOUT, runner::stopHooks);
     try {
       runner.runHook(
           configuration,

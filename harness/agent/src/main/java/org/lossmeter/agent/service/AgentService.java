@@ -155,6 +155,30 @@ public final class AgentService implements AgentApi {
   }
 
   @Override
+  public CompletableFuture<Void> grantClusterLease(
+      long generation, String attemptId, Uptime start) {
+    return runAsync(
+        () -> checkGeneration(generation).getAttempt(attemptId).grantClusterLease(start));
+  }
+
+  @Override
+  public CompletableFuture<Void> renewClusterLease(
+      long generation, String attemptId, Uptime start) {
+    return runAsync(
+        () -> checkGeneration(generation).getAttempt(attemptId).renewClusterLease(start));
+  }
+
+  @Override
+  public CompletableFuture<List<String>> listClusterLeases() {
+    return callAsync(
+        () ->
+            attempts.listAttempts().stream()
+                .filter(Attempt::hasClusterLease)
+                .map(attempt -> attempt.getListing().attemptId())
+                .toList());
+  }
+
+  @Override
   public CompletableFuture<Void> abortAttempt(
       long generation, String attemptId, Invalidity invalidity) {
     return runAsync(
@@ -288,8 +312,9 @@ public final class AgentService implements AgentApi {
       String attemptId, String hook, Map<String, String> variables) {
     return runAsync(
         () ->
-            getDeployment(attemptId)
-                .getHooks()
+            attempts
+                .getAttempt(attemptId)
+                .requireHookRunner()
                 .runHook(
                     LocalConfiguration.load(options.localConfigurationFile()), hook, variables));
   }

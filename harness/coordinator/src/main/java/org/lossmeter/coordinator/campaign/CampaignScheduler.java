@@ -55,6 +55,7 @@ public final class CampaignScheduler {
       } while (recovery.adoptLateAttempts());
     }
     context.getFleet().requireControl();
+    context.getFleet().getClusterLeases().finishRun();
     CampaignResult result = publisher.publishFinalResult();
     CampaignMarker.Status status = decideStatus();
     if (!markers.publishMarker(status) && status == CampaignMarker.Status.ENDED) {
@@ -122,6 +123,11 @@ public final class CampaignScheduler {
   }
 
   private void startTrials(List<CampaignTrial> trials) {
+    // A campaign with an attached cluster runs one attempt at a time, so none is running here.
+    if (trials.stream().anyMatch(trial -> trial.settings().database().cluster() != null)
+        && !context.getFleet().getClusterLeases().tryAcquireCluster()) {
+      return;
+    }
     List<Placement> placements =
         Placer.placeTrials(
             trials.stream().map(trial -> shapes.estimateShape(trial).demand()).iterator(),

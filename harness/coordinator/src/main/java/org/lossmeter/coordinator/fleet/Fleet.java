@@ -41,6 +41,7 @@ public final class Fleet implements Closeable {
   private final Closeable connections;
   private final @Nullable LocalAgent localAgent;
   private final Heartbeats heartbeats;
+  private final ClusterLeases clusterLeases;
 
   private Fleet(
       Map<Endpoint, AgentClient> clients,
@@ -53,6 +54,14 @@ public final class Fleet implements Closeable {
     this.connections = connections;
     this.localAgent = localAgent;
     this.heartbeats = new Heartbeats(machines.values(), reservations, log);
+    // A local agent is the run's only one, and cleans up before it serves a later attempt.
+    this.clusterLeases =
+        new ClusterLeases(
+            localAgent == null ? listAgents() : List.of(),
+            this::callApis,
+            heartbeats::getGeneration,
+            System::nanoTime,
+            log);
   }
 
   /**
@@ -158,6 +167,10 @@ public final class Fleet implements Closeable {
     return localAgent != null && !localAgent.isAlive();
   }
 
+  public ClusterLeases getClusterLeases() {
+    return clusterLeases;
+  }
+
   public Reservations getReservations() {
     return reservations;
   }
@@ -237,6 +250,13 @@ public final class Fleet implements Closeable {
           EventLoops.shutDownGroup(group);
         };
     return new Fleet(clients, connections, /* localAgent= */ null, options.network(), log);
+  }
+
+  private <T> Replies<T> callApis(
+      Collection<Endpoint> agents,
+      Duration timeout,
+      BiFunction<Endpoint, AgentApi, CompletableFuture<T>> request) {
+    return callAgents(agents, timeout, (agent, client) -> request.apply(agent, client.getApi()));
   }
 
   private void recordOutcome(Endpoint agent, boolean succeeded) {
