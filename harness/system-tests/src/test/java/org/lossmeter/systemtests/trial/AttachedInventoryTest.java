@@ -7,11 +7,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.common.DurableFiles;
+import org.lossmeter.common.Json;
 import org.lossmeter.control.Credentials;
+import org.lossmeter.process.Uptime;
 import org.lossmeter.systemtests.LossmeterProcess;
 
 /** Attaches to a cluster through an agent of an inventory. */
@@ -27,21 +32,7 @@ class AttachedInventoryTest {
     try (RedisDeployment deployment = new RedisDeployment(directory)) {
       deployment.startServers();
       try (LossmeterProcess agent = startAgent(deployment)) {
-        agent.waitUntil(() -> agent.readStdout().endsWith(".\n"));
-        Files.writeString(
-            directory.resolve("inventory.yaml"),
-            agent.readStdout().replaceFirst(".* on (.*)\\.", "hosts: [\"$1\"]"));
-        List<String> arguments =
-            new ArrayList<>(
-                List.of(
-                    "--inventory=inventory.yaml",
-                    "--credentials=credentials",
-                    "database.type=redis",
-                    "database.cluster=staging",
-                    "replication.mode=async",
-                    "replication.ack_point=receive",
-                    "failover.detection_timeout=1s",
-                    "fault.type=none"));
+        List<String> arguments = listTrialArguments(agent);
         if (configureCoordinator) {
           arguments.add("--local-config=local.yaml");
         }
@@ -51,6 +42,53 @@ class AttachedInventoryTest {
         }
       }
     }
+  }
+
+  @Test
+  void renewsTheLeaseAndRunsADeferredCleanupHookOnce() throws Exception {
+    AdapterContractTest.assumeInstalled("redis");
+    try (RedisDeployment deployment = new RedisDeployment(directory)) {
+      deployment.startServers();
+      try (LossmeterProcess agent = startAgent(deployment)) {
+        List<String> arguments = listTrialArguments(agent);
+        arguments.addAll(List.of("load.duration=5m", "load.rate=100"));
+        try (RunningTrial trial = new RunningTrial(directory, arguments.toArray(String[]::new))) {
+          trial.process.awaitStderr("writing to");
+          Path leaseFile;
+          try (Stream<Path> attempts = Files.list(directory.resolve("agent/attempts"))) {
+            leaseFile = attempts.findFirst().orElseThrow().resolve("cluster-lease.json");
+          }
+          assertThat(leaseFile).exists();
+          String grant = Files.readString(leaseFile);
+          trial.process.waitUntil(() -> !Files.readString(leaseFile).equals(grant));
+
+          // A lease of an earlier boot has expired. The next renewal is not due for 10 s.
+          DurableFiles.replace(leaseFile, Json.toBytes(new Uptime("earlier", 0)));
+          agent.awaitStderr("is deferred");
+          trial.awaitResult(4);
+
+          assertThat(directory.resolve("restored")).hasContent("staging");
+        }
+      }
+    }
+  }
+
+  /** Also writes the inventory, once {@code agent} listens. */
+  private List<String> listTrialArguments(LossmeterProcess agent) throws Exception {
+    agent.waitUntil(() -> agent.readStdout().endsWith(".\n"));
+    Files.writeString(
+        directory.resolve("inventory.yaml"),
+        agent.readStdout().replaceFirst(".* on (.*)\\.", "hosts: [\"$1\"]"));
+    return new ArrayList<>(
+        List.of(
+            "--inventory=inventory.yaml",
+            "--credentials=credentials",
+            "database.type=redis",
+            "database.cluster=staging",
+            "replication.mode=async",
+            "replication.ack_point=receive",
+            "failover.detection_timeout=1s",
+            "fault.type=none"));
   }
 
   private LossmeterProcess startAgent(RedisDeployment deployment) throws IOException {
@@ -63,6 +101,9 @@ class AttachedInventoryTest {
           staging:
             nodes: ["127.0.0.1:%d", "127.0.0.1:%d", "127.0.0.1:%d"]
             password_file: password
+            cleanup_hook: restore
+        hooks:
+          restore: [sh, -c, 'echo "$LOSSMETER_CLUSTER" >>restored']
         """
             .formatted(deployment.getPort(0), deployment.getPort(1), deployment.getPort(2)));
     return new LossmeterProcess(
