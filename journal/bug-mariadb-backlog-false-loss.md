@@ -8,11 +8,12 @@ bounds. Seconds later the node held all of them.
 **Cause.** The read compared the received sequence numbers with the highest logged ones. In one GTID domain, the new primary's
 own commits passed the backlog's numbers, so the backlog looked empty.
 
-**Fix.** The applier is idle only if `gtid_slave_pos` holds the last received GTIDs themselves, or if it has reached the
+**Fix.** The applier is idle only if `gtid_slave_pos` holds the last received GTIDs themselves, or if it waits at the
 receiver's file position.
 
 The first version read the column `Gtid_Slave_Pos`, which also includes the node's own commits. A former primary whose relay log
-ended inside a transaction then never looked idle, and a failback timed out. `FaultTimingTest` found that.
+ended inside a transaction then never looked idle, and a failback timed out. `FaultTimingTest` found that. It also trusted
+equal file positions, which a `CHANGE MASTER` that keeps the relay log produces despite a backlog. `MysqlReplicationTest` found that.
 
 **Tests.** `AttachedSetupTest.readWaitsForTheApplierOfAPromotedNode`,
 `MysqlRoundsTest.divergedReplicaIsIdleIfItsRelayLogEndsInsideATransaction`.

@@ -107,18 +107,11 @@ final class MariadbFlavor implements Flavor {
 
   /**
    * Sequence numbers prove nothing, because a promoted node's own commits advance the same domain.
-   * The applier must have committed the last received GTIDs themselves, or have reached the
-   * receiver's file position, which it never does if the relay log ends inside a transaction.
+   * The applier must have committed the last received GTIDs themselves, or be idle at the
+   * receiver's file position, which it never reaches if the relay log ends inside a transaction.
    */
   @Override
   public boolean isRelayLogApplied(SqlSession session, SqlRow replicaStatus) throws SQLException {
-    String receivedFile = replicaStatus.getText("Master_Log_File");
-    if (receivedFile.isEmpty()
-        || (receivedFile.equals(replicaStatus.getText("Relay_Master_Log_File"))
-            && replicaStatus.getLong("Exec_Master_Log_Pos")
-                >= replicaStatus.getLong("Read_Master_Log_Pos"))) {
-      return true;
-    }
     // Despite its name, the column Gtid_Slave_Pos also includes the node's own commits.
     SqlRow node = session.queryRow("SELECT @@gtid_slave_pos AS applied, @@server_id AS id");
     Collection<GtidPosition.Gtid> received = parseReceived(replicaStatus).lastBySource().values();
@@ -130,8 +123,19 @@ final class MariadbFlavor implements Flavor {
     }
     // The applier records no GTID of its own server, and a receiver by file position none at all.
     String ownServer = "-" + node.getText("id") + "-";
-    return unapplied.stream().allMatch(gtid -> gtid.text().contains(ownServer))
-        && replicaStatus.getText("Slave_SQL_Running_State").contains("has read all relay log");
+    return replicaStatus.getText("Slave_SQL_Running_State").contains("has read all relay log")
+        && (unapplied.stream().allMatch(gtid -> gtid.text().contains(ownServer))
+            || hasReachedReceiver(replicaStatus));
+  }
+
+  /** The CHANGE MASTER of {@link #startApplier} makes the positions equal despite a backlog. */
+  private boolean hasReachedReceiver(SqlRow replicaStatus) throws SQLException {
+    return usesGtids(replicaStatus)
+        && replicaStatus
+            .getText("Master_Log_File")
+            .equals(replicaStatus.getText("Relay_Master_Log_File"))
+        && replicaStatus.getLong("Exec_Master_Log_Pos")
+            >= replicaStatus.getLong("Read_Master_Log_Pos");
   }
 
   /**

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.Adapters;
@@ -134,9 +135,9 @@ class AttachedSetupTest {
 
   /** The promoted node's own commits pass the backlog's sequence numbers in the same domain. */
   @ParameterizedTest
-  @ValueSource(strings = {"", "operator"})
-  void readWaitsForTheApplierOfAPromotedNode(String connection, @TempDir Path directory)
-      throws Exception {
+  @CsvSource({"'', false", "'', true", "operator, false"})
+  void readWaitsForTheApplierOfAPromotedNode(
+      String connection, boolean restartsApplier, @TempDir Path directory) throws Exception {
     cluster.startCluster(directory, "mariadb");
     executeStatements(
         NODE_2,
@@ -161,6 +162,9 @@ class AttachedSetupTest {
         NODE_2,
         backup -> {
           backup.executeStatement("LOCK TABLES orders READ");
+          if (restartsApplier) {
+            executeStatements(NODE_2, "STOP REPLICA SQL_THREAD");
+          }
           executeStatements(NODE_1, "INSERT INTO orders VALUES (1)");
           awaitReceiver();
           executeStatements(
@@ -168,6 +172,15 @@ class AttachedSetupTest {
               "STOP REPLICA '%s' IO_THREAD".formatted(connection),
               "DROP TABLE IF EXISTS first_commit",
               "DROP TABLE IF EXISTS second_commit");
+          if (restartsApplier) {
+            MysqlStatements.runQuery(
+                cluster,
+                NODE_2,
+                session -> {
+                  new MariadbFlavor().startApplier(session);
+                  return true;
+                });
+          }
           assertThatThrownBy(() -> observer.prepareFinalRead(NODE_2, Duration.ofSeconds(2)))
               .hasMessageContaining("the applier of database-2");
           return true;
