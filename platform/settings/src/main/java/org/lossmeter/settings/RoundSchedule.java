@@ -27,7 +27,12 @@ public record RoundSchedule(TrialSettings settings) {
   /** A round's decisions hold each node's roles and each step's effects; see journal/rounds.md. */
   private static final int DECISION_BYTES_PER_NODE = 1_500;
 
-  private static final int DECISION_BYTES_PER_STEP = 1_200;
+  private static final int DECISION_BYTES_PER_STEP = 1_500;
+
+  /** A worker is a peer of link steps, and has a checkpoint in each read. */
+  private static final int DECISION_BYTES_PER_WORKER_STEP = 22;
+
+  private static final int DECISION_BYTES_PER_WORKER = 200;
 
   /**
    * Spreads the rounds evenly from {@code fault.at} to the end of the load. {@code round} counts
@@ -77,9 +82,15 @@ public record RoundSchedule(TrialSettings settings) {
 
   /** Returns how many rounds probably fit into the ledger. It does not depend on the seed. */
   public long estimateMaxCount() {
-    long stepBytes = DECISION_BYTES_PER_STEP * streamSampleSteps().count() / ESTIMATE_DRAW_COUNT;
+    long workerCount = settings.load().workers();
+    long stepBytes =
+        (DECISION_BYTES_PER_STEP + DECISION_BYTES_PER_WORKER_STEP * workerCount)
+            * streamSampleSteps().count()
+            / ESTIMATE_DRAW_COUNT;
     return MAX_DECISION_BYTES
-        / (stepBytes + (long) DECISION_BYTES_PER_NODE * settings.database().nodes());
+        / (stepBytes
+            + DECISION_BYTES_PER_WORKER * workerCount
+            + (long) DECISION_BYTES_PER_NODE * settings.database().nodes());
   }
 
   /** Returns {@code loadDuration}, or the probable length of several rounds if that is longer. */

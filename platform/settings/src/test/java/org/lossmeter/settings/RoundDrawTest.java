@@ -269,9 +269,9 @@ class RoundDrawTest {
 
   @Test
   void refusesMoreRoundsThanTheLedgerHolds() {
-    assertThat(loadOverrides("fault={count: 1287, varied: false}").fault().count()).isEqualTo(1287);
+    assertThat(loadOverrides("fault={count: 1139, varied: false}").fault().count()).isEqualTo(1139);
     assertRefused(
-        () -> loadOverrides("fault={count: 1288, varied: false}"), "fault.count", "at most 1287");
+        () -> loadOverrides("fault={count: 1140, varied: false}"), "fault.count", "at most 1139");
     assertRefused(() -> loadOverrides("fault.count=1000"), "several trials");
   }
 

@@ -3,6 +3,9 @@ package org.lossmeter.settings;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.lossmeter.settings.SettingsFixtures.loadOverrides;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -24,6 +27,21 @@ class RoundScheduleTest {
 
     assertThat(schedule.estimateLoadDuration().toMinutes()).isBetween(minMinutes, maxMinutes);
     assertThat(schedule.estimateWriteCount()).isEqualTo(180_000_000);
+  }
+
+  /** Rounds of eight steps took 16.9 KB each with 2 workers, and 23.5 KB with 20. */
+  @ParameterizedTest
+  @CsvSource({"2, 16900", "20, 23500"})
+  void acceptedRoundsFitIntoTheLedger(int workerCount, long measuredRoundBytes) {
+    List<String> steps =
+        new ArrayList<>(Collections.nCopies(7, "{action: link-stall, target: primary}"));
+    steps.add("{name: fault, action: power-cut, target: primary}");
+    RoundSchedule schedule =
+        new RoundSchedule(
+            loadOverrides(
+                "load.workers=" + workerCount, "fault.steps=" + steps, "fault.count=120"));
+
+    assertThat(schedule.estimateMaxCount() * measuredRoundBytes).isBetween(6L << 20, 7L << 20);
   }
 
   @Test
