@@ -3,7 +3,8 @@
 **Found by** a reading of the journal (by a model).
 
 **How it showed.** A round's read skips the state's older segments and counts their rows. A value that changed on the primaries
-of the middle rounds, but not on the last one, left every round `zero_loss`.
+of the middle rounds, but not on the last one, left every round `zero_loss`. A real trial of four rounds showed it with one
+changed byte in a valid frame. It now has an anomaly.
 
 **Cause.** The count came from list lengths in memory. It stayed the same with a changed byte, and even with an empty state file.
 
@@ -21,7 +22,8 @@ the round has no verdict.
 The cursor also holds, by node, the version of the files at which a checksum matched, so it survives restarts. The last file has
 no version and is always scanned. Neither has a file that a rename replaced, because the node still reads the old inode.
 
-**Cost.** Each node's segments are read once more, and up to 32 MiB in each round. A device that corrupts a block without a write
+**Cost.** Each node's segments are read once more, and up to 32 MiB in each round. At 12 MB/s on an overloaded machine, the median
+round's read took 0.1 to 0.7 s longer in three pairs of trials, from 0.7 to 1.4 s. A device that corrupts a block without a write
 changes no version. Only a complete read sees that failure of the machine.
 
 **Tests.** `BuiltinRoundsTest.shouldNotCountOlderRows*`, `MultipartFileTest`.

@@ -24,7 +24,16 @@ no version. An append never waits for the previous file's fsync: a power cut tha
 `torn-tail` and `corrupt-tail` now count their `bytes` across files. A `snapshot` opens all files before it copies one, because a
 running node may delete some.
 
-**Cost.** Every byte is read once more in the background.
+**Cost.** Every byte is read once more in the background. These times are from an overloaded machine, with cached files.
+
+| Measure | Before | After |
+|---|--:|--:|
+| Opening 3 GB of log and 3 GB of state in a new JVM, median of 5 | 0.25 s | 0.52 s |
+| The same after every file has changed, as after `wipe: snapshot` (at a higher load) | 0.24 s | 3.0 s |
+| The `restart` step of `crash-restart`, median of 10 rounds with up to 1.5 GB of log, both builds at once | 1.36 s | 1.29 s |
+
+All 10 rounds were `zero_loss` on both builds. In two earlier pairs, with unknown class archives, the step took 0.17 s and 0.43 s longer.
+No trial of 200 million writes was run.
 
 **Tests.** `StateStoreTest.shouldReportACorruptLogBeforeIntactSegments` and the three after it, and
 `DatabaseSimulationTest.shouldKeepEveryAckWhenOneNodeRestartsWithACorruptFile`. The simulation had corrupted only unsynced bytes.
