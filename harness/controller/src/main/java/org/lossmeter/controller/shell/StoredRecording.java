@@ -111,14 +111,14 @@ final class StoredRecording implements RecordingPort {
 
   @Override
   public CompletableFuture<Boolean> readRows(String node) {
-    latestRead = agents.apply(plan.getProcess(node).agent()).readRows(plan.attemptId(), node);
+    latestRead = agents.apply(selectReadAgent(node)).readRows(plan.attemptId(), node);
     return latestRead.thenApply(FinalRows::logReadable);
   }
 
   @Override
   public CompletableFuture<NewRows> readNewRows(ReadRequest request) {
     return agents
-        .apply(plan.getProcess(request.node()).agent())
+        .apply(selectReadAgent(request.node()))
         .readNewRows(plan.attemptId(), request.node(), request.cursor())
         .thenApply(
             rows -> new NewRows(new ReadRows(rows.state(), rows.log()), rows.skippedRowCount()));
@@ -190,6 +190,13 @@ final class StoredRecording implements RecordingPort {
                         .getApi()
                         .commitRecording(plan.attemptId(), checksums)
                         .orTimeout(COMMIT_TIMEOUT_SECONDS, TimeUnit.SECONDS)));
+  }
+
+  /** An attached node outlives its planned agent, whereas the controller's agent is running. */
+  private Endpoint selectReadAgent(String node) {
+    return plan.settings().database().cluster() == null
+        ? plan.getProcess(node).agent()
+        : plan.getProcesses(Role.CONTROLLER).get(0).agent();
   }
 
   private ReadRows decodeRows(StoredRows stored) throws IOException {

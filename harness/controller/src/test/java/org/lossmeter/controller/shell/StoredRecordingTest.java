@@ -15,6 +15,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.common.Endpoint;
+import org.lossmeter.controller.port.ReadRequest;
 import org.lossmeter.controller.port.StoredRows;
 import org.lossmeter.ledger.LedgerNodeMain;
 import org.lossmeter.ledger.LedgerSession;
@@ -29,6 +33,7 @@ import org.lossmeter.recording.RowScan;
 import org.lossmeter.recording.SealEvidence;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessConfiguration;
+import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.SettingsLoader;
 
 /** Runs the recording's port on a real ledger whose third node never starts. */
@@ -93,6 +98,40 @@ class StoredRecordingTest {
     assertThat(seal.streams()).extracting(stream -> stream.name()).containsExactly("rows.1");
     assertThatThrownBy(() -> recording.storeRows(ReadRows.empty()).join())
         .hasRootCauseMessage("the ledger was sealed before the rows were committed");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"database.cluster=staging, controller", "seed=1, database-2"})
+  void onlyAnAttachedNodeIsReadByTheControllersAgent(String setting, String expectedHost) {
+    AttemptPlan spread =
+        plan.withSettings(SettingsLoader.load(null, List.of(setting, "fault.type=none"), 2))
+            .withProcesses(
+                plan.processes().stream()
+                    .map(
+                        process ->
+                            new ProcessPlan(
+                                process.name(),
+                                process.role(),
+                                process.number(),
+                                new Endpoint(process.name(), 1),
+                                process.address()))
+                    .toList());
+    StoredRecording recording =
+        new StoredRecording(
+            spread,
+            agent -> {
+              if (agent.host().startsWith("ledger-")) {
+                return null;
+              }
+              throw new UnsupportedOperationException(agent.host());
+            },
+            openSession(1),
+            new RowStream(plan, createDialer(), group.next(), 1),
+            directory.resolve("staging"));
+
+    assertThatThrownBy(() -> recording.readRows("database-2")).hasMessage(expectedHost);
+    assertThatThrownBy(() -> recording.readNewRows(new ReadRequest("database-2", "", "round-1")))
+        .hasMessage(expectedHost);
   }
 
   private StoredRecording openRecording(long controllerId) {
