@@ -14,6 +14,9 @@ applier's `PRIVILEGE_CHECKS_USER`. A dry run makes the same checks of settings. 
 replica without a delay. A promoted node that lacks the table now reads as empty, where its read used to fail. The report names any
 filter that lets the probe data pass, because the result does not cover the writes that it excludes.
 
+The first check of the applier's account accepted grants on the schema alone. A second tester (a model) showed that a replicated
+`CREATE TABLE` then still stops MySQL 9.6: it needs `CREATE` on all schemas and `SESSION_VARIABLES_ADMIN`.
+
 **Cost.** Eight bytes per row, and an index on the identity.
 
 **Limit.** `PRIVILEGE_CHECKS_USER` is visible only with `SELECT` on `performance_schema`. Without that, an applier that may not

@@ -3,11 +3,12 @@ package org.lossmeter.adapters.mysql;
 import java.math.BigInteger;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapters.sql.AccountTable;
 import org.lossmeter.adapters.sql.ProbeTable;
@@ -157,25 +158,43 @@ record AttachedNodeCheck(
     if (account.isEmpty()) {
       return;
     }
-    Set<String> missing = new TreeSet<>(List.of("CREATE", "INSERT"));
-    if (plan.settings().load().workload() == WorkloadType.TRANSFER) {
-      missing.addAll(List.of("UPDATE", "DELETE"));
+    Set<String> global =
+        queryPrivileges("information_schema.user_privileges WHERE grantee = ?", account);
+    Set<String> local =
+        queryPrivileges(
+            "information_schema.schema_privileges WHERE grantee = ? AND '%s' LIKE table_schema"
+                .formatted(NodeSchema.DATABASE),
+            account);
+    List<String> missing = new ArrayList<>();
+    // A replicated CREATE TABLE sets restricted session variables, and ignores a schema's grant.
+    if (Collections.disjoint(
+        global, Set.of("SESSION_VARIABLES_ADMIN", "SYSTEM_VARIABLES_ADMIN", "SUPER"))) {
+      missing.add("SESSION_VARIABLES_ADMIN ON *.*");
     }
-    for (SqlRow grant :
-        session.queryRows(
-            "SELECT privilege_type AS name FROM information_schema.user_privileges WHERE grantee = ? UNION"
-                + " SELECT privilege_type FROM information_schema.schema_privileges WHERE grantee = ? AND ? LIKE table_schema",
-            account,
-            account,
-            NodeSchema.DATABASE)) {
-      missing.remove(grant.getText("name"));
+    if (!global.contains("CREATE")) {
+      missing.add("CREATE ON *.*");
+    }
+    boolean transfers = plan.settings().load().workload() == WorkloadType.TRANSFER;
+    for (String name : transfers ? List.of("INSERT", "UPDATE", "DELETE") : List.of("INSERT")) {
+      if (!global.contains(name) && !local.contains(name)) {
+        missing.add(name + " ON " + NodeSchema.DATABASE + ".*");
+      }
     }
     if (!missing.isEmpty()) {
       throw createRefusal(
           "PRIVILEGE_CHECKS_USER=" + account,
-          "its applier stops unless that account has %s on %s.*; grant them directly, and SELECT on mysql.* to lossmeter's account so that it can see them"
-              .formatted(String.join(", ", missing), NodeSchema.DATABASE));
+          "its applier stops unless that account has %s; grant them directly, and SELECT on mysql.* to lossmeter's account so that it can see them"
+              .formatted(String.join(", ", missing)));
     }
+  }
+
+  private Set<String> queryPrivileges(String fromClause, String account) throws SQLException {
+    Set<String> names = new HashSet<>();
+    for (SqlRow grant :
+        session.queryRows("SELECT privilege_type AS name FROM " + fromClause, account)) {
+      names.add(grant.getText("name"));
+    }
+    return names;
   }
 
   private PermanentSetupException createRefusal(String setting, String consequence) {

@@ -37,7 +37,7 @@ final class IsolatedOptions {
   /** The options of modules that a trial does not load. */
   private static final String MODULES =
       "(mysqlx|keyring|file_key_management|aws_key_management|hashicorp_key_management|wsrep|group_replication|ndb(cluster|info)?"
-          + "|feedback|federated|audit|auth|gssapi|pam|server_audit|validate_password|(simple|cracklib)_password_check|password_reuse_check"
+          + "|feedback|federated|audit|auth|gssapi|pam|server_audit|sql_error_log|validate_password|(simple|cracklib)_password_check|password_reuse_check"
           + "|authentication_(ldap|kerberos|fido|webauthn|windows)|dragnet|syseventlog|mysqlbackup|telemetry|component_connection_control)([_.].*)?";
 
   private static final Pattern NAME =

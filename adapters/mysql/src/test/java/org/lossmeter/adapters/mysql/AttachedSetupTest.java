@@ -64,13 +64,6 @@ class AttachedSetupTest {
         "SET GLOBAL max_connections = 20",
         "SET GLOBAL max_connections = 200",
         "load.clients=30");
-    if (mysql) {
-      executeStatements(NODE_3, "SET sql_log_bin = 0", "CREATE USER applier");
-      checkRefusal(
-          "database-3 has PRIVILEGE_CHECKS_USER='applier'@'%'",
-          "CHANGE REPLICATION SOURCE TO PRIVILEGE_CHECKS_USER = applier",
-          "CHANGE REPLICATION SOURCE TO PRIVILEGE_CHECKS_USER = NULL");
-    }
     executeStatements(NODE_3, "STOP REPLICA");
     assertThatThrownBy(this::attachCluster).hasMessageContaining("database-3: not replicating");
     assertThat(hasProbeTable(NODE_1)).isFalse();
@@ -114,6 +107,46 @@ class AttachedSetupTest {
               assertThat(MysqlStatements.queryText(cluster, replica, "SELECT id FROM orders"))
                   .isEqualTo("7"));
     }
+  }
+
+  @Test
+  void restrictedApplierIsAcceptedOnlyIfItCanApplyTheTables(@TempDir Path directory)
+      throws IOException {
+    cluster.startCluster(directory, "mysql");
+    // The administrator lacks GRANT OPTION.
+    executeStatements(
+        NODE_3,
+        "SET sql_log_bin = 0",
+        "CREATE USER applier",
+        "INSERT INTO mysql.global_grants VALUES ('applier', '%', 'REPLICATION_APPLIER', 'N')",
+        "INSERT INTO mysql.db (host, db, user, create_priv, insert_priv, update_priv, delete_priv) VALUES ('%', 'lossmeter', 'applier', 'Y', 'Y', 'Y', 'Y')",
+        "FLUSH LOCAL PRIVILEGES",
+        "STOP REPLICA",
+        "CHANGE REPLICATION SOURCE TO PRIVILEGE_CHECKS_USER = applier",
+        "START REPLICA");
+    cluster.assertAttachRefused("SESSION_VARIABLES_ADMIN ON *.*, CREATE ON *.*;", getLogin());
+
+    executeStatements(
+        NODE_3,
+        "SET sql_log_bin = 0",
+        "INSERT INTO mysql.global_grants VALUES ('applier', '%', 'SESSION_VARIABLES_ADMIN', 'N')",
+        "UPDATE mysql.user SET create_priv = 'Y' WHERE user = 'applier'",
+        "FLUSH LOCAL PRIVILEGES",
+        "STOP REPLICA",
+        "START REPLICA");
+    runWithRetries(
+        () -> cluster.attachCluster(getLogin(), "load.workload=transfer", "load.accounts=10"));
+    executeStatements(
+        NODE_1,
+        "INSERT INTO " + TABLE + " (probe_key, probe_value) VALUES ('k', 'v')",
+        "UPDATE " + TABLE + "_accounts SET balance = 1");
+
+    runWithRetries(
+        () ->
+            assertThat(
+                    MysqlStatements.queryText(
+                        cluster, NODE_3, "SELECT SUM(balance) FROM " + TABLE + "_accounts"))
+                .isEqualTo("10"));
   }
 
   @Test

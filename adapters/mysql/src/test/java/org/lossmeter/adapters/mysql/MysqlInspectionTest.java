@@ -182,7 +182,7 @@ class MysqlInspectionTest {
     ConfigurationInspection inspection =
         inspectFile(
             "mariadb",
-            "debug-no-sync|aria_sync_log_dir=NEVER|hot.key_buffer_size=1M|loose-sync_relay_logs=1|init_connect=SET sql_log_bin=0|init_connect="
+            "debug-no-sync|aria_sync_log_dir=NEVER|sql_error_log_filename=errors.log|hot.key_buffer_size=1M|loose-sync_relay_logs=1|init_connect=SET sql_log_bin=0|init_connect="
                 + "|[mysqld_safe]|nice=0|[mariadb-dump]|quick|[mysqld-5.5]|sync_binlog=0");
 
     assertThat(inspection.nodes().values())
