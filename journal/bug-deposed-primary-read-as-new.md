@@ -16,7 +16,8 @@ successor raises only the upper bound. So does that of a restart which may have 
 while the polls saw the two in the opposite order.
 
 **Why the checks missed it.** The simulation's truth accepted a successor's acks as lost if a former primary had been read without them,
-and the oracle repeated every read that lossmeter had recorded. Both exemptions are gone.
+and the oracle repeated every read that lossmeter had recorded. Both exemptions are gone: on this scenario the oracle now reports violations for
+release 11a4a526, and none for the fix. One trial under Sentinel lost only the first primary's acks. Patroni has only the rule test.
 
-**Tests.** `SuccessorRulesTest.secondFailoverLosesOnlyTheAcksOfTheDeposedPrimary`, with and without terms, and
+**Tests.** `OracleTrialTest.deposedPrimaryLosesNoWriteOfItsSuccessor`, `SuccessorRulesTest.secondFailoverLosesOnlyTheAcksOfTheDeposedPrimary`, with and without terms, and
 `DirectedSimulationTest.deposedPrimaryLosesOnlyItsOwnAcks`, whose 12 seeds all failed before. Three rule tests had expected the false loss or its wider bounds.

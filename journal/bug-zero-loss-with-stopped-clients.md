@@ -10,7 +10,8 @@ kill, so the replicas caught up. The verdict was `zero_loss`; without the stop, 
 **Fix.** The controller records how much of the load the harness did not offer in the 500 ms before each injection (`dropped_millis`). More than
 250 ms before the step `fault`, or before any step that can cause an election, is `under_load`. That is about what 97% permits in a fault of 8 s. So
 is a later step of this kind without any client's marker, which also corrects older recordings. The counters do not depend on the cause, so they also
-cover an unplanned stop, a killed worker and a ledger that commits no reservations.
+cover an unplanned stop, a killed worker and a ledger that commits no reservations. With a 3 s disk stall of the ledger instead of the stop, one real trial was
+`zero_loss` on release 11a4a526, and one is `under_load` now.
 
 The first version timed each sample by its request. A worker that resumed just before the step had then answered an old request with its new
 counters, and one simulated trial in twelve stayed `zero_loss`. Samples are now timed by their reply.

@@ -31,7 +31,7 @@ final class PromisesCommand implements Callable<Integer> {
           Map.entry(Suite.LEDGER_MACHINE, 4),
           Map.entry(Suite.STALE_PRIMARY, 5),
           Map.entry(Suite.OPERATOR, 4),
-          Map.entry(Suite.HIDDEN_LOSS, 6),
+          Map.entry(Suite.HIDDEN_LOSS, 7),
           Map.entry(Suite.ROLLING_RESTART, 1),
           Map.entry(Suite.CALIBRATION, 1),
           Map.entry(Suite.MAJORITY_LOSS, 6),

@@ -39,7 +39,8 @@ public enum Suite {
           "log-only",
           "failback",
           "restart-then-promotion",
-          "cancelled-wait");
+          "cancelled-wait",
+          "deposed-primary");
 
   public Scenario createScenario(long seed) {
     Scenario scenario = new Scenario(seed);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assumptions.assumeThatCode;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -40,6 +41,19 @@ class OracleTrialTest {
     scenario.addHarnessFault("fault", Steps.createRestart(List.of("ledger-2"), "empty", "100ms"));
     scenario.outsideFaults.add(OutsideFault.killInPhase("seal", "controller", 0));
     scenario.allowUncoveredWorkers(1);
+
+    CheckReport report = new ScenarioRunner(LAUNCHER).runScenario(scenario, directory);
+
+    assertThat(report.violations()).isEmpty();
+    assertThat(report.verdict()).as("%s", report).isEqualTo("loss");
+  }
+
+  @Test
+  void deposedPrimaryLosesNoWriteOfItsSuccessor() throws IOException {
+    Scenario scenario;
+    try (InputStream yaml = Suite.class.getResourceAsStream("/hidden-loss/deposed-primary.yaml")) {
+      scenario = Scenario.fromYaml(yaml, Map.of("ledger.quorum_timeout", "10s"));
+    }
 
     CheckReport report = new ScenarioRunner(LAUNCHER).runScenario(scenario, directory);
 

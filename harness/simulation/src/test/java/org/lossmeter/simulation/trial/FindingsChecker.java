@@ -50,8 +50,15 @@ final class FindingsChecker {
   private void checkUpperBound(RoundFindings round) {
     if (round.finished() && round.number() < losses.size()) {
       RoundLoss loss = losses.get(round.number() - 1);
+      // A read can find hidden rows missing a round before the truth counts them.
+      IdentitySet countedEarlier =
+          collectLostWrites(
+                  rounds.stream().filter(earlier -> earlier.number() < round.number()).toList())
+              .intersect(Identities.createScan(truth.getMissingAtReads()).valid());
       TrialInvariant.FINDINGS_COVER_TRUE_LOSS.check(
-          loss.writeIds().size() <= round.lossBounds().upper(), loss + " in " + round);
+          Identities.createScan(loss.writeIds()).valid().subtract(countedEarlier).getCardinality()
+              <= round.lossBounds().upper(),
+          loss + " in " + round);
     }
   }
 

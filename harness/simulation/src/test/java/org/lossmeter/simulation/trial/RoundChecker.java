@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.result.Verdict;
@@ -46,8 +47,10 @@ record RoundChecker(
     }
   }
 
-  /** Writes that a later failover lost are no loss of this round. */
-  void checkAttribution(TrialResult.Round round) {
+  /**
+   * The round's {@code lost} writes must include none that only an earlier or a later round lost.
+   */
+  void checkAttribution(IdentitySet lost) {
     Set<Integer> missingIds = new HashSet<>(end.missingWriteIds());
     missingIds.addAll(truth.getMissingAtReads());
     for (GroundTruth.Promotion promotion : truth.listPromotions()) {
@@ -56,9 +59,9 @@ record RoundChecker(
         missingIds.addAll(truth.listMissingIds(promotion, 0));
       }
     }
-    TrialInvariant.ROUND_COUNTS_ONLY_ITS_LOSS.check(
-        round.lossBounds().lower() <= missingIds.size(),
-        "the primaries of round " + round.number() + " lacked " + missingIds.size() + " acks");
+    missingIds.removeAll(previous.missingWriteIds());
+    IdentitySet misplaced = lost.subtract(Identities.createScan(missingIds).valid());
+    TrialInvariant.ROUND_COUNTS_ONLY_ITS_LOSS.check(misplaced.isEmpty(), misplaced);
   }
 
   void checkExactCount(TrialResult.Round round, DatabaseModel database) {

@@ -56,7 +56,9 @@ final class TrialChecker {
       List<GroundTruth.RoundEnd> ends,
       Function<TrialResult.Round, Verdict> verdictRule) {
     if (result.verdict() != Verdict.INVALID) {
-      Classification classes = new Classification(new Rounds(recording));
+      Rounds rounds = new Rounds(recording);
+      Classification classes = new Classification(rounds);
+      List<IdentitySet> lostByRound = rounds.splitByRound(classes.getIdentities(WriteClass.LOST));
       Set<Integer> missingIds = new HashSet<>();
       ends.forEach(end -> missingIds.addAll(end.missingWriteIds()));
       checkLostWrites(classes, missingIds);
@@ -68,7 +70,7 @@ final class TrialChecker {
         GroundTruth.RoundEnd end = ends.get(round.number() - 1);
         RoundChecker checker = new RoundChecker(settings, truth, previous, end);
         checker.checkRound(round, verdictRule.apply(round));
-        checker.checkAttribution(round);
+        checker.checkAttribution(lostByRound.get(round.number() - 1));
         if (!scenario.isHarnessDisturbed()) {
           checker.checkExactCount(round, scenario.database());
         }

@@ -11,7 +11,9 @@ enum TrialInvariant {
    * its own.
    */
   ROUND_COUNTS_ITS_LOSS,
-  /** A round loses no more writes than its own primaries lacked. */
+  /**
+   * A round loses only writes that one of its primaries lacked, and the previous round's did not.
+   */
   ROUND_COUNTS_ONLY_ITS_LOSS,
   /** Every lost write is an ack that a promoted node lacked. */
   LOST_WRITE_WAS_MISSING,
