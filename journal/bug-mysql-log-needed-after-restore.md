@@ -10,4 +10,7 @@ follow the node. `damaged-log-tail` did the same, and at a low rate also removed
 **Fix.** With an unsynced log or a `wipe` step, each restore ends by rotating every log, which syncs it. Damage to a tail spares
 the header.
 
+**Open.** One of six rounds with `sync_binlog=0` was still `no_failover`, on a busy machine. The replica stayed connected without
+error 1236, but the successor acknowledged nothing. The cause is unknown.
+
 **Tests.** `MysqlDurabilityTest.replicaWithAnUnsyncedLogNeedsNoLogThatARestoreDeleted`, `BinlogDecoderTest`.
