@@ -81,9 +81,12 @@ final class MemoryBudget {
     remainingBytes.addAndGet(-(long) estimateStoredBytes(valueLength));
   }
 
-  /** The allocator's size classes waste up to a quarter. */
-  private static double estimateStoredBytes(double valueLength) {
-    return 1.25 * (valueLength + ELEMENT_OVERHEAD_BYTES);
+  /**
+   * The allocator's size classes add up to a quarter, and a list's node adds about 48 bytes to at
+   * least 4 KiB. The rest is margin.
+   */
+  static double estimateStoredBytes(double valueLength) {
+    return 1.35 * (valueLength + ELEMENT_OVERHEAD_BYTES);
   }
 
   private static long computeAvailableBytes(ServerInfo info, LoadSettings load) {
@@ -97,7 +100,7 @@ final class MemoryBudget {
   private static long computeReservedBytes(ServerInfo info, LoadSettings load) {
     return Math.min(load.keys(), load.computeWriteCount()) * KEY_BYTES
         + (long) load.clients() / load.clientsPerConnection() * CONNECTION_BYTES
-        + RedisRowReader.MAX_BUFFERED_BYTES
+        + (long) estimateStoredBytes(RedisRowReader.MAX_BUFFERED_BYTES)
         + Math.max(0, info.getNumber("repl_backlog_size") - info.getNumber("repl_backlog_histlen"));
   }
 

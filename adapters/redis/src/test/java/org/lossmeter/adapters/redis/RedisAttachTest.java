@@ -113,6 +113,29 @@ class RedisAttachTest {
     }
   }
 
+  /** The larger values just exceed one of the allocator's size classes. */
+  @ParameterizedTest
+  @ValueSource(ints = {24, 1024, 4096, 8192})
+  void shouldNotUnderestimateTheMemoryOfAList(int valueLength) throws IOException {
+    byte[] key = {'k'};
+    byte[][] values = new byte[2000][valueLength];
+
+    long usedBytes =
+        connector.runQuery(
+            NODE_1,
+            TIMEOUT,
+            jedis -> {
+              jedis.rpush(key, values);
+              jedis.waitReplicas(2, TIMEOUT.toMillis());
+              long totalBytes = connector.queryInfo(NODE_1).getNumber("used_memory");
+              jedis.del(key);
+              return totalBytes - connector.queryInfo(NODE_1).getNumber("used_memory");
+            });
+
+    assertThat(MemoryBudget.estimateStoredBytes(valueLength) * values.length)
+        .isGreaterThan((double) usedBytes);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"lrange", "scan", "client|kill"})
   void shouldRefuseAReplicaThatDeniesACommandOfTheRead(String command) throws IOException {
