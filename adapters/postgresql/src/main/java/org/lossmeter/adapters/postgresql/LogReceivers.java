@@ -25,7 +25,7 @@ final class LogReceivers {
    * Throws if {@code parameter} has a name that cannot stand for a node, or a wildcard although the
    * files mention a receiver.
    *
-   * @param userNames by node, the name under which its files make it replicate
+   * @param userNames for each node in order, the name under which its files make it replicate
    */
   static void refusePossibleReceivers(
       Parameter parameter, Map<String, String> userNames, Collection<UserConfiguration> nodes) {
@@ -47,9 +47,18 @@ final class LogReceivers {
         throw createError(parameter, name + " looks like a log receiver");
       }
     }
+    // The first primary has no primary_conninfo, so its files need not state the name it would
+    // have.
+    String primary = userNames.keySet().iterator().next();
     long unnamedCount =
-        userNames.values().stream()
-            .filter(name -> Collections.frequency(userNames.values(), name) > 1)
+        userNames.entrySet().stream()
+            .filter(
+                node ->
+                    Collections.frequency(userNames.values(), node.getValue()) > 1
+                        || (node.getKey().equals(primary)
+                            && names.stream()
+                                .noneMatch(
+                                    name -> StandbyNames.hasName(primary, node.getValue(), name))))
             .count();
     if (unclaimed.size() > unnamedCount) {
       throw createError(

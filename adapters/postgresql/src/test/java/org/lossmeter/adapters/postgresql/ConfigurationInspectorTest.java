@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -325,6 +326,31 @@ class ConfigurationInspectorTest {
 
     assertThat(observed.mode()).isEqualTo(ReplicationMode.SEMI_SYNC);
     assertThat(observed.fallbackTimeout()).isNull();
+  }
+
+  @Test
+  void takesTheDetectionTimeoutFromTtl() throws IOException {
+    assertThat(inspectFile("a.yml", "bootstrap: {dcs: {ttl: 40}}").detectionTimeout())
+        .isEqualTo(Duration.ofSeconds(40));
+  }
+
+  @Test
+  void acceptsAStandbyListThatAlsoNamesThePrimary() throws IOException {
+    Files.writeString(
+        directory.resolve("a.conf"), "synchronous_standby_names = 'ANY 1 (pg1, pg2, pg3, pg4)'");
+    List<String> nodes = new ArrayList<>();
+    for (int number = 2; number <= 4; number++) {
+      Files.writeString(
+          directory.resolve(number + ".conf"),
+          "primary_conninfo = 'application_name=pg" + number + "'");
+      nodes.add("database-%d: {server: %d.conf}".formatted(number, number));
+    }
+
+    ConfigurationInspection inspection =
+        inspectConfiguration(
+            "server: a.conf, nodes: {" + String.join(", ", nodes) + "}", "builtin");
+
+    assertThat(inspection.replication().countAwaitedReplicas(4)).isEqualTo(1);
   }
 
   private ConfigurationInspection inspectFile(String file, String content, String... overrides)
