@@ -36,7 +36,7 @@ final class FailureTracker {
     recordFailure(/* killed= */ false, message);
   }
 
-  static boolean isKilled(int exitCode) {
+  private static boolean isKilled(int exitCode) {
     return KILLED_EXIT_CODES.contains(exitCode);
   }
 

@@ -1,12 +1,19 @@
 package org.lossmeter.agent.process;
 
+import java.util.Set;
 import org.lossmeter.storage.StorageControl;
 
 /**
  * Recognizes the exits that a database node performs itself because of a fault step or a restore.
- * An exit by a signal is never one of them. Thread-safe.
+ * An exit by a signal from another process is never one of them. Thread-safe.
  */
 final class InducedExits {
+  /** An exit by a signal has this code plus the signal's number. */
+  private static final int SIGNAL_EXIT_BASE = 128;
+
+  /** SIGILL, SIGABRT, SIGBUS, SIGFPE and SIGSEGV, with which a server ends on damaged files. */
+  private static final Set<Integer> CRASH_SIGNALS = Set.of(4, 6, 7, 8, 11);
+
   private static final int NO_INCARNATION = Integer.MAX_VALUE;
 
   private int incarnationAfterWipe = NO_INCARNATION;
@@ -50,5 +57,10 @@ final class InducedExits {
       return true;
     }
     return false;
+  }
+
+  /** Returns false if another process ended this one with a signal. */
+  static boolean isOwnExit(int exitCode) {
+    return exitCode <= SIGNAL_EXIT_BASE || CRASH_SIGNALS.contains(exitCode - SIGNAL_EXIT_BASE);
   }
 }

@@ -299,7 +299,7 @@ public final class ManagedProcess {
       failures.recordExit(incarnation.getExitCode());
       planned =
           getRole() == Role.DATABASE
-              && !FailureTracker.isKilled(incarnation.getExitCode())
+              && InducedExits.isOwnExit(incarnation.getExitCode())
               && inducedExits.recordExit(
                   configuration.incarnation(), incarnation.wasReady(), failures.readCause());
     }

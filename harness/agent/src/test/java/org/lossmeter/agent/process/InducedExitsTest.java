@@ -3,12 +3,20 @@ package org.lossmeter.agent.process;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.storage.StorageControl;
 
 class InducedExitsTest {
   private static final String CRASH = "java.lang.OutOfMemoryError";
 
   private final InducedExits exits = new InducedExits();
+
+  @ParameterizedTest
+  @CsvSource({"1, true", "129, false", "130, false", "134, true", "137, false", "143, false"})
+  void signalFromAnotherProcessIsNoOwnExit(int exitCode, boolean expected) {
+    assertThat(InducedExits.isOwnExit(exitCode)).isEqualTo(expected);
+  }
 
   @Test
   void onlyTheRefusalOfAStepExplainsAFullDisk() {
