@@ -1,8 +1,10 @@
-# The replica that has received most has applied least. Its stall outlasts failure detection.
-- {name: apply-late, action: apply-stall, target: "${leading_replica}", duration: "${apply_stall}"}
+# The replica that has received most has applied least. Its stall outlasts failure detection, but
+# must end without a promotion too, because a real server's promotion waits for its applier.
+- {name: apply-late, action: apply-stall, target: "${leading_replica}"}
 - {name: receive-late, action: link-delay, target: primary, peers: [${lagging_replicas}], direction: outbound, delay: 1s}
 - {name: hold, action: wait, duration: 2s}
 - {name: fault, action: signal, signal: kill, target: primary}
-- {name: promotion, action: wait, until: promotion}
+- {name: election, action: wait, until: promotion, duration: "${past_detection}"}
 - {name: heal, action: heal}
+- {name: promotion, action: wait, until: promotion, unless: promotion}
 - {name: restart-primary, action: restart, target: "${required_replica}"}

@@ -15,7 +15,7 @@ class DerivedSettingsTest {
   @CsvSource({
     "double-failure, failover.detection_timeout=3s, hold, 6",
     "double-failure, failover.detection_timeout=10s, hold, 15",
-    "apply-lag, failover.detection_timeout=10s, apply-late, 16",
+    "apply-lag, failover.detection_timeout=10s, election, 15",
     "split-brain, replication.fallback_timeout=never, hold, 12",
     "split-brain, replication.fallback_timeout=1000h, hold, 12",
     "split-brain, replication.fallback_timeout=30s, hold, 32",
