@@ -2,6 +2,7 @@ package org.lossmeter.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.lossmeter.settings.CampaignLoader;
@@ -31,6 +33,11 @@ class DocumentationTest {
   private static final Pattern QUOTED_CSV_LINE = Pattern.compile("(?m)^(\\w+\\.csv:.+)$");
   private static final Pattern TOP_LEVEL_NAME = Pattern.compile("(?m)^(\\w+):");
   private static final Pattern ASSEMBLY_INCLUDE = Pattern.compile("<include>([^/<]+)");
+  private static final Pattern KNOWN_ISSUE_ROW =
+      Pattern.compile("(?m)^\\| (`[\\w-]+`, `\\w+Test`) \\|");
+  private static final Pattern EXPECTED_FAILURE =
+      Pattern.compile("KnownIssue\\.expectFailure\\(\\s*\"([\\w-]+)\"");
+  private static final Pattern MODULE = Pattern.compile("<module>([^<]+)");
   private static final int MAX_WORD_COUNT = 20_000;
   private static final int CORE_COUNT = 8;
 
@@ -57,6 +64,22 @@ class DocumentationTest {
         assertThat(ROOT.resolve(module).resolve("pom.xml")).as("a module in %s", page).exists();
       }
     }
+  }
+
+  @Test
+  void listsEachExpectedFailureAsAKnownIssue() throws IOException {
+    List<String> expectedRows = new ArrayList<>();
+    for (String module : listMatches(MODULE, Files.readString(ROOT.resolve("pom.xml")))) {
+      File sources = ROOT.resolve(module).resolve("src").toFile();
+      for (File file : FileUtils.listFiles(sources, new String[] {"java"}, true)) {
+        for (String issueId : listMatches(EXPECTED_FAILURE, Files.readString(file.toPath()))) {
+          expectedRows.add("`%s`, `%s`".formatted(issueId, file.getName().replace(".java", "")));
+        }
+      }
+    }
+
+    assertThat(listMatches(KNOWN_ISSUE_ROW, Files.readString(ROOT.resolve("README.md"))))
+        .containsExactlyInAnyOrderElementsOf(expectedRows);
   }
 
   @Test
