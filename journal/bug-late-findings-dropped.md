@@ -11,4 +11,4 @@ recording with an invalid one.
 **Fix.** `LateFindings` adds every missing finding to the invalid recording and keeps its reason. A recording that a controller
 committed is never replaced because a second fetch failed.
 
-**Test.** `UnfinishedCampaignTest.returningMachineAddsItsFindingsToAnAttemptThatAlreadyHasOne`.
+**Test.** `UnfinishedCampaignTest.returningMachineAddsItsFindingsToAnInvalidAttempt`.

@@ -17,3 +17,7 @@ equal file positions, which a `CHANGE MASTER` that keeps the relay log produces 
 
 **Tests.** `AttachedSetupTest.readWaitsForTheApplierOfAPromotedNode`,
 `MysqlRoundsTest.divergedReplicaIsIdleIfItsRelayLogEndsInsideATransaction`.
+
+Three failures of `FaultTimingTest.failbackCountsTheLossOfTheFirstFailover`, with `database-2` as the new primary, predate that
+correction. With it, nine trials of the unchanged case met its assertions at load averages of 36 to 72, and one more whose restart
+was delayed by 8 s also ended on `database-1`. That refutes a slow restart as the cause: the `restart` step waits for the server's port.

@@ -14,6 +14,7 @@ import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -58,6 +59,44 @@ class LauncherTest {
             """);
 
     assertThat(output).contains("exit code 3", "result.json", "résultat/report.html");
+  }
+
+  @Test
+  @Tag("extended")
+  void waitsForTheExitOfTheClassArchiveDump() throws Exception {
+    String output =
+        runScript(
+            """
+            export XDG_CACHE_HOME="$PWD/cache"
+            mkdir bin
+            # Replaces the dump with a process that outlasts its parent-death signal.
+            cat >bin/nice <<EOF
+            #!/bin/sh
+            case "\\$*" in *-Xshare:dump*)
+              echo \\$\\$ >>"$PWD/pids"
+              exec setpriv --pdeathsig clear sleep 600
+            esac
+            exec $(command -v nice) "\\$@"
+            EOF
+            chmod +x bin/nice
+            export PATH="$PWD/bin:$PATH"
+            # The first trial lists the classes, and the second starts the dump during its setup.
+            for output in first second; do
+              lossmeter trial --set load.clients=4 --set load.rate=400 --set load.duration=2s \\
+                --set ledger.quorum_timeout=1m --set replication.mode=async \\
+                --set database.calibration_loss=10% --output $output
+            done
+            for pid in $(cat pids); do
+              if grep -q sleep /proc/$pid/cmdline; then
+                echo "dump is running"
+                kill $pid
+              else
+                echo "dump has exited"
+              fi
+            done
+            """);
+
+    assertThat(output).contains("dump has exited").doesNotContain("dump is running");
   }
 
   @Test

@@ -2,6 +2,7 @@ package org.lossmeter.agent.process;
 
 import java.io.File;
 import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -13,18 +14,18 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.BuildInfo;
 import org.lossmeter.common.DurableFiles;
 import org.lossmeter.common.Sha256;
 import org.lossmeter.process.BlockingTasks;
-import org.lossmeter.process.Commands;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,6 +47,10 @@ public final class ClassArchive {
   private static final Path LIST_DIRECTORY = BUILD_DIRECTORY.resolve("lists");
   private static final Path CLASS_LIST_FILE = BUILD_DIRECTORY.resolve("classes.list");
   private static final AtomicBoolean DUMP_STARTED = new AtomicBoolean();
+  private static final long EXIT_TIMEOUT_SECONDS = 30;
+
+  private static @Nullable Process dumpProcess;
+  private static boolean dumpStopped;
 
   private ClassArchive() {}
 
@@ -93,6 +98,37 @@ public final class ClassArchive {
     }
   }
 
+  /**
+   * Kills the dump, waits for its exit and prevents a later one. With only the parent-death signal,
+   * a low-priority process on a busy machine would outlive the agent.
+   */
+  public static synchronized void stopDump() {
+    dumpStopped = true;
+    if (dumpProcess != null) {
+      dumpProcess
+          .destroyForcibly()
+          .onExit()
+          .completeOnTimeout(dumpProcess, EXIT_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+          .join();
+    }
+  }
+
+  private static synchronized Process startDumpProcess(Path archiveFile) throws IOException {
+    if (dumpStopped) {
+      throw new IOException("the agent is shutting down");
+    }
+    List<String> command = new ArrayList<>(ProcessTree.KILL_WITH_PARENT);
+    // A running trial has priority.
+    command.add("nice");
+    command.addAll(JavaCommands.buildDumpCommand(CLASS_LIST_FILE, archiveFile));
+    dumpProcess =
+        new ProcessBuilder(command)
+            .redirectOutput(Redirect.DISCARD)
+            .redirectError(Redirect.DISCARD)
+            .start();
+    return dumpProcess;
+  }
+
   private static void dumpArchive() {
     Path partialFile = BUILD_DIRECTORY.resolve("partial.jsa");
     try (FileChannel lockFile =
@@ -101,11 +137,10 @@ public final class ClassArchive {
             StandardOpenOption.CREATE,
             StandardOpenOption.WRITE)) {
       if (lockFile.tryLock() != null && !Files.exists(ARCHIVE_FILE)) {
-        List<String> command = new ArrayList<>(ProcessTree.KILL_WITH_PARENT);
-        // A running trial has priority.
-        command.add("nice");
-        command.addAll(JavaCommands.buildDumpCommand(CLASS_LIST_FILE, partialFile));
-        Commands.runCommand(command, Map.of());
+        int exitCode = startDumpProcess(partialFile).onExit().join().exitValue();
+        if (exitCode != 0) {
+          throw new IOException("the dump exited with code " + exitCode);
+        }
         DurableFiles.sync(partialFile);
         Files.move(partialFile, ARCHIVE_FILE, StandardCopyOption.ATOMIC_MOVE);
       }

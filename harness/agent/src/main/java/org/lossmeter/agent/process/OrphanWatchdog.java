@@ -18,6 +18,7 @@ import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Polling;
 import org.lossmeter.common.UsageException;
+import org.lossmeter.settings.Signal;
 
 /**
  * Kills registered processes when the agent dies. It covers what the parent-death signal does not:
@@ -127,6 +128,10 @@ public final class OrphanWatchdog implements AutoCloseable {
 
   private static void triggerWatchdog(Process process) throws IOException {
     process.getOutputStream().close();
+    // A stopped shell would never read the end of its input.
+    if (OsProcesses.isStopped(process.toHandle())) {
+      OsProcesses.sendSignal(Signal.CONT, List.of(process.toHandle()));
+    }
     process.onExit().join();
   }
 }

@@ -131,6 +131,7 @@ public final class AttemptRegistry {
       BlockingTasks.runAll(listAttempts().stream().map(attempt -> () -> shutDownAttempt(attempt)));
 
     } finally {
+      ClassArchive.stopDump();
       context.watchdog().close();
     }
   }

@@ -14,6 +14,8 @@ import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Json;
 import org.lossmeter.coordinator.campaign.OutputLock;
@@ -115,14 +117,19 @@ class UnfinishedCampaignTest extends SimulatedCampaignFixture {
     assertThat(directory.resolve("out")).isDirectoryNotContaining("glob:**/{report.*,junit.xml}");
   }
 
-  @Test
-  void returningMachineAddsItsFindingsToAnAttemptThatAlreadyHasOne() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 7})
+  void returningMachineAddsItsFindingsToAnInvalidAttempt(int knownLossCount) throws Exception {
     fixture.writeCampaign(2, 0, LOAD);
     LossmeterProcess campaign = startNight("out");
     SimulatedController first = awaitNextController();
     Endpoint isolated = first.getPlan().getProcess("ledger-1").agent();
-    first.publishRound(1, 7, first.getPlan().getAgents());
-    fixture.awaitFinding(campaign, "out");
+    first.publishRound(1, knownLossCount, first.getPlan().getAgents());
+    if (knownLossCount > 0) {
+      fixture.awaitFinding(campaign, "out");
+    } else {
+      campaign.waitUntil(() -> fixture.readStatus("out").contains(": load"));
+    }
     fleet.disconnectAgent(isolated);
     first.publishRound(2, 5, List.of(isolated));
     first.abortAttempt();
@@ -134,7 +141,7 @@ class UnfinishedCampaignTest extends SimulatedCampaignFixture {
 
     campaign.awaitExit(3);
     CampaignResult result = fixture.readVerifiedResult("out");
-    assertThat(result.totals().lossBounds().lower()).isEqualTo(12);
+    assertThat(result.totals().lossBounds().lower()).isEqualTo(knownLossCount + 5);
     assertThat(result.trials().get(0).attempts().get(0).reasons())
         .containsExactly(Reason.LEDGER_MAJORITY_LOST);
   }
