@@ -20,6 +20,7 @@ The first check of the applier's account accepted grants on the schema alone. A 
 **Cost.** Eight bytes per row, and an index on the identity.
 
 **Limit.** `PRIVILEGE_CHECKS_USER` is visible only with `SELECT` on `performance_schema`. Without that, an applier that may not
-write to `lossmeter` still stops. Set-up then ends at once with the applier's error.
+write to `lossmeter` still stops. Set-up then ends at once with the applier's error. This is the open issue
+`unchecked-applier-privileges`, which `AttachedSetupTest.restrictedApplierKeepsRunningIfTheAccountCannotSeeIt` reproduces.
 
 **Tests.** `AttachedSetupTest`. `AttachedMysqlTest` now repeats its duplicate row in a second statement, as a client would.

@@ -9,6 +9,7 @@
 
 **Fix.** An attempt with both kinds of rounds lists `row_parts`, and each row takes its part: counts, bounds, worst window and timings.
 Both rows count the attempt. The answer names the rows. The findings of an invalid attempt do not record unplanned faults, so they stay
-in the planned row.
+in the planned row, and the answer is still "no". This is the open issue `unplanned-loss-of-invalid-attempt`, which
+`RoundCampaignTest.unplannedLossOfAnInvalidAttemptLeavesThePlannedRow` reproduces.
 
 **Test.** `RoundCampaignTest.onlyTheRoundWithAnUnplannedFaultLeavesThePlannedRow`.

@@ -27,6 +27,7 @@ import org.lossmeter.adapter.DatabaseLogin;
 import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapter.RowReader;
 import org.lossmeter.adapters.testkit.ServerCluster;
+import org.lossmeter.common.KnownIssue;
 import org.lossmeter.common.UsageException;
 
 /** Set-up must leave the replication of an attached cluster's other data running. */
@@ -113,17 +114,7 @@ class AttachedSetupTest {
   void restrictedApplierIsAcceptedOnlyIfItCanApplyTheTables(@TempDir Path directory)
       throws IOException {
     cluster.startCluster(directory, "mysql");
-    // The administrator lacks GRANT OPTION.
-    executeStatements(
-        NODE_3,
-        "SET sql_log_bin = 0",
-        "CREATE USER applier",
-        "INSERT INTO mysql.global_grants VALUES ('applier', '%', 'REPLICATION_APPLIER', 'N')",
-        "INSERT INTO mysql.db (host, db, user, create_priv, insert_priv, update_priv, delete_priv) VALUES ('%', 'lossmeter', 'applier', 'Y', 'Y', 'Y', 'Y')",
-        "FLUSH LOCAL PRIVILEGES",
-        "STOP REPLICA",
-        "CHANGE REPLICATION SOURCE TO PRIVILEGE_CHECKS_USER = applier",
-        "START REPLICA");
+    restrictApplier(NODE_3);
     cluster.assertAttachRefused("SESSION_VARIABLES_ADMIN ON *.*, CREATE ON *.*;", getLogin());
 
     executeStatements(
@@ -147,6 +138,40 @@ class AttachedSetupTest {
                     MysqlStatements.queryText(
                         cluster, NODE_3, "SELECT SUM(balance) FROM " + TABLE + "_accounts"))
                 .isEqualTo("10"));
+  }
+
+  @Test
+  void restrictedApplierKeepsRunningIfTheAccountCannotSeeIt(@TempDir Path directory)
+      throws IOException {
+    cluster.startCluster(directory, "mysql");
+    restrictApplier(NODE_3);
+    DatabaseLogin login = new DatabaseLogin("limited", "example");
+    for (String node : List.of(NODE_1, NODE_2, NODE_3)) {
+      executeStatements(
+          node,
+          "SET sql_log_bin = 0",
+          "CREATE USER limited IDENTIFIED BY 'example'",
+          "UPDATE mysql.user SET repl_client_priv = 'Y', repl_slave_priv = 'Y' WHERE user = 'limited'",
+          "INSERT INTO mysql.db (host, db, user, create_priv, insert_priv, select_priv) VALUES ('%', 'lossmeter', 'limited', 'Y', 'Y', 'Y')",
+          "FLUSH LOCAL PRIVILEGES");
+    }
+    runWithRetries(() -> cluster.getObserver().confirmReplication(NODE_1));
+
+    runWithRetries(
+        () ->
+            assertThatThrownBy(() -> cluster.attachCluster(login))
+                .isInstanceOf(PermanentSetupException.class)
+                .hasMessageContaining(NODE_3));
+
+    String applierError =
+        MysqlStatements.runQuery(
+            cluster,
+            NODE_3,
+            session -> session.queryRow("SHOW REPLICA STATUS").getText("Last_SQL_Errno"));
+    // MySQL reports a missing global privilege as 1227, and one on a table as 1142.
+    assertThat(applierError).isIn("0", "1227", "1142");
+    KnownIssue.expectFailure(
+        "unchecked-applier-privileges", () -> assertThat(applierError).isEqualTo("0"));
   }
 
   @Test
@@ -222,6 +247,21 @@ class AttachedSetupTest {
     observer.prepareFinalRead(NODE_2, TIMEOUT);
     assertThat(MysqlStatements.queryText(cluster, NODE_2, "SELECT COUNT(*) FROM orders"))
         .isEqualTo("1");
+  }
+
+  /** Lets the applier write only to the database {@code lossmeter}. */
+  private void restrictApplier(String node) throws IOException {
+    // The administrator lacks GRANT OPTION.
+    executeStatements(
+        node,
+        "SET sql_log_bin = 0",
+        "CREATE USER applier",
+        "INSERT INTO mysql.global_grants VALUES ('applier', '%', 'REPLICATION_APPLIER', 'N')",
+        "INSERT INTO mysql.db (host, db, user, create_priv, insert_priv, update_priv, delete_priv) VALUES ('%', 'lossmeter', 'applier', 'Y', 'Y', 'Y', 'Y')",
+        "FLUSH LOCAL PRIVILEGES",
+        "STOP REPLICA",
+        "CHANGE REPLICATION SOURCE TO PRIVILEGE_CHECKS_USER = applier",
+        "START REPLICA");
   }
 
   private void awaitReceiver() throws IOException {

@@ -1,10 +1,12 @@
 package org.lossmeter.adapters.mysql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.lossmeter.adapters.testkit.ServerCluster.NODE_1;
 import static org.lossmeter.adapters.testkit.ServerCluster.NODE_2;
 
 import java.io.IOException;
+import java.net.SocketTimeoutException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -23,6 +25,8 @@ import org.lossmeter.adapters.sql.SqlRow;
 import org.lossmeter.adapters.testkit.RecordingListener;
 import org.lossmeter.adapters.testkit.RoundsCheck;
 import org.lossmeter.adapters.testkit.ServerCluster;
+import org.lossmeter.common.KnownIssue;
+import org.lossmeter.recording.RowSink;
 import org.lossmeter.recording.observation.RestoreObservation;
 
 @Tag("extended")
@@ -81,6 +85,39 @@ class MysqlRoundsTest {
     assertThat(cluster.readValues(NODE_2)).containsExactly("a waiting commit");
   }
 
+  /** SHOW BINARY LOGS blocks while a second commit group is behind one that awaits a replica. */
+  @Test
+  void readsANewPrimaryWithoutAReplicaUnderAfterSync(@TempDir Path directory) throws IOException {
+    cluster.startCluster(
+        directory,
+        "mariadb",
+        "fault.count=2",
+        "database.settings.rpl_semi_sync_master_wait_point=AFTER_SYNC");
+    cluster.killNode(NODE_1);
+    cluster.killNode(ServerCluster.NODE_3);
+    cluster.getAdmin().fence(NODE_2, 2);
+    cluster.getAdmin().promote(NODE_2, 2, List.of(ServerCluster.NODE_3), true);
+    RowSink sink = (key, keyOffset, keyLength, value, valueOffset, valueLength) -> {};
+
+    try (RowReader reader = cluster.createRowReader()) {
+      String cursor = reader.takeCursor(NODE_2, RowReader.NO_CURSOR);
+      assertThat(reader.readNewRows(NODE_2, cursor, () -> sink, () -> sink)).isTrue();
+      RecordingListener firstReply = sendLoggedWrite(NODE_2, "first group");
+      RecordingListener secondReply = sendLoggedWrite(NODE_2, "second group");
+      assertThat(firstReply.getCalls()).isEmpty();
+      assertThat(secondReply.getCalls()).isEmpty();
+
+      Throwable failure =
+          catchThrowable(() -> reader.readNewRows(NODE_2, cursor, () -> sink, () -> sink));
+
+      if (failure != null) {
+        assertThat(failure).hasRootCauseInstanceOf(SocketTimeoutException.class);
+      }
+      KnownIssue.expectFailure(
+          "after-sync-read-without-replica", () -> assertThat(failure).isNull());
+    }
+  }
+
   @Test
   void divergedReplicaIsIdleIfItsRelayLogEndsInsideATransaction(@TempDir Path directory)
       throws IOException {
@@ -106,5 +143,17 @@ class MysqlRoundsTest {
                   });
           assertThat(applied).isTrue();
         });
+  }
+
+  /** Sends a write and waits until it is in the binary log of {@code node}. */
+  private RecordingListener sendLoggedWrite(String node, String value) throws IOException {
+    String query = "SELECT @@gtid_binlog_pos";
+    String previousPosition = MysqlStatements.queryText(cluster, node, query);
+    RecordingListener reply = cluster.sendWrite(node, value);
+    MysqlStatements.runWithRetries(
+        () ->
+            assertThat(MysqlStatements.queryText(cluster, node, query))
+                .isNotEqualTo(previousPosition));
+    return reply;
   }
 }

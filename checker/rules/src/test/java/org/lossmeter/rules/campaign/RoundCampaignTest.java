@@ -14,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.common.Json;
+import org.lossmeter.common.KnownIssue;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.LossBounds;
@@ -132,6 +133,36 @@ class RoundCampaignTest {
     assertThat(rows.get(0).totals().counts().add(rows.get(1).totals().counts()))
         .isEqualTo(result.counts());
     assertCampaign(Verdict.LOSS, Answer.NO);
+  }
+
+  @Test
+  void unplannedLossOfAnInvalidAttemptLeavesThePlannedRow() {
+    RoundsBuilder builder = new RoundsBuilder(1, 1);
+    IdentitySet lost = builder.injectFault();
+    builder.finishRound(builder.createRows(lost), false);
+    long promotionMillis =
+        builder.reconcile(lost).trial().observations().getRound(1).promotion().millis();
+    builder.unplannedFaults.add(
+        new UnplannedFault(
+            UnplannedFault.Kind.STOPPED, "database-3", "", promotionMillis - 1, promotionMillis));
+    assertThat(builder.reconcile(lost).reasons()).contains(Reason.UNPLANNED_DATABASE_FAULT);
+    builder.invalidity = new Invalidity(Reason.LEDGER_MAJORITY_LOST, "");
+    TrialResult result = Reconciler.reconcile(builder.build(ReadRows.empty()));
+    assertThat(result.verdict()).isEqualTo(Verdict.INVALID);
+    addTrial(result);
+    assertCampaign(Verdict.LOSS, Answer.NO);
+
+    List<CampaignRow> lossRows =
+        Pooling.groupProfiles(trials, Function.identity()).get(0).rows().stream()
+            .filter(row -> row.lossBounds() != null && row.lossBounds().lower() > 0)
+            .toList();
+
+    assertThat(lossRows)
+        .extracting(row -> row.lossBounds().lower())
+        .containsExactly(lost.getCardinality());
+    KnownIssue.expectFailure(
+        "unplanned-loss-of-invalid-attempt",
+        () -> assertThat(lossRows).allMatch(CampaignRow::unplannedDatabaseFault));
   }
 
   private static RoundsBuilder runRounds(int missedCount) {
