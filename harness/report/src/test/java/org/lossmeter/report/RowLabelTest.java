@@ -29,7 +29,7 @@ class RowLabelTest {
         campaign
             .renderReport(ReportFormat.TEXT)
             .lines()
-            .map(line -> line.strip().split(" {2,}")[0])
+            .map(line -> line.strip().split(" {2,}", 2)[0])
             .dropWhile(label -> !label.equals("Fault"))
             .takeWhile(label -> !label.isEmpty())
             .filter(label -> label.startsWith("one-way-partition"))

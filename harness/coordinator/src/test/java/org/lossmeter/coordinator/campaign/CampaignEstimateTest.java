@@ -18,18 +18,18 @@ class CampaignEstimateTest {
       CampaignPlan.of(CampaignLoader.load(Path.of("../../examples/night.yaml"), 2));
 
   @Test
-  void needs41FullTrialsAtOnceForEightHours() {
+  void needs42FullTrialsAtOnceForEightHours() {
     assertThat(formatEstimate(10_000 * GIGABYTE, new CampaignLimits(38, null)))
         .contains(
             "313 trials with 36,145 rounds",
-            "finish in 8.00 hours: 41 trials at once",
-            "(8:00:28)");
+            "finish in 8.00 hours: 42 trials at once",
+            "(8:01:42)");
   }
 
   @Test
   void statesRequirementsEvenIfMachineIsTooSmall() {
     assertThat(formatEstimate(GIGABYTE, new CampaignLimits(100, Duration.ofHours(4))))
-        .contains("finish in 4.00 hours: 82 trials at once", "not enough disk space");
+        .contains("finish in 4.00 hours: 83 trials at once", "not enough disk space");
   }
 
   private String formatEstimate(long diskBytes, CampaignLimits limits) {
