@@ -26,6 +26,7 @@ import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.Observations;
 import org.lossmeter.recording.observation.RoleObservation;
+import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.rules.trial.HarnessFailureRules;
 import org.lossmeter.rules.trial.ManagerFailureRule;
 import org.lossmeter.rules.trial.Reconciler;
@@ -73,10 +74,13 @@ final class RecordingPhase {
   private CompletableFuture<PrimaryRead.Result<FinalRead>> readPrimary(SealEvidence seal) {
     metrics.endPhase("seal");
     context.progress().enterPhase(Phase.FINAL_READ, "reading the primary's state and log");
+    RoundObservation lastRound = rounds.get(rounds.size() - 1).observation();
     PrimaryRead<FinalRead> finalRead =
         new PrimaryRead<>(
             context,
-            Round.createSettleCondition(context, rounds.get(rounds.size() - 1).observation()),
+            Round.createSettleCondition(context, lastRound),
+            lastRound.steps(),
+            load.report()::harnessSteps,
             node -> FinalRead.readNode(context, ports.recording(), node));
     return ports
         .recording()

@@ -224,10 +224,14 @@ public record HarnessFailureRules(
     return 2 * failedCount > nodes.size();
   }
 
+  static boolean isMachineFailure(UnplannedFault fault) {
+    return CAUSES.containsKey(fault.kind());
+  }
+
   /** The earliest failure comes first. */
   private Stream<UnplannedFault> streamFailures(ProcessKind... ignoredKinds) {
     return faults.stream()
-        .filter(fault -> CAUSES.containsKey(fault.kind()))
+        .filter(HarnessFailureRules::isMachineFailure)
         .sorted(
             Comparator.comparingLong(fault -> Objects.requireNonNullElse(fault.startMillis(), 0L)))
         .filter(

@@ -59,6 +59,14 @@ public final class InvalidityRules {
         List.of());
   }
 
+  public static Invalidity describeUnreachableSuccessors(
+      String formerPrimary, List<String> successors) {
+    return new Invalidity(
+        Reason.NO_PRIMARY,
+        "only the former primary %s is writable, and its successors %s are unreachable"
+            .formatted(formerPrimary, successors));
+  }
+
   /** {@code primaries} is empty or has several elements. */
   public static Invalidity describeUnreadableCluster(
       List<String> primaries, List<String> reachableNodes) {

@@ -440,6 +440,16 @@ public final class RoleHistory {
     return before.term() > 0 && electionCount == lastTerm - before.term();
   }
 
+  /** Returns the earliest time at which {@code node}, which is silent now, stopped replying. */
+  long findEarliestSilence(String node) {
+    long replyMillis = findLastReply(node, Long.MAX_VALUE).orElseThrow().millis();
+    return streamObservations(node, replyMillis, Long.MAX_VALUE)
+            .mapToLong(RoleObservation::millis)
+            .findFirst()
+            .orElse(replyMillis)
+        - MAX_POLL_DELAY_MILLIS;
+  }
+
   Optional<RoleObservation> findLastReply(String node, long millis) {
     return findObservation(node, millis, RoleHistory::hasReplied);
   }

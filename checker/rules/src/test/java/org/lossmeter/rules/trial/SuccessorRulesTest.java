@@ -10,7 +10,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.EventKinds;
-import org.lossmeter.common.KnownIssue;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Outcome;
@@ -21,7 +20,6 @@ import org.lossmeter.recording.observation.NodeRole;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.recording.observation.StepObservation;
-import org.lossmeter.recording.observation.UnplannedFault.Kind;
 import org.lossmeter.result.TrialResult;
 
 /**
@@ -264,19 +262,6 @@ class SuccessorRulesTest {
 
     assertThat(bounds.lower()).isEqualTo(lower);
     assertThat(bounds.upper()).isGreaterThanOrEqualTo(10);
-  }
-
-  @Test
-  void lossOfASuccessorsMachineLosesNoWriteOfThatSuccessor() {
-    readFormerPrimary(1, 2);
-    Recording recording = builder.build(builder.createRows(builder.outcomes.getAcks(SECOND)));
-
-    TrialResult result =
-        Reconciler.reconcile(MachineFaults.addFault(recording, Kind.AGENT_LOST, SECOND, 5_400));
-
-    assertThat(result.reasons()).contains(Reason.UNPLANNED_DATABASE_FAULT, Reason.UNREAD_PRIMARY);
-    KnownIssue.expectFailure(
-        "lost-successor-machine", () -> assertThat(result.lostByNode()).isEmpty());
   }
 
   @Test

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.common.Failures;
@@ -12,11 +13,14 @@ import org.lossmeter.controller.TrialContext;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.observation.ReadObservation;
 import org.lossmeter.recording.observation.RoleObservation;
+import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.rules.trial.InvalidityRules;
+import org.lossmeter.rules.trial.UnreachableSuccessors;
 
 /**
  * Reads the node that clients would now use: the only writable one, whatever its term. A read that
- * a restart or an election overlaps is repeated.
+ * a restart or an election overlaps is repeated. A former primary is not read while {@link
+ * UnreachableSuccessors} names a node.
  */
 public final class PrimaryRead<T> {
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(10);
@@ -24,7 +28,10 @@ public final class PrimaryRead<T> {
   private final TrialContext context;
   private final RoleMonitor monitor;
   private final SettleCondition settleCondition;
+  private final List<StepObservation> steps;
+  private final Supplier<List<StepObservation>> harnessSteps;
   private final Function<String, CompletableFuture<T>> reader;
+  private long successorDeadlineMillis = Long.MAX_VALUE;
 
   /** Has either {@code read} and the reader's {@code value}, or {@code failure}. */
   public record Result<T>(
@@ -34,14 +41,18 @@ public final class PrimaryRead<T> {
     }
   }
 
-  /** {@code reader} reads the node with the given name. */
+  /** {@code reader} reads the node with the given name. {@code steps} are those of the round. */
   public PrimaryRead(
       TrialContext context,
       SettleCondition settleCondition,
+      List<StepObservation> steps,
+      Supplier<List<StepObservation>> harnessSteps,
       Function<String, CompletableFuture<T>> reader) {
     this.context = context;
     this.monitor = context.monitor();
     this.settleCondition = settleCondition;
+    this.steps = steps;
+    this.harnessSteps = harnessSteps;
     this.reader = reader;
   }
 
@@ -73,13 +84,53 @@ public final class PrimaryRead<T> {
                 monitor.waitUntil(
                     context.getFailoverSettings().settleTime(),
                     () -> monitor.listPrimaries().size() == 1))
+        .thenCompose(found -> pollSuccessorsAndRead(List.of()));
+  }
+
+  /** Another successor can go silent while the agents of {@code polledNodes} reply. */
+  private CompletableFuture<Result<T>> pollSuccessorsAndRead(List<String> polledNodes) {
+    List<RoleObservation> primaries = monitor.listPrimaries();
+    if (primaries.size() != 1) {
+      return CompletableFuture.completedFuture(describeUnreadableCluster(primaries));
+    }
+    List<String> candidates = createSuccessorRules().listCandidates();
+    if (!polledNodes.containsAll(candidates)) {
+      return context
+          .processWatch()
+          .pollProcesses(candidates)
+          .thenCompose(unused -> pollSuccessorsAndRead(candidates));
+    }
+    List<String> successors = listUnreachableSuccessors();
+    return successors.isEmpty()
+        ? readNode(primaries.get(0))
+        : awaitSuccessors(primaries.get(0), successors);
+  }
+
+  private CompletableFuture<Result<T>> awaitSuccessors(
+      RoleObservation formerPrimary, List<String> successors) {
+    long nowMillis = context.clock().getMillis();
+    successorDeadlineMillis =
+        Math.min(
+            successorDeadlineMillis,
+            nowMillis + context.getFailoverSettings().deadline().toMillis());
+    Duration timeout = Duration.ofMillis(successorDeadlineMillis - nowMillis);
+    Invalidity failure =
+        InvalidityRules.describeUnreachableSuccessors(formerPrimary.node(), successors);
+    return monitor
+        .waitUntil(timeout, () -> listUnreachableSuccessors().isEmpty())
         .thenCompose(
-            found -> {
-              List<RoleObservation> primaries = monitor.listPrimaries();
-              return primaries.size() == 1
-                  ? readNode(primaries.get(0))
-                  : CompletableFuture.completedFuture(describeUnreadableCluster(primaries));
-            });
+            reachable ->
+                reachable
+                    ? attemptRead()
+                    : CompletableFuture.completedFuture(Result.ofFailure(failure)));
+  }
+
+  private List<String> listUnreachableSuccessors() {
+    return createSuccessorRules().listNodes(context.processWatch().listFaults());
+  }
+
+  private UnreachableSuccessors createSuccessorRules() {
+    return new UnreachableSuccessors(monitor.getHistory(), steps, harnessSteps.get());
   }
 
   private Result<T> describeUnreadableCluster(List<RoleObservation> primaries) {

@@ -5,12 +5,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.RowReader;
 import org.lossmeter.common.Failures;
 import org.lossmeter.controller.TrialContext;
 import org.lossmeter.controller.cluster.PrimaryRead;
-import org.lossmeter.controller.cluster.SettleCondition;
 import org.lossmeter.controller.port.NewRows;
 import org.lossmeter.controller.port.ReadRequest;
 import org.lossmeter.controller.port.RecordingPort;
@@ -18,7 +18,9 @@ import org.lossmeter.controller.port.StoredRows;
 import org.lossmeter.load.Checkpoint;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.observation.ReadObservation;
+import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.recording.observation.RoundsFailure;
+import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.rules.trial.EarlyEndRules;
 import org.lossmeter.rules.trial.VerifiedRows;
 
@@ -94,11 +96,14 @@ final class RoundReader {
   }
 
   /** Reads the primary that ends a round, and fails if there is no single one. */
-  CompletableFuture<RoundRead> readSettledPrimary(SettleCondition condition) {
+  CompletableFuture<RoundRead> readSettledPrimary(
+      RoundObservation round, Supplier<List<StepObservation>> harnessSteps) {
     int earlierScanCount = startedScanCount;
     return new PrimaryRead<>(
             context,
-            condition,
+            Round.createSettleCondition(context, round),
+            round.steps(),
+            harnessSteps,
             node -> takeCursor(node).thenCompose(nextCursor -> scanNode(node, nextCursor)))
         .readPrimary()
         .thenCompose(

@@ -310,7 +310,7 @@ public final class RoundSequence {
 
   private CompletableFuture<RoundReport> addRead(RoundReport report, LoadObservation end) {
     return reader
-        .readSettledPrimary(Round.createSettleCondition(context, report.observation()))
+        .readSettledPrimary(report.observation(), harnessFaults::listStepsSoFar)
         .thenApply(rows -> report.withRead(end, rows));
   }
 
