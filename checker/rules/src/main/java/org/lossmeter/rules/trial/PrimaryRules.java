@@ -119,7 +119,9 @@ final class PrimaryRules {
     if (read == null || isProvenByOwnWrites(tenure)) {
       return Optional.empty();
     }
-    long endMillis = successors.findRoleEnd(tenure, next, untilMillis);
+    long endMillis =
+        successors.findRoleEnd(
+            tenure, next, untilMillis, millis -> acks.findShutdownEnd(tenure, millis));
     IdentitySet overlapping = new IdentitySet();
     for (String node : history.listNodes()) {
       if (!node.equals(tenure.getNode())) {

@@ -3,6 +3,7 @@ package org.lossmeter.rules.trial;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.lossmeter.common.fact.ActionProperties;
 import org.lossmeter.recording.observation.RoleObservation;
@@ -91,12 +92,15 @@ record SuccessorRules(RoleHistory history, List<Tenure> tenures, List<StepObserv
   /**
    * Returns until when {@code tenure} kept its role. A node that only missed polls is writable
    * again after {@code next} began; if it is also the last, the round's read verifies that time.
+   *
+   * @param exitEnd returns until when the process served, given the confirmation of its exit step
    */
-  long findRoleEnd(Tenure tenure, Tenure next, long untilMillis) {
+  long findRoleEnd(Tenure tenure, Tenure next, long untilMillis, UnaryOperator<Long> exitEnd) {
     return streamExits(tenure.promotion())
         .filter(exit -> exit.startMillis() >= tenure.promotion().millis())
         .map(StepObservation::endMillis)
         .filter(Objects::nonNull)
+        .map(exitEnd)
         .reduce(findObservedRoleEnd(tenure, next, untilMillis), Math::min);
   }
 

@@ -216,6 +216,25 @@ record TenureAcks(RoundRules round, RoleHistory history) {
         .reduce(Math::max);
   }
 
+  /**
+   * Returns until when {@code tenure} served after an exit step that was confirmed at {@code
+   * signalMillis}. SIGTERM is confirmed when it is sent. A later connection may be a restart's.
+   */
+  long findShutdownEnd(Tenure tenure, long signalMillis) {
+    List<AckRun> runs = round.rounds().listAckRuns(tenure.getNode());
+    long earliestMillis = history.findEarliestStart(tenure);
+    long restartMillis =
+        runs.stream()
+            .filter(run -> run.newConnection() && run.startMillis() > signalMillis)
+            .mapToLong(AckRun::startMillis)
+            .reduce(Long.MAX_VALUE, Math::min);
+    return runs.stream()
+        .filter(run -> run.startMillis() >= earliestMillis && run.startMillis() < restartMillis)
+        .mapToLong(AckRun::endMillis)
+        .filter(millis -> millis > signalMillis + RoleHistory.MAX_ACK_DELAY_MILLIS)
+        .reduce(signalMillis, Math::max);
+  }
+
   private List<NodeAcks> listAcksInOrder() {
     List<NodeAcks> acks = new ArrayList<>();
     for (String node : history.listNodes()) {

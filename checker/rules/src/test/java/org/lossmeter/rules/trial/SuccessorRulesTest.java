@@ -202,6 +202,27 @@ class SuccessorRulesTest {
     assertThat(builder.reconcile().lossBounds()).isEqualTo(new LossBounds(0, upper));
   }
 
+  /** SIGTERM is confirmed at 5,300 ms, and the former primary is writable again from 5,600 ms. */
+  @ParameterizedTest
+  @CsvSource({"5500, 0", "5800, 4"})
+  void successorKeepsItsRoleWhileItServesAfterASignal(long lastAckMillis, long upper) {
+    builder.injectFault();
+    builder.readIntermediatePrimary(builder.createRows(), true);
+    builder.addStep("signal", SECOND, 5_300);
+    builder.promoteNode(-1);
+    builder.sendWrites(4, Outcome.ACKNOWLEDGED);
+    observeSilentSuccessor(1, 2);
+    builder.roles.removeIf(role -> role.role() == NodeRole.UNREACHABLE);
+    observeRole(3_100, FIRST, NodeRole.UNREACHABLE, 0, "");
+    observeRole(5_600, FIRST, NodeRole.PRIMARY, 1, "1");
+    observeRole(5_900, SECOND, NodeRole.UNREACHABLE, 0, "");
+    recordNewConnection(SECOND, 4_000);
+    builder.events.add(
+        new Event("worker-1", EventKinds.ACKS_STOPPED, SECOND, Map.of()).withMillis(lastAckMillis));
+
+    assertThat(builder.reconcile().lossBounds()).isEqualTo(new LossBounds(0, upper));
+  }
+
   @Test
   void exitBeforeItsRestartDoesNotEndASilentSuccessor() {
     readFormerPrimary(1, 2);
@@ -286,7 +307,9 @@ class SuccessorRulesTest {
   void roleOfASuccessorOutlastsAnotherElectionButNotItsRestart() {
     SuccessorRules rules = createRules("aP1 bP2 bX bP2 cP3 bX bP2r bX");
 
-    assertThat(rules.findRoleEnd(rules.tenures().get(1), rules.tenures().get(2), 9_000))
+    assertThat(
+            rules.findRoleEnd(
+                rules.tenures().get(1), rules.tenures().get(2), 9_000, millis -> millis))
         .isEqualTo(5_000);
   }
 
