@@ -13,5 +13,7 @@
 | A count need not be exact with `unread_primary` | Kept: it requires a replaced primary whose node acknowledged writes |
 | The load needs 85% and not 90% | Kept: the markers only approximate the window. A second of steady load, and offers at the step `fault`, are now required too |
 
-One comparison was added to `FINDINGS_COVER_TRUE_LOSS`: hidden rows that an earlier round's read had already found missing, and listed as lost, need not count again (seed 2,206,647).
+`FINDINGS_COVER_TRUE_LOSS` briefly exempted hidden rows that an earlier round had listed as lost (seed 2,206,647). The truth now puts them in the first round whose decided read lacked them, and the exemption is gone.
+In seed 3,002,314 the simulated reader broke the contract of `countOlderRows`: it counted rows that the cursor's primary never had, which hid two missing ones. It now follows the contract.
+
 Seeds 2,000,000 to 2,011,999, 2,100,000 to 2,114,999 and 2,200,000 to about 2,220,000 guided fixes.

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.lossmeter.common.BuildInfo;
@@ -16,11 +17,12 @@ import org.lossmeter.controller.cluster.FinalRead;
 import org.lossmeter.controller.cluster.PrimaryRead;
 import org.lossmeter.controller.port.ControllerPorts;
 import org.lossmeter.controller.port.StoredRows;
+import org.lossmeter.controller.port.WrittenRecording;
 import org.lossmeter.controller.round.Round;
 import org.lossmeter.controller.round.RoundRead;
 import org.lossmeter.controller.round.RoundReport;
 import org.lossmeter.recording.Invalidity;
-import org.lossmeter.recording.Recording;
+import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.SealEvidence;
 import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.observation.LoadObservation;
@@ -30,6 +32,8 @@ import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.rules.trial.HarnessFailureRules;
 import org.lossmeter.rules.trial.ManagerFailureRule;
 import org.lossmeter.rules.trial.Reconciler;
+import org.lossmeter.rules.trial.RepeatedFinalRead;
+import org.lossmeter.rules.trial.VerdictRules;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.TrialSettings;
 
@@ -95,37 +99,74 @@ final class RecordingPhase {
     List<RoleObservation> roles = context.monitor().stopPolling();
     metrics.endPhase("final_read");
     context.progress().enterPhase(Phase.RECORDING, "storing the recording");
+    CompletableFuture<List<Event>> events = context.events().readAllEvents();
+    CompletableFuture<RepeatedFinalRead> repetition = fetchEarlierLosses();
+    return CompletableFuture.allOf(
+            context.processWatch().awaitRepliesOrLosses(), events, repetition)
+        .thenCompose(
+            unused ->
+                writeAndStage(
+                    result -> createRecord(seal, result, roles, events.join()),
+                    read,
+                    events.join(),
+                    repetition.join()));
+  }
+
+  private CompletableFuture<RepeatedFinalRead> fetchEarlierLosses() {
+    CompletableFuture<List<RoundFindings>> published =
+        context.log().getRecoveredMillis() > 0
+            ? context.agents().listRoundFindings()
+            : CompletableFuture.completedFuture(List.of());
+    return published.thenApply(RepeatedFinalRead::selectLosses);
+  }
+
+  private CompletableFuture<String> writeAndStage(
+      Function<PrimaryRead.Result<FinalRead>, TrialRecord> recordFactory,
+      PrimaryRead.Result<FinalRead> read,
+      List<Event> events,
+      RepeatedFinalRead repetition) {
+    TrialRecord trial = recordFactory.apply(read);
+    Invalidity invalidity = VerdictRules.findInvalidity(trial).orElse(null);
+    if (invalidity != null && !repetition.earlierLosses().isEmpty()) {
+      trial = trial.withInvalidity(invalidity.withRoundFindings(repetition.earlierLosses()));
+    }
     Map<String, StoredRows> reads =
         rounds.stream()
             .flatMap(round -> round.reads().stream())
             .collect(Collectors.toMap(RoundRead::getName, RoundRead::rows));
-    CompletableFuture<List<Event>> events = context.events().readAllEvents();
-    return context
-        .processWatch()
-        .awaitRepliesOrLosses()
-        .thenCombine(events, (unused, recorded) -> createRecord(seal, read, roles, recorded))
-        .thenCompose(
-            trial ->
-                events.thenCompose(
-                    recorded ->
-                        ports
-                            .recording()
-                            .writeRecording(trial, recorded, read.failure() == null, reads)))
-        .thenCompose(
-            written ->
-                CompletableFuture.allOf(
-                        publishFinalLoss(written.recording()),
-                        ports.recording().stageRecording(written.checksums()))
-                    .thenApply(unused -> written.checksums()));
-  }
-
-  /** The ledger or its machines can still fail before the recording is committed. */
-  private CompletableFuture<Void> publishFinalLoss(Recording recording) {
     return ports
         .recording()
-        .runComputation(() -> Reconciler.listFinalLosses(recording))
+        .writeRecording(trial, events, read.failure() == null, reads)
         .thenCompose(
-            losses -> Futures.awaitAll(losses.stream().map(context.agents()::recordRoundFindings)));
+            written ->
+                publishAndStage(written, repetition)
+                    .thenCompose(
+                        losses ->
+                            invalidity != null || repetition.isConfirmedBy(losses)
+                                ? CompletableFuture.completedFuture(written.checksums())
+                                : writeAndStage(
+                                    recordFactory,
+                                    PrimaryRead.Result.ofFailure(RepeatedFinalRead.SMALLER_LOSS),
+                                    events,
+                                    repetition)));
+  }
+
+  /**
+   * Returns the final losses. They are published because the ledger or its machines can still fail
+   * before the recording is committed.
+   */
+  private CompletableFuture<List<RoundFindings>> publishAndStage(
+      WrittenRecording written, RepeatedFinalRead repetition) {
+    CompletableFuture<List<RoundFindings>> losses =
+        ports.recording().runComputation(() -> Reconciler.listFinalLosses(written.recording()));
+    CompletableFuture<Void> published =
+        losses
+            .thenApply(repetition::selectPublishable)
+            .thenCompose(
+                selected ->
+                    Futures.awaitAll(selected.stream().map(context.agents()::recordRoundFindings)));
+    return CompletableFuture.allOf(published, ports.recording().stageRecording(written.checksums()))
+        .thenCompose(unused -> losses);
   }
 
   private TrialRecord createRecord(

@@ -91,6 +91,14 @@ public final class AgentGroup {
     return listNames(process -> agent.equals(agents.get(process.agent())));
   }
 
+  /** Returns a name of {@code agent} that a move of the controller does not change. */
+  String getStableName(AgentPort agent) {
+    return listHostedProcesses(agent).stream()
+        .filter(name -> !name.equals(ControllerMoves.CONTROLLER))
+        .findFirst()
+        .orElse(ControllerMoves.CONTROLLER);
+  }
+
   /** Like {@link #callAgents}, for every agent. Those that host only ledger nodes are optional. */
   public <T> CompletableFuture<Map<AgentPort, CompletableFuture<T>>> callAll(
       Function<AgentPort, CompletableFuture<T>> request) {
@@ -134,6 +142,22 @@ public final class AgentGroup {
   /** Leaves {@code findings} with every reachable agent. */
   public CompletableFuture<?> recordRoundFindings(RoundFindings findings) {
     return callAll(agent -> agent.recordRoundFindings(findings));
+  }
+
+  /** Returns the findings that any controller has left with a reachable agent. */
+  public CompletableFuture<List<RoundFindings>> listRoundFindings() {
+    return callAll(AgentPort::listRoundFindings)
+        .thenApply(
+            replies ->
+                RoundFindings.mergeByRound(
+                    replies.values().stream()
+                        .flatMap(
+                            reply ->
+                                reply
+                                    .exceptionally(failure -> List.of())
+                                    .getNow(List.of())
+                                    .stream())
+                        .toList()));
   }
 
   /** Has every reachable agent kill its workers and release their unsent reservations. */

@@ -92,7 +92,9 @@ public final class EventCollector {
             .toList();
     for (AgentPort agent : agents.getAll()) {
       machines.put(
-          agent, new Machine(agent, new MachineClock(agent, machines.size(), timers, clock, log)));
+          agent,
+          new Machine(
+              agent, new MachineClock(agent, agents.getStableName(agent), timers, clock, log)));
     }
   }
 

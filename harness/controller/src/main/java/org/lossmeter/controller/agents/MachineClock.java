@@ -49,11 +49,12 @@ final class MachineClock {
     }
   }
 
-  MachineClock(AgentPort agent, int agentIndex, Timers timers, LoadClock clock, ControllerLog log) {
+  MachineClock(
+      AgentPort agent, String agentName, Timers timers, LoadClock clock, ControllerLog log) {
     this.agent = agent;
     this.timers = timers;
     this.clock = clock;
-    this.offsetLog = new LogSequence<>(log, "clock/" + agentIndex + "/", Offset.class);
+    this.offsetLog = new LogSequence<>(log, "clock/" + agentName + "/", Offset.class);
   }
 
   /** Adopts the offsets of earlier controllers, and stores its own. Requires a running clock. */

@@ -36,7 +36,7 @@ public final class PrimaryRead<T> {
   /** Has either {@code read} and the reader's {@code value}, or {@code failure}. */
   public record Result<T>(
       @Nullable ReadObservation read, @Nullable T value, @Nullable Invalidity failure) {
-    static <T> Result<T> ofFailure(Invalidity failure) {
+    public static <T> Result<T> ofFailure(Invalidity failure) {
       return new Result<>(null, null, failure);
     }
   }

@@ -31,6 +31,8 @@ public interface AgentPort {
 
   CompletableFuture<Void> recordRoundFindings(RoundFindings findings);
 
+  CompletableFuture<List<RoundFindings>> listRoundFindings();
+
   CompletableFuture<Void> restoreNode(int round, String node, String primary, String cursor);
 
   CompletableFuture<List<RestoreObservation>> listRestoreObservations();

@@ -70,6 +70,11 @@ final class RemoteAgent implements AgentPort {
   }
 
   @Override
+  public CompletableFuture<List<RoundFindings>> listRoundFindings() {
+    return agent.listRoundFindings(attemptId, 0);
+  }
+
+  @Override
   public CompletableFuture<List<RestoreObservation>> listRestoreObservations() {
     return agent.listRestoreObservations(attemptId);
   }

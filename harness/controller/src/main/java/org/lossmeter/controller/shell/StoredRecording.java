@@ -14,6 +14,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.apache.commons.io.FileUtils;
 import org.lossmeter.adapter.Adapters;
 import org.lossmeter.adapter.DatabaseAdapter;
 import org.lossmeter.common.Endpoint;
@@ -165,6 +166,8 @@ final class StoredRecording implements RecordingPort {
             rowsByRead.put(stored.getKey(), decodeRows(stored.getValue()));
           }
           Recording complete = recording.withReads(rowsByRead);
+          // A recording without rows replaces one that may have more files.
+          FileUtils.deleteDirectory(stagingDirectory.toFile());
           return new WrittenRecording(
               complete, RecordingWriter.writeFiles(complete, stagingDirectory));
         });

@@ -196,6 +196,11 @@ final class FakeAgent implements AgentPort {
   }
 
   @Override
+  public CompletableFuture<List<RoundFindings>> listRoundFindings() {
+    return handleRequest(() -> {}).thenApply(unused -> List.copyOf(roundFindings));
+  }
+
+  @Override
   public CompletableFuture<List<RestoreObservation>> listRestoreObservations() {
     return CompletableFuture.completedFuture(List.copyOf(restoreObservations));
   }

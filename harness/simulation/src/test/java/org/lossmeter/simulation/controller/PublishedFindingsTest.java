@@ -7,11 +7,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.EventKinds;
+import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.port.ReadRequest;
 import org.lossmeter.recording.IdentityRange;
 import org.lossmeter.recording.IdentitySet;
+import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Reason;
@@ -138,11 +142,7 @@ class PublishedFindingsTest {
 
   @Test
   void lossOfTheFinalReadOutlastsALedgerThatFailsBeforeTheCommit() {
-    FakeTrial single = FakeTrial.ofRounds(1).electAfterEachKill();
-    single.sealedOutcomes.add(1, 1, 100, Outcome.ACKNOWLEDGED, "database-1");
-    IdentitySet stored = new IdentitySet();
-    stored.add(1, 1, 80);
-    single.finalState = RowScan.of(stored);
+    FakeTrial single = createTrialWithFinalLoss();
     single.staging =
         () -> {
           single.runAt(
@@ -155,6 +155,57 @@ class PublishedFindingsTest {
     assertThat(RoundFindings.mergeByRound(single.agent.roundFindings))
         .extracting(RoundFindings::lostWrites)
         .containsExactly(List.of(new IdentityRange(1, 81, 100)));
+  }
+
+  @Test
+  void lossOfTheFinalReadOutlastsASuccessorWhoseReadFails() {
+    FakeTrial single = createTrialWithFinalLoss();
+    replaceControllerAtStaging(single, () -> single.cluster.removeNode("database-2"));
+
+    Invalidity invalidity = single.runToRecording().invalidity();
+
+    assertThat(invalidity.reason()).isEqualTo(Reason.NO_PRIMARY);
+    assertThat(invalidity.roundFindings())
+        .extracting(RoundFindings::lostWrites)
+        .containsExactly(List.of(new IdentityRange(1, 81, 100)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, false, 20", "81, false, 20", "80, true, 20", "70, true, 30"})
+  void repeatedFinalReadIsValidOnlyIfItFindsThePublishedLoss(
+      long storedCount, boolean valid, long lostCount) {
+    FakeTrial single = createTrialWithFinalLoss();
+    replaceControllerAtStaging(single, () -> single.finalState = createState(storedCount));
+
+    Invalidity invalidity = single.runToRecording().invalidity();
+
+    List<RoundFindings> published = RoundFindings.mergeByRound(single.agent.roundFindings);
+    assertThat(RoundFindings.sumLossBounds(published).lower()).isEqualTo(lostCount);
+    assertThat(invalidity == null ? null : invalidity.roundFindings())
+        .isEqualTo(valid ? null : published);
+  }
+
+  private static FakeTrial createTrialWithFinalLoss() {
+    FakeTrial single = FakeTrial.ofRounds(1).electAfterEachKill();
+    single.sealedOutcomes.add(1, 1, 100, Outcome.ACKNOWLEDGED, "database-1");
+    single.finalState = createState(80);
+    return single;
+  }
+
+  private static RowScan createState(long rowCount) {
+    IdentitySet stored = new IdentitySet();
+    stored.add(1, 1, rowCount);
+    return RowScan.of(stored);
+  }
+
+  private static void replaceControllerAtStaging(FakeTrial single, Runnable change) {
+    single.staging =
+        () -> {
+          single.staging = Futures::createCompleted;
+          change.run();
+          single.runAt(single.simulator.getNowMillis() + 100, single::startController);
+          return new CompletableFuture<>();
+        };
   }
 
   private void recordAckRun(String node) {

@@ -16,7 +16,9 @@ enum DirectedScenario {
   /** The primary's machine pauses between the marker of a kill and its delivery. */
   PAUSE_AT_STEP,
   /** The workers stop between the marker of a kill and the end of its trigger's offset. */
-  OUTAGE_AFTER_MARKER;
+  OUTAGE_AFTER_MARKER,
+  /** The machine of the controller and the workers pauses until the controller has moved. */
+  CONTROLLER_MOVE;
 
   private static final int DETECTION_MILLIS = 1_500;
   private static final int FAULT_MILLIS = 3_000;
@@ -45,6 +47,8 @@ enum DirectedScenario {
                   "fault.steps=[{name: fault, action: signal, signal: kill, target: primary}]");
           case OUTAGE_AT_LATE_STEP -> drawLateOutage(simulator);
           case OUTAGE_AFTER_MARKER -> drawOutageAfterMarker(random);
+          case CONTROLLER_MOVE ->
+              List.of("fault.type=kill-9", "fault.count=2", "load.duration=15s");
           case FAILOVER_BETWEEN_ROUNDS ->
               List.of(
                   "fault.type=split-brain",
@@ -68,6 +72,17 @@ enum DirectedScenario {
                       Stage.RESTORE,
                       random.nextInt(1_000, 3_000),
                       3 * DETECTION_MILLIS)));
+      case CONTROLLER_MOVE ->
+          scenario.withMachines(
+              Layout.COMPACT,
+              List.of(
+                  new MachineFailure(
+                      MachineFailure.Kind.SILENT,
+                      ControllerLinks.CONTROLLER,
+                      2,
+                      Stage.STEP,
+                      0,
+                      24_000)));
       case PAUSE_AT_STEP ->
           scenario.withMachines(
               Layout.SPREAD,

@@ -7,7 +7,11 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.lossmeter.common.Event;
+import org.lossmeter.common.EventKinds;
 import org.lossmeter.recording.Reason;
+import org.lossmeter.recording.Recording;
+import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.result.Verdict;
 import org.lossmeter.simulation.kernel.Seeds;
@@ -44,6 +48,20 @@ class DirectedSimulationTest {
   void stepThatAPausedMachineDelaysHitsAnIdlePrimary() {
     assertThat(runTrials(DirectedScenario.PAUSE_AT_STEP))
         .allMatch(result -> result.reasons().contains(Reason.INSUFFICIENT_ACKS));
+  }
+
+  @Test
+  void movedControllerKeepsTheTimesOfEarlierEvents() {
+    Recording recording =
+        TrialSimulation.runSeed(
+                0, DirectedScenario.CONTROLLER_MOVE::drawScenario, TrialMutation.NONE)
+            .recording();
+
+    assertThat(recording.trial().observations().roles()).anyMatch(RoleObservation::unmeasured);
+    assertThat(recording.events())
+        .filteredOn(event -> event.kind().equals(EventKinds.ACKS_STARTED))
+        .first()
+        .satisfies(event -> assertThat(event.readNumber(Event.MILLIS, -1)).isBetween(0L, 1_000L));
   }
 
   private static List<TrialResult> runTrials(DirectedScenario scenario) {

@@ -4,6 +4,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.lossmeter.recording.IdentitySet;
+import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.result.TrialResult;
@@ -43,6 +44,30 @@ final class FindingsChecker {
     rounds.stream().filter(round -> round.revision() > 0).forEach(this::checkUpperBound);
     if (result.verdict() != Verdict.INVALID) {
       checkAgreement(recording, result);
+      checkFinalRevisions(result);
+    }
+    // A committed recording replaces the published findings.
+    if (recording.trial().seal() != null) {
+      LossBounds bounds =
+          result.verdict() == Verdict.INVALID
+              ? RoundFindings.sumLossBounds(result.roundFindings())
+              : result.lossBounds();
+      TrialInvariant.FINDINGS_AGREE_WITH_RESULT.check(
+          lost.getCardinality() <= bounds.lower(), rounds + " exceed " + bounds);
+    }
+  }
+
+  /** A repeated final read is further evidence, so only a single one must give the same counts. */
+  private void checkFinalRevisions(TrialResult result) {
+    for (RoundFindings version : versions) {
+      if (version.revision() == RoundFindings.FINAL_REVISION
+          && truth.getWrittenRecordingCount() == 1) {
+        RoundFindings expected =
+            result.rounds().get(version.number() - 1).toFindings(version.finished(), List.of());
+        TrialInvariant.FINDINGS_AGREE_WITH_RESULT.check(
+            version.omitLostWrites().withRevision(0).equals(expected),
+            version + " instead of " + expected);
+      }
     }
   }
 
@@ -50,15 +75,8 @@ final class FindingsChecker {
   private void checkUpperBound(RoundFindings round) {
     if (round.finished() && round.number() < losses.size()) {
       RoundLoss loss = losses.get(round.number() - 1);
-      // A read can find hidden rows missing a round before the truth counts them.
-      IdentitySet countedEarlier =
-          collectLostWrites(
-                  rounds.stream().filter(earlier -> earlier.number() < round.number()).toList())
-              .intersect(Identities.createScan(truth.getMissingAtReads()).valid());
       TrialInvariant.FINDINGS_COVER_TRUE_LOSS.check(
-          Identities.createScan(loss.writeIds()).valid().subtract(countedEarlier).getCardinality()
-              <= round.lossBounds().upper(),
-          loss + " in " + round);
+          loss.writeIds().size() <= round.lossBounds().upper(), loss + " in " + round);
     }
   }
 

@@ -45,6 +45,9 @@ final class GroundTruth {
    */
   record RoundEnd(long nanos, List<Promotion> primaries, Set<Integer> missingWriteIds) {}
 
+  /** The hidden rows that a primary lacked at the read {@code readName}. */
+  private record HiddenRows(String readName, long nanos, List<Integer> writeIds) {}
+
   private static final long MAX_IDLE_MILLIS = 500;
 
   private final Simulator simulator;
@@ -63,6 +66,8 @@ final class GroundTruth {
   private final TreeSet<Long> restoreNanos = new TreeSet<>();
   private final Map<String, Set<Integer>> stateByRead = new TreeMap<>();
   private final Set<Integer> missingAtReads = new HashSet<>();
+  private final List<HiddenRows> hiddenAtReads = new ArrayList<>();
+  private final Map<Integer, Set<Integer>> stateByCursor = new TreeMap<>();
   private RoundEnd finalRead;
   private RoundEnd endAtLastRead;
   private final Set<Integer> hiddenWriteIds = new HashSet<>();
@@ -70,6 +75,7 @@ final class GroundTruth {
   /** Ends the round if a machine fails between its last read and its restore. */
   private RoundEnd endBeforeFailure;
 
+  private int writtenRecordingCount;
   private boolean roundOpen;
   private boolean restoring;
   private boolean firstStepPending;
@@ -172,8 +178,33 @@ final class GroundTruth {
     endAtLastRead = observeEnd(List.of(node));
     endBeforeFailure = null;
     Set<Integer> state = node.readStateIds();
-    hiddenWriteIds.stream().filter(id -> !state.contains(id)).forEach(missingAtReads::add);
+    List<Integer> missingIds = hiddenWriteIds.stream().filter(id -> !state.contains(id)).toList();
+    missingAtReads.addAll(missingIds);
+    if (!missingIds.isEmpty()) {
+      hiddenAtReads.add(new HiddenRows(name, simulator.getNowNanos(), missingIds));
+    }
     stateByRead.computeIfAbsent(name, unused -> new HashSet<>(state)).retainAll(state);
+  }
+
+  void recordCursor(int cursor, SimulatedServer primary) {
+    stateByCursor.put(cursor, primary.isRunning() ? primary.readStateIds() : Set.of());
+  }
+
+  /** A read may skip only these rows, because any other would hide a missing row in its count. */
+  Set<Integer> getStateAtCursor(int cursor) {
+    return stateByCursor.getOrDefault(cursor, Set.of());
+  }
+
+  /**
+   * Returns the hidden acks that a primary lacked by {@code nanos}, at a read that the ledger
+   * holds.
+   */
+  List<Integer> listHiddenAcks(long nanos) {
+    return hiddenAtReads.stream()
+        .filter(rows -> rows.nanos() <= nanos && ledger.hasDecidedRead(rows.readName()))
+        .flatMap(rows -> rows.writeIds().stream())
+        .filter(ledger::isAcknowledged)
+        .toList();
   }
 
   /** Returns the hidden rows of the nodes that were read. */
@@ -183,6 +214,14 @@ final class GroundTruth {
 
   Set<Integer> getStateAtRead(String name) {
     return stateByRead.get(name);
+  }
+
+  void recordWrittenRecording() {
+    writtenRecordingCount++;
+  }
+
+  int getWrittenRecordingCount() {
+    return writtenRecordingCount;
   }
 
   RoundEnd getFinalRead() {

@@ -23,6 +23,7 @@ record RoundLoss(long endNanos, Set<Integer> writeIds) {
           listLackedAcks(truth, promotion).forEach(ack -> writeIds.add(ack.writeId()));
         }
       }
+      writeIds.addAll(truth.listHiddenAcks(end.nanos()));
       writeIds.removeAll(earlierIds);
       earlierIds.addAll(writeIds);
       losses.add(new RoundLoss(end.nanos(), writeIds));

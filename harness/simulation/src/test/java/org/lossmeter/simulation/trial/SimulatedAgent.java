@@ -132,14 +132,20 @@ final class SimulatedAgent implements AgentPort, ProgressPort {
 
   @Override
   public CompletableFuture<String> takeCursor(String primary, String previousCursor) {
-    return CompletableFuture.completedFuture(
-        Integer.toString(environment.ledger().getIssueOrder().size()));
+    int cursor = environment.ledger().getIssueOrder().size();
+    environment.truth().recordCursor(cursor, environment.cluster().getNode(primary));
+    return CompletableFuture.completedFuture(Integer.toString(cursor));
   }
 
   @Override
   public CompletableFuture<Void> recordRoundFindings(RoundFindings findings) {
     roundFindings.add(findings);
     return machine.writeFile();
+  }
+
+  @Override
+  public CompletableFuture<List<RoundFindings>> listRoundFindings() {
+    return CompletableFuture.completedFuture(List.copyOf(roundFindings));
   }
 
   @Override

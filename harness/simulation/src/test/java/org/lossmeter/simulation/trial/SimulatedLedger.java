@@ -1,5 +1,6 @@
 package org.lossmeter.simulation.trial;
 
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -130,6 +131,11 @@ public final class SimulatedLedger implements LedgerPort, Host {
     if (!sealed) {
       markers.add(marker);
     }
+  }
+
+  boolean hasDecidedRead(String name) {
+    return decisions.values().stream()
+        .anyMatch(value -> new String(value, StandardCharsets.UTF_8).contains('"' + name + '"'));
   }
 
   Outcomes replayOutcomes() {

@@ -3,7 +3,6 @@ package org.lossmeter.simulation.trial;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -48,9 +47,6 @@ final class SimulatedRecording implements RecordingPort, CommittedWrites {
   private Outcomes outcomes;
   private List<Marker> markers;
   private final List<ReadRows> storedRows = new ArrayList<>();
-
-  /** A read may skip only these rows, so that it counts none that arrived late. */
-  private final Set<Integer> seenIds = new HashSet<>();
 
   private ReadRows finalRows;
 
@@ -146,7 +142,10 @@ final class SimulatedRecording implements RecordingPort, CommittedWrites {
     }
     List<Integer> issued = environment.ledger().getIssueOrder();
     Set<Integer> skippedIds =
-        issued.stream().limit(cursor).filter(seenIds::contains).collect(Collectors.toSet());
+        issued.stream()
+            .limit(cursor)
+            .filter(environment.truth().getStateAtCursor(cursor)::contains)
+            .collect(Collectors.toSet());
     List<Integer> omittedIds =
         issued.stream()
             .skip(cursor)
@@ -159,7 +158,7 @@ final class SimulatedRecording implements RecordingPort, CommittedWrites {
                     .filter(id -> !skippedIds.contains(id) && !omittedIds.contains(id))
                     .toList());
     Set<Integer> stateIds = node.readStateIds();
-    seenIds.addAll(stateIds);
+
     NewRows rows =
         new NewRows(
             new ReadRows(scanner.apply(stateIds), scanner.apply(node.readLogIds())),
@@ -224,6 +223,7 @@ final class SimulatedRecording implements RecordingPort, CommittedWrites {
     Map<String, ReadRows> rowsByRead = new TreeMap<>();
     reads.forEach(
         (name, stored) -> rowsByRead.put(name, storedRows.get((int) stored.firstIndex())));
+    environment.truth().recordWrittenRecording();
     stagedRecordings.add(recording.withReads(rowsByRead));
     String checksums = Integer.toString(stagedRecordings.size() - 1);
     return CompletableFuture.completedFuture(
