@@ -10,5 +10,7 @@ restore, which delays that round by up to 4 s. A ledger stall at the restore's e
 A window that was marked again, because a pause had made it too long, was also not checked. It is now repeated while its load falls
 short, like the first.
 
+A second fix moved the simulation's start of the steady load to the restore's confirmation. That only weakened `ZERO_LOSS_NEEDS_LOAD`, and was reverted.
+
 Tests: `RoundsTest.harnessStallDuringARestoreGivesTheNextLoadWindowItsFullLength` and
 `LoadObservationTest.campaignRepeatsARenewedWindowWhoseLoadFellShort`.

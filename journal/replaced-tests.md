@@ -11,3 +11,22 @@ A model that wrote none of these changes read each against its version at 11a4a5
 | `AttachedMysqlTest.attemptUsesOnlyItsOwnTableAndSessions` | As strict for what the load can send. It still requires that a repeated write is stored twice, and now also checks the logged values. It drops equal rows within one statement, which the table's new key rejects and no client sends. |
 | `PacketFilterTest` | Stricter. A discarded connection must be reset, where 2 s of silence used to pass. Delivery is still required otherwise. |
 | `PostgresqlRoundsTest` | Stricter. The three old cases remain, with a literal row count instead of a queried one, and four are new. |
+
+A second model read every changed or removed line of the tests in `checker/` and `harness/simulation`. Changes that are not listed only follow a signature or move code.
+
+| Test | Verdict |
+|---|---|
+| `ZERO_LOSS_NEEDS_LOAD` | Weaker, and restored. Its window began at the restore's confirmation, which hid the stall of seed 1,032,673. The new requirements of a steady second and of offers stay. |
+| `FINDINGS_COVER_TRUE_LOSS` | Weaker, and [restored](bug-simulation-exemptions.md). |
+| `FINDINGS_AGREE_WITH_RESULT` | It skipped the counts of the final revision, and now checks them. |
+| `RoundsTest.olderRowsThatAPrimaryLacksCauseOneCompleteReadAndALossInItsRound` | Weaker, and restored: it checked only each round's last version. |
+| `EFFECT_LASTS_UNTIL_REACTION` | Stricter: it covers varied rounds. Seed 128,490 had taken the end of one node's apply stall for that of every stall. |
+| `FailureHistory`, `RoundLoss`, `GroundTruth.recordRead` and `recordMachineFailure` | Stricter: each lost or narrowed an exemption. A trailing round ends its predecessor at that one's read, and both are checked. |
+| `TrialChecker.findInitialPrimary` | As strict: a failover must replace the primary that had the load. |
+| `SimulatedWorker` | As strict. A slot without a reservation is dropped instead of skipped, as in the real worker. |
+| `PrimaryRulesTest`: `onlyTheNextTermExplainsFinishedAcksOfASilentReplica`, `markerRevealsAcksOfASilentNodeThatMayHaveBegunAnotherTenure` | One old case of each now expects no hidden tenure, rightly: one process and one election leave no term for it. New cases keep the old expectation for a skipped term and for no terms. |
+| `PrimaryRulesTest.acksOnANewConnectionRevealATenureIfAStepAllowedARestart` | As strict with retries. Without them, the markers show that every ack preceded the restart, and the boundary is checked on both sides. |
+| `PrimaryRulesTest`: `readOfADeposedPrimaryDoesNotVerifyItsSuccessor`, `deposedPrimaryIsNoNewPrimaryBeforeItsRestart` | The old tests expected a [false loss](bug-deposed-primary-read-as-new.md) or its bounds. Every input remains, with exact bounds. |
+| `PrimaryRulesTest`: `restartIsUnverifiedWithoutAWorkersEvents`, `positionOfAResumedTenureProvesNothing` | Stricter: a second exit now leaves a node unverified, and each has a further case. |
+| `SampleRulesTest` | Stricter. A failure after the last read no longer excuses that round, and the old expectation moved to the trailing round. |
+| `LinkRulesTest`, `RoundsModel`, `MachineFailureTest` | Stricter: they need both agents' reports, follow a returned ack, and allow 10 s less. |

@@ -1,6 +1,7 @@
 package org.lossmeter.simulation.trial;
 
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import org.lossmeter.recording.IdentitySet;
@@ -117,6 +118,15 @@ final class FindingsChecker {
   private IdentitySet findLackedWrites() {
     Set<Integer> writeIds = new HashSet<>(truth.getMissingAtReads());
     losses.forEach(loss -> writeIds.addAll(loss.writeIds()));
+    // A client was served even if its machine failed before the ledger had the ack.
+    IdentityHashMap<GroundTruth.Promotion, Integer> lastAckIndexes = new IdentityHashMap<>();
+    for (int index = 0; index < truth.getAcks().size(); index++) {
+      lastAckIndexes.put(truth.getAcks().get(index).primary(), index);
+    }
+    lastAckIndexes.forEach(
+        (promotion, index) ->
+            RoundLoss.listLackedAcks(truth, promotion, index)
+                .forEach(ack -> writeIds.add(ack.writeId())));
     if (truth.getFinalRead() != null) {
       writeIds.addAll(truth.getFinalRead().missingWriteIds());
     }

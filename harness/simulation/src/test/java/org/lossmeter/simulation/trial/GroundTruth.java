@@ -77,7 +77,7 @@ final class GroundTruth {
 
   private int writtenRecordingCount;
   private boolean roundOpen;
-  private boolean restoring;
+
   private boolean firstStepPending;
   private long loadStartNanos = Long.MAX_VALUE;
 
@@ -126,19 +126,11 @@ final class GroundTruth {
   /** Must run before each part of a restore changes a node. */
   void recordRestore(List<? extends SimulatedServer> primaries) {
     restoreNanos.add(simulator.getNowNanos());
-    restoring = true;
+
     firstStepPending = false;
     if (roundOpen) {
       roundOpen = false;
       roundEnds.add(endBeforeFailure == null ? observeEnd(primaries) : endBeforeFailure);
-    }
-  }
-
-  /** Must run when a confirmation of the replication reaches the controller. */
-  void recordConfirmedReplication() {
-    if (restoring) {
-      restoring = false;
-      restoreNanos.add(simulator.getNowNanos());
     }
   }
 

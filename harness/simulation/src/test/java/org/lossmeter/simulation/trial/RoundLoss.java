@@ -36,7 +36,12 @@ record RoundLoss(long endNanos, Set<Integer> writeIds) {
    * Returns the acks of earlier primaries that {@code promotion} lacked while it served clients.
    */
   static List<GroundTruth.Ack> listLackedAcks(GroundTruth truth, GroundTruth.Promotion promotion) {
-    return truth.getAcks().subList(0, truth.findLastAckIndex(promotion).orElse(0)).stream()
+    return listLackedAcks(truth, promotion, truth.findLastAckIndex(promotion).orElse(0));
+  }
+
+  static List<GroundTruth.Ack> listLackedAcks(
+      GroundTruth truth, GroundTruth.Promotion promotion, int lastAckIndex) {
+    return truth.getAcks().subList(0, lastAckIndex).stream()
         .filter(ack -> ack.primary().startNanos() < promotion.startNanos())
         .filter(ack -> !promotion.inheritedWriteIds().contains(ack.writeId()))
         .toList();

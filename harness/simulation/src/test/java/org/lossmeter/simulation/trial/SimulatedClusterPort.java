@@ -41,9 +41,8 @@ final class SimulatedClusterPort implements ClusterPort {
   @Override
   public CompletableFuture<Void> confirmReplication(String primary) {
     return Futures.awaitAll(
-            cluster.getNodeNames().stream()
-                .map(node -> links.callHost(node, () -> checkReplication(node, primary))))
-        .thenRun(truth::recordConfirmedReplication);
+        cluster.getNodeNames().stream()
+            .map(node -> links.callHost(node, () -> checkReplication(node, primary))));
   }
 
   @Override
