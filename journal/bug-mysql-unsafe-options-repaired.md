@@ -13,6 +13,6 @@ changes, and its suggested fix names the options.
 
 **Cost.** If the only replica lags behind a node that has been the primary before, MariaDB refuses it with error 1236, and the
 successor acknowledges nothing. That happened in 3 of 12 trials of three rounds, on a busy machine. Under `AFTER_SYNC` the round's
-read then times out, so the round is unresolved (see `bug-after-sync-read-without-replica.md`).
+read then timed out too (fixed in `bug-after-sync-read-without-replica.md`).
 
 **Tests.** `MysqlRoleTest`, `MysqlInspectionTest`, `ServerDifferentialTest`.

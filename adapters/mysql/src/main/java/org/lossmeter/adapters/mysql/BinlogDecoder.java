@@ -1,6 +1,7 @@
 package org.lossmeter.adapters.mysql;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.shyiko.mysql.binlog.io.ByteArrayInputStream;
 import io.airlift.compress.zstd.ZstdInputStream;
@@ -12,10 +13,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.zip.CRC32;
 import java.util.zip.InflaterInputStream;
 import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.recording.RowSink;
@@ -37,6 +40,7 @@ final class BinlogDecoder {
   private static final int DATETIME_BYTES = 8;
 
   private static final int QUERY = 2;
+  private static final int ROTATE = 4;
   private static final int FORMAT_DESCRIPTION = 15;
   private static final int XID = 16;
   private static final int TABLE_MAP = 19;
@@ -69,6 +73,30 @@ final class BinlogDecoder {
     return wrapBytes(header).getInt(LENGTH_OFFSET);
   }
 
+  /** Returns whether the server generated or repeated {@code event} for the stream. */
+  static boolean isGenerated(byte[] event) {
+    ByteBuffer header = wrapBytes(event);
+    return (header.getShort(FLAGS_OFFSET) & ARTIFICIAL_FLAG) != 0
+        || (event[TYPE_OFFSET] == FORMAT_DESCRIPTION && header.getInt(END_POSITION_OFFSET) == 0);
+  }
+
+  /** Returns the name of the file with which the stream continues, if {@code event} starts one. */
+  static Optional<String> findStartedFile(byte[] event) {
+    if (event[TYPE_OFFSET] != ROTATE || !isGenerated(event)) {
+      return Optional.empty();
+    }
+    // The event precedes the format description, which tells whether there are checksums.
+    int checksumOffset = event.length - CHECKSUM_BYTES;
+    CRC32 checksum = new CRC32();
+    checksum.update(event, 0, checksumOffset);
+    int nameEnd =
+        wrapBytes(event).getInt(checksumOffset) == (int) checksum.getValue()
+            ? checksumOffset
+            : event.length;
+    int nameOffset = HEADER_BYTES + Long.BYTES;
+    return Optional.of(new String(event, nameOffset, nameEnd - nameOffset, UTF_8));
+  }
+
   /** Returns the offset after the events that a server writes when it creates {@code file}. */
   static long findHeaderEnd(InputStream file) throws IOException {
     long offset = file.readNBytes(BinlogFileReader.FIRST_EVENT_OFFSET).length;
@@ -92,13 +120,10 @@ final class BinlogDecoder {
   void decodeEvent(byte[] event, RowSink sink) throws IOException {
     ByteBuffer header = wrapBytes(event);
     long endPosition = Integer.toUnsignedLong(header.getInt(END_POSITION_OFFSET));
-    boolean description = event[TYPE_OFFSET] == FORMAT_DESCRIPTION;
-    if (description) {
+    if (event[TYPE_OFFSET] == FORMAT_DESCRIPTION) {
       checksumBytes = event[event.length - CHECKSUM_BYTES - 1] == 0 ? 0 : CHECKSUM_BYTES;
     }
-    if ((header.getShort(FLAGS_OFFSET) & ARTIFICIAL_FLAG) != 0
-        || (description && endPosition == 0)) {
-      // The server generated or repeated this event for the stream.
+    if (isGenerated(event)) {
       return;
     }
     // From version 11.4 on, MariaDB leaves the position of an event inside a transaction at 0.

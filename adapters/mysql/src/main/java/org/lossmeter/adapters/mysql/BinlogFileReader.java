@@ -15,6 +15,8 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import java.util.regex.Pattern;
@@ -107,6 +109,18 @@ final class BinlogFileReader extends BinaryLogClient.AbstractLifecycleListener {
 
   /** Returns whether it reached the last complete event of the file. */
   private boolean readAvailableRows(String node, RowSink sink) throws IOException {
+    streamEvents(node, event -> consumeEvent(event, sink));
+    if (decodingFailure != null) {
+      throw decodingFailure;
+    }
+    return isComplete() || isTorn();
+  }
+
+  /**
+   * Passes events, also those of later files, to {@code consumer} until it returns false or the
+   * stream ends. Returns the error that ended it, if any.
+   */
+  Optional<Exception> streamEvents(String node, Predicate<byte[]> consumer) throws IOException {
     try (Socket socket = new Socket()) {
       socket.setSoTimeout(READ_TIMEOUT_MILLIS);
       BinaryLogClient client = createClient(plan.getProcess(node).address());
@@ -119,7 +133,8 @@ final class BinlogFileReader extends BinaryLogClient.AbstractLifecycleListener {
       client.registerLifecycleListener(this);
       client.registerEventListener(
           event -> {
-            if (!socket.isClosed() && !consumeEvent(event, sink)) {
+            if (!socket.isClosed()
+                && !consumer.test(event.<ByteArrayEventData>getData().getData())) {
               CloseHelper.quietClose(socket);
             }
           });
@@ -130,10 +145,7 @@ final class BinlogFileReader extends BinaryLogClient.AbstractLifecycleListener {
       throw new PermanentSetupException(
           "cannot read the binary log of " + node + ": " + error.getMessage(), error);
     }
-    if (decodingFailure != null) {
-      throw decodingFailure;
-    }
-    return isComplete() || isTorn();
+    return Optional.ofNullable(failure);
   }
 
   @Override
@@ -163,9 +175,9 @@ final class BinlogFileReader extends BinaryLogClient.AbstractLifecycleListener {
   }
 
   /** Returns false at the end of the file, or if {@code event} cannot be decoded. */
-  private boolean consumeEvent(Event event, RowSink sink) {
+  private boolean consumeEvent(byte[] event, RowSink sink) {
     try {
-      decoder.decodeEvent(event.<ByteArrayEventData>getData().getData(), sink);
+      decoder.decodeEvent(event, sink);
       return !isComplete();
     } catch (IOException | RuntimeException e) {
       decodingFailure = new IOException("cannot decode " + fileName + ": " + e, e);

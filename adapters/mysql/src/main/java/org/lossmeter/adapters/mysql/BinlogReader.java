@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.LogCoverage;
@@ -19,7 +21,7 @@ import org.lossmeter.adapters.sql.SqlSessionPool;
 import org.lossmeter.recording.RowSink;
 
 /** Reads the probe rows in a node's binary log, several files at once. */
-record BinlogReader(AdapterContext context, SqlConnector connector) {
+record BinlogReader(AdapterContext context, Flavor flavor, SqlConnector connector) {
   private static final Duration LIST_TIMEOUT = Duration.ofSeconds(20);
 
   /** MySQL counts this header in an encrypted file's size, but not in its events' positions. */
@@ -27,6 +29,12 @@ record BinlogReader(AdapterContext context, SqlConnector connector) {
 
   /** {@code partial} is true if the table may hold rows from before the first of {@code files}. */
   private record Listing(List<BinlogCursor.LogEnd> files, boolean partial) {}
+
+  /** Lists the files from {@code firstFile} on, or all of them if that is empty. */
+  private interface FileQuery {
+    List<BinlogCursor.LogEnd> queryFiles(SqlSession session, String logIdentity, String firstFile)
+        throws SQLException, IOException;
+  }
 
   /**
    * Returns the comment of an attached cluster's probe table. It names each node's current file, so
@@ -37,7 +45,7 @@ record BinlogReader(AdapterContext context, SqlConnector connector) {
     try (SqlSessionPool pool = new SqlSessionPool(connector, MysqlErrors::isPermanent)) {
       for (String node : nodes) {
         List<BinlogCursor.LogEnd> files =
-            pool.runQuery(node, LIST_TIMEOUT, session -> queryFiles(session, ""));
+            pool.runQuery(node, LIST_TIMEOUT, session -> queryFiles(session, "", ""));
         String fileName = files.get(files.size() - 1).fileName();
         new BinlogFileReader(
                 context,
@@ -52,7 +60,8 @@ record BinlogReader(AdapterContext context, SqlConnector connector) {
   }
 
   BinlogCursor.LogEnd queryEnd(String node) throws IOException {
-    List<BinlogCursor.LogEnd> files = listFiles(node, ClusterChecks.STATUS_TIMEOUT).files();
+    List<BinlogCursor.LogEnd> files =
+        listFiles(node, ClusterChecks.STATUS_TIMEOUT, BinlogReader::queryFiles).files();
     return files.get(files.size() - 1);
   }
 
@@ -62,7 +71,7 @@ record BinlogReader(AdapterContext context, SqlConnector connector) {
    */
   LogCoverage readRows(String node, BinlogCursor.@Nullable LogEnd start, Supplier<RowSink> sinks)
       throws IOException {
-    Listing listing = listFiles(node, LIST_TIMEOUT);
+    Listing listing = listFiles(node);
     List<BinlogFileReader> readers = new ArrayList<>();
     for (BinlogCursor.LogEnd file : listing.files()) {
       long startOffset = BinlogFileReader.FIRST_EVENT_OFFSET;
@@ -89,42 +98,69 @@ record BinlogReader(AdapterContext context, SqlConnector connector) {
         : LogCoverage.PURGED;
   }
 
-  private Listing listFiles(String node, Duration timeout) throws IOException {
+  private Listing listFiles(String node) throws IOException {
+    if (flavor instanceof MysqlFlavor) {
+      return listFiles(node, LIST_TIMEOUT, BinlogReader::queryFiles);
+    }
+    try {
+      return listFiles(node, ClusterChecks.STATUS_TIMEOUT, BinlogReader::queryFiles);
+    } catch (IOException blocked) {
+      // A failure other than the log's lock recurs here. See BinlogScanner.
+      return listFiles(
+          node,
+          LIST_TIMEOUT,
+          (session, logIdentity, firstFile) ->
+              new BinlogScanner(context, node, firstFile)
+                  .listFiles(queryCommittedEnd(session, logIdentity)));
+    }
+  }
+
+  private Listing listFiles(String node, Duration timeout, FileQuery query) throws IOException {
     try (SqlSessionPool pool = new SqlSessionPool(connector)) {
       return pool.runQuery(
           node,
           timeout,
           session -> {
             if (context.plan().settings().database().cluster() != null) {
-              return new Listing(queryAttachedFiles(node, session), true);
+              return new Listing(
+                  query.queryFiles(session, "", queryFirstFile(node, session)), true);
             }
             NodeControl control = NodeControl.queryControl(session);
             return new Listing(
-                queryFiles(session, control.logIdentity()),
+                query.queryFiles(session, control.logIdentity(), ""),
                 control.logReset() || !NodeControl.logsReplicatedWrites(session));
           });
     }
   }
 
-  private List<BinlogCursor.LogEnd> queryAttachedFiles(String node, SqlSession session)
-      throws SQLException {
+  /** Returns the file that {@link #formatFirstFiles} named, or the empty string. */
+  private String queryFirstFile(String node, SqlSession session) throws SQLException {
     String firstFiles =
         session.queryText(
             "SELECT MAX(table_comment) FROM information_schema.tables WHERE table_schema = ? AND table_name = ?",
             NodeSchema.DATABASE,
             ProbeTable.forAttempt(context.plan().attemptId()).name());
-    List<BinlogCursor.LogEnd> files = queryFiles(session, "");
-    List<BinlogCursor.LogEnd> laterFiles =
-        files.stream()
-            .dropWhile(file -> !firstFiles.contains(formatFile(node, file.fileName())))
-            .toList();
-    return laterFiles.isEmpty() ? files : laterFiles;
+    Matcher entry = Pattern.compile(formatFile(Pattern.quote(node), "([^;]+)")).matcher(firstFiles);
+    return entry.find() ? entry.group(1) : "";
   }
 
-  private static List<BinlogCursor.LogEnd> queryFiles(SqlSession session, String logIdentity)
+  private static BinlogCursor.LogEnd queryCommittedEnd(SqlSession session, String logIdentity)
       throws SQLException {
+    ServerVariables status =
+        ServerVariables.queryVariables(session, "SHOW STATUS LIKE 'binlog_snapshot_%'");
+    return new BinlogCursor.LogEnd(
+        logIdentity,
+        status.getText("binlog_snapshot_file"),
+        status.getCount("binlog_snapshot_position"));
+  }
+
+  private static List<BinlogCursor.LogEnd> queryFiles(
+      SqlSession session, String logIdentity, String firstFile) throws SQLException {
     List<BinlogCursor.LogEnd> files = new ArrayList<>();
     for (SqlRow file : session.queryRows("SHOW BINARY LOGS")) {
+      if (file.getText("Log_name").equals(firstFile)) {
+        files.clear();
+      }
       int headerBytes = "Yes".equals(file.values().get("Encrypted")) ? ENCRYPTION_HEADER_BYTES : 0;
       files.add(
           new BinlogCursor.LogEnd(

@@ -118,7 +118,7 @@ record MysqlRowReader(AdapterContext context, Flavor flavor) implements RowReade
   }
 
   BinlogReader createLogReader() {
-    return new BinlogReader(context, createConnector());
+    return new BinlogReader(context, flavor, createConnector());
   }
 
   /** An attached node gets its tables by replication, so a promoted one may have no row at all. */

@@ -1,13 +1,13 @@
 package org.lossmeter.adapters.mysql;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.lossmeter.adapters.testkit.ServerCluster.NODE_1;
 import static org.lossmeter.adapters.testkit.ServerCluster.NODE_2;
 
 import java.io.IOException;
-import java.net.SocketTimeoutException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +25,6 @@ import org.lossmeter.adapters.sql.SqlRow;
 import org.lossmeter.adapters.testkit.RecordingListener;
 import org.lossmeter.adapters.testkit.RoundsCheck;
 import org.lossmeter.adapters.testkit.ServerCluster;
-import org.lossmeter.common.KnownIssue;
 import org.lossmeter.recording.RowSink;
 import org.lossmeter.recording.observation.RestoreObservation;
 
@@ -93,6 +92,15 @@ class MysqlRoundsTest {
         "mariadb",
         "fault.count=2",
         "database.settings.rpl_semi_sync_master_wait_point=AFTER_SYNC");
+    ServerCluster.awaitReply(cluster.sendWrite(NODE_1, "earlier file"));
+    MysqlStatements.awaitRowCount(cluster, NODE_2, 1);
+    MysqlStatements.executeStatements(
+        cluster, NODE_2, "FLUSH LOCAL BINARY LOGS", "FLUSH LOCAL BINARY LOGS");
+    // A power cut leaves such a tail, at which the server's stream of files ends.
+    Files.write(
+        directory.resolve(NODE_2 + "-data/server/data/binlog.000001"),
+        new byte[100],
+        StandardOpenOption.APPEND);
     cluster.killNode(NODE_1);
     cluster.killNode(ServerCluster.NODE_3);
     cluster.getAdmin().fence(NODE_2, 2);
@@ -107,14 +115,10 @@ class MysqlRoundsTest {
       assertThat(firstReply.getCalls()).isEmpty();
       assertThat(secondReply.getCalls()).isEmpty();
 
-      Throwable failure =
-          catchThrowable(() -> reader.readNewRows(NODE_2, cursor, () -> sink, () -> sink));
-
-      if (failure != null) {
-        assertThat(failure).hasRootCauseInstanceOf(SocketTimeoutException.class);
-      }
-      KnownIssue.expectFailure(
-          "after-sync-read-without-replica", () -> assertThat(failure).isNull());
+      assertThat(reader.readNewRows(NODE_2, cursor, () -> sink, () -> sink)).isTrue();
+      assertThat(MysqlStatements.readLogValues(reader, NODE_2))
+          .containsExactlyInAnyOrder("earlier file", "first group", "second group");
+      assertThat(firstReply.getCalls()).isEmpty();
     }
   }
 
