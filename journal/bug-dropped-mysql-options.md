@@ -20,6 +20,10 @@ and `OptionFiles` the groups of other programs. Any other option runs, or is ref
 full names, per channel, and with each server's rule for case. On MariaDB 10.11 a wildcard ignored case even with
 `lower_case_table_names=0`; on MySQL 9.6 only with 1. The report marks a line that the server ignores.
 
-**Cost.** Start-up SQL that sets any global variable is now refused. A second file states the option and empties `init_file`.
+A check of the manual's promises (by a model) found that `SELECT`, `DO`, `CREATE TABLE` and `INSERT` were still dropped, although a
+function or trigger can change any setting. They are now refused, as is a function call or table in a `SET` or in an update of the
+instrumentation, and an assignment after `SET ROLE`. A reported refusal of `sql_error_log_filename` did not repeat: it is dropped.
+
+**Cost.** Start-up SQL that sets any global variable or writes an audit row is now refused. A second file states the option and empties `init_file`.
 
 **Tests.** `MysqlInspectionTest`, `StartupSqlTest`, `ReplicationFiltersTest`.

@@ -23,12 +23,20 @@ final class StartupSql {
       Pattern.compile(
           "(?s)'(?:\\\\.|[^'\\\\]++)*+'|\"(?:\\\\.|[^\"\\\\]++)*+\"|(`[^`]*+`)|(/\\*(?!M?!).*?\\*/|/\\*M?!\\d*|\\*/|(?:#|--(?=\\s))[^\\n]*+)");
 
-  /** Accounts, instrumentation, cache warm-up, new tables and rows outside the system schema. */
-  private static final Pattern ISOLATED_STATEMENT =
+  private static final Pattern ACCOUNT_STATEMENT =
       Pattern.compile(
-          "(?is)|((create( or replace)?|alter|drop|rename) (user|role)|grant|revoke|flush privileges|set (password|(default )?role)"
-              + "|update performance_schema ?\\. ?setup_\\w+|select|do|cache index|load index"
-              + "|create (database|schema|table)|insert( ignore)? into (?!mysql\\b)\\w+(?= ?\\.))\\b.*");
+          "(?is)|((create( or replace)?|alter|drop|rename) (user|role)|grant|revoke|flush privileges)\\b.*"
+              // MariaDB accepts further assignments after these.
+              + "|set (password|(default )?role)\\b[^,]*(,[^=]*)?");
+
+  private static final Pattern INSTRUMENTATION_STATEMENT =
+      Pattern.compile("(?is)update performance_schema ?\\. ?setup_\\w+ set .*");
+
+  /** A table, or a function other than these built-in ones. Either may run stored code. */
+  private static final Pattern STORED_CODE =
+      Pattern.compile(
+          "(?i)\\b(from|table)\\b|\\. ?[\\w$]+ ?\\("
+              + "|(?<![\\w$])(?!(concat|concat_ws|replace|if|(current_)?user|select|where|and|or|not|in) ?\\()[\\w$]+ ?\\(");
 
   /**
    * An assignment that only affects how one session reads or writes text, times or transactions.
@@ -66,18 +74,21 @@ final class StartupSql {
     for (int index = 0; index < statements.length; index++) {
       if (!isIsolated(statements[index].strip())) {
         throw new UsageException(
-            "%s changes replication or other settings in statement %s, but a trial runs no SQL from the files; put the equivalent options and an empty %s in a second file"
+            "%s changes replication or runs other code in statement %s, but a trial runs no SQL from the files; put any equivalent options and an empty %s in a second file"
                 .formatted(option, index + 1, option.name()));
       }
     }
   }
 
   private static boolean isIsolated(String statement) {
-    if (ISOLATED_STATEMENT.matcher(statement).matches()) {
+    if (ACCOUNT_STATEMENT.matcher(statement).matches()) {
       return true;
     }
-    if (!statement.matches("(?is)set\\b.*")) {
+    if (STORED_CODE.matcher(statement).find()) {
       return false;
+    }
+    if (!statement.matches("(?is)set\\b.*")) {
+      return INSTRUMENTATION_STATEMENT.matcher(statement).matches();
     }
     String assignments = statement.substring("set".length());
     while (PARENTHESES.matcher(assignments).find()) {

@@ -16,7 +16,7 @@ class StartupSqlTest {
         "SET SESSION sql_mode = CONCAT(@@sql_mode, ',ANSI'), @@session.time_zone = '+00:00'",
         "-- SET GLOBAL sync_binlog = 0;\nALTER USER root IDENTIFIED BY 'a;b'; FLUSH PRIVILEGES;",
         "UPDATE performance_schema.setup_instruments SET enabled = 'YES'",
-        "INSERT INTO `audit`.`logins` VALUES (CONNECTION_ID(), NOW())"
+        "SET sql_mode = (SELECT REPLACE(@@sql_mode, 'ONLY_FULL_GROUP_BY', ''))"
       })
   void statementsThatCannotAffectReplicationAreAccepted(String sql) {
     assertThatCode(() -> checkSql(sql)).doesNotThrowAnyException();
@@ -34,6 +34,15 @@ class StartupSqlTest {
         "CHANGE MASTER TO MASTER_DELAY = 60",
         "UNINSTALL SONAME 'semisync_slave'",
         "CALL admin.configure()",
+        "SELECT admin.configure()",
+        "DO configure()",
+        "SET ROLE writer, sql_log_bin = 0",
+        "CREATE TABLE shop.orders (id INT) ENGINE = MEMORY",
+        "INSERT INTO `audit`.`logins` VALUES (CONNECTION_ID(), NOW())",
+        "SET @result = `admin`.`replace` ()",
+        "SET @result = (SELECT result FROM admin.configuring_view)",
+        "UPDATE performance_schema.setup_actors SET enabled = configure()",
+        "UPDATE performance_schema.setup_actors, shop.orders SET total = 0",
         "INSERT INTO mysql.gtid_slave_pos VALUES (0, 1, 1, 1000)"
       })
   void anyOtherStatementIsRefusedByItsNumberAlone(String sql) {
