@@ -29,6 +29,9 @@ interface Flavor {
   /** Returns the table of global status variables. */
   String getStatusTable();
 
+  /** Returns a query like {@code SHOW VARIABLES}, with each value's origin as the value. */
+  String getVariableOriginsSql();
+
   /** Returns the {@code SHOW REPLICA STATUS} of every replication channel. */
   List<SqlRow> queryChannels(SqlSession session) throws SQLException;
 

@@ -44,6 +44,11 @@ final class MariadbFlavor implements Flavor {
   }
 
   @Override
+  public String getVariableOriginsSql() {
+    return "SELECT variable_name AS Variable_name, global_value_origin AS Value FROM information_schema.system_variables";
+  }
+
+  @Override
   public String getStatusTable() {
     return "information_schema.global_status";
   }

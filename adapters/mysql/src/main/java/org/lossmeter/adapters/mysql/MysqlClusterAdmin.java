@@ -59,6 +59,13 @@ final class MysqlClusterAdmin implements ClusterAdmin {
   @Override
   public void initializeCluster() throws IOException {
     ClusterBootstrap.startFirstTerm(this, checks.listNodes());
+    for (String node : checks.listNodes()) {
+      ServerVariables running = checks.queryVariables(node);
+      pool.runUpdate(
+          node,
+          COMMAND_TIMEOUT,
+          session -> UserVariables.confirmValues(node, session, flavor, running));
+    }
     checks.confirmFirstCommit(checks.listNodes().get(0));
     NodeSchema.prepareWorkload(context, flavor, checks.listNodes().get(0));
   }

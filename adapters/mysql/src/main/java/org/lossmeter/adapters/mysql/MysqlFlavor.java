@@ -41,6 +41,11 @@ final class MysqlFlavor implements Flavor {
   }
 
   @Override
+  public String getVariableOriginsSql() {
+    return "SELECT variable_name AS Variable_name, variable_source AS Value FROM performance_schema.variables_info";
+  }
+
+  @Override
   public String getStatusTable() {
     return "performance_schema.global_status";
   }

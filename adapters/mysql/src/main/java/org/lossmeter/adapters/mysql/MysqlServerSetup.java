@@ -53,7 +53,7 @@ final class MysqlServerSetup implements ServerSetup {
               settings,
               new ServerProgram(server, flavor),
               ServerPrograms.loadConfiguration(node).findFiles(settings, node.name()));
-      installServer(node, directory, options.variables());
+      installServer(node, directory, options);
       String script = NodeSchema.formatInitScript(node.plan());
       directory.writeFile(
           INIT_SCRIPT, script + NodeSchema.formatRoleScript(flavor, options.variables(), false));
@@ -122,8 +122,9 @@ final class MysqlServerSetup implements ServerSetup {
   }
 
   private void installServer(
-      ProcessConfiguration node, ServerDirectory directory, ServerVariables variables)
+      ProcessConfiguration node, ServerDirectory directory, ServerOptions options)
       throws IOException {
+    ServerVariables variables = options.variables();
     // An installation that failed part of the way starts again from nothing.
     directory.deleteRecursively(DATA_DIRECTORY);
     // A starting server deletes the temporary tables of any other server that shares TMPDIR.
@@ -137,6 +138,7 @@ final class MysqlServerSetup implements ServerSetup {
     directory.writeFile(
         INSTALL_SCRIPT,
         NodeSchema.formatInstallScript(node.plan(), flavor)
+            + UserVariables.formatScript(options.userValues())
             + NamedTimeZone.formatScript(variables));
     directory.runProgram(command);
   }

@@ -74,12 +74,32 @@ final class OptionResolver {
             .toList(),
         resolver.options,
         variables,
+        resolver.selectUserValues(variables),
         hasFiles
             && !configured.isEnabled("read_only")
             && ServerOption.findLast(fileOptions, "offline_mode")
                 .filter(option -> option.value() == null || ServerVariables.isOn(option.value()))
                 .isEmpty(),
         resolver.changes);
+  }
+
+  private Map<String, String> selectUserValues(ServerVariables variables) {
+    Map<String, String> values = new TreeMap<>();
+    for (ServerOption option : userOptions) {
+      // A prefix such as skip_ can be a part of the variable's name.
+      String fullName = ServerVariables.normalizeName(option.name()).replaceFirst("^loose_", "");
+      String name = variables.hasVariable(fullName) ? fullName : resolveVariableName(option);
+      if (variables.hasVariable(name)
+          && !fullName.startsWith("maximum_")
+          && !name.equals("read_only")) {
+        values.put(name, variables.getText(name));
+      }
+    }
+    return values;
+  }
+
+  private String resolveVariableName(ServerOption option) {
+    return isolation.expandName(option).getVariableName();
   }
 
   private void addDefaults(List<ServerOption> serverSettings) {
@@ -158,6 +178,9 @@ final class OptionResolver {
     // Clients find the primary by this variable. See ServerOptions.restartsWritable.
     required.put("read_only", "ON");
     required.put("default_storage_engine", "InnoDB");
+    if (settings.database().tls() && hasUserOption("require_secure_transport")) {
+      required.put("require_secure_transport", "ON");
+    }
     long sessionCount =
         (long) SESSIONS_PER_CLIENT * settings.load().clients() + ADMINISTRATIVE_SESSIONS;
     for (String name : List.of("max_connections", "max_user_connections")) {
@@ -207,7 +230,7 @@ final class OptionResolver {
   }
 
   private void replaceOption(ServerOption replacement) {
-    options.removeIf(option -> option.getVariableName().equals(replacement.getVariableName()));
+    options.removeIf(option -> resolveVariableName(option).equals(replacement.getVariableName()));
     userOptions.retainAll(options);
     options.add(replacement);
   }
@@ -218,6 +241,6 @@ final class OptionResolver {
   }
 
   private boolean hasUserOption(String variableName) {
-    return ServerOption.findLast(userOptions, variableName).isPresent();
+    return userOptions.stream().map(this::resolveVariableName).anyMatch(variableName::equals);
   }
 }

@@ -1,6 +1,7 @@
 package org.lossmeter.adapters.mysql;
 
 import java.util.List;
+import java.util.Map;
 import org.lossmeter.recording.observation.ConfigurationObservation;
 import org.lossmeter.recording.observation.SettingChange;
 import org.lossmeter.settings.ServerSizes;
@@ -12,6 +13,7 @@ import org.lossmeter.settings.ServerSizes;
  * @param ignoredOptions the {@code loose} ones among them that the server does not know
  * @param allOptions the user's options and lossmeter's own, in the order of the option file
  * @param variables what the server makes of {@code allOptions}
+ * @param userValues those of {@code variables} that {@code userOptions} set for every role
  * @param restartsWritable whether the user's files let a restarted primary accept writes
  */
 record ServerOptions(
@@ -19,6 +21,7 @@ record ServerOptions(
     List<ServerOption> ignoredOptions,
     List<ServerOption> allOptions,
     ServerVariables variables,
+    Map<String, String> userValues,
     boolean restartsWritable,
     List<SettingChange> changes) {
   /** The largest timeout that MySQL accepts, about 49 days. */

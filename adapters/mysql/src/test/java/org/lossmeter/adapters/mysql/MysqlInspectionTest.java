@@ -196,6 +196,23 @@ class MysqlInspectionTest {
   }
 
   @Test
+  void overriddenLinesAreNotListedInAnySpelling() throws IOException {
+    ConfigurationInspection inspection =
+        inspectFile(
+            "mariadb",
+            "read_onl=0|default_storage_eng=Aria|require_secure_transport=OFF|sync_binlog=1"
+                + "|sql_error_log_filename=/var/log/mysql/errors.log",
+            "database.tls=true");
+
+    assertThat(inspection.nodes().values())
+        .extracting(ConfigurationObservation::lines)
+        .containsOnly(List.of("sync_binlog = 1"));
+    assertThat(inspection.nodes().values())
+        .flatExtracting(ConfigurationObservation::changes)
+        .contains(SettingChange.createRequired("require_secure_transport", "OFF", "ON"));
+  }
+
+  @Test
   void replicaWithoutTheBinaryLogOfItsPrimaryIsRefused() throws IOException {
     ServerCluster.resolveSettings(LocalConfiguration.load(null), "mariadb");
     writeConfiguration(MARIADB_FLAGS);
@@ -279,7 +296,7 @@ class MysqlInspectionTest {
     ConfigurationInspection inspection =
         inspectFile(
             "mariadb",
-            "init_conn=DO 1|loose-vendor-licence=hunter2|loose-Init-File=/dev/null|skip-grant|report_pass=\"a --b\"|log-bin=logs/bin|plugin-load-add=provider_lz4|provider_lz4=force|init_rpl_role=SLAVE");
+            "init_conn=SET NAMES utf8mb4|loose-vendor-licence=hunter2|loose-Init-File=/dev/null|skip-grant|report_pass=\"a --b\"|log-bin=logs/bin|plugin-load-add=provider_lz4|provider_lz4=force|init_rpl_role=SLAVE");
 
     assertThat(inspection.nodes().values())
         .extracting(ConfigurationObservation::lines)
