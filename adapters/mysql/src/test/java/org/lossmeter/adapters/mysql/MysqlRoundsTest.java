@@ -17,9 +17,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.lossmeter.adapter.ClusterAdmin;
 import org.lossmeter.adapter.RowReader;
-import org.lossmeter.adapters.ReplicaCatchUp;
 import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.sql.SqlRow;
 import org.lossmeter.adapters.testkit.RecordingListener;
@@ -37,12 +35,6 @@ class MysqlRoundsTest {
   void readsNewRowsAndRestoresADivergedPrimary(String type, @TempDir Path directory)
       throws IOException {
     RoundsCheck.checkRounds(cluster, directory, type, "data/ibdata1");
-    // A restore drops the binary log of a node that has applied nothing of the current term.
-    ClusterAdmin admin = cluster.getAdmin();
-    admin.repoint(NODE_2, admin.getStatus(NODE_1).term(), NODE_1);
-    ReplicaCatchUp.awaitReplicas(
-        admin, cluster.getContext().plan().settings().failover(), NODE_1, List.of(NODE_2));
-
     assertThat(cluster.restoreNode(NODE_2, NODE_1, RowReader.NO_CURSOR))
         .noneMatch(report -> report.kind().isDamage());
     MysqlStatements.executeStatements(
