@@ -23,4 +23,10 @@ The first check of the applier's account accepted grants on the schema alone. A 
 write to `lossmeter` still stops. Set-up then ends at once with the applier's error. This is the open issue
 `unchecked-applier-privileges`, which `AttachedSetupTest.restrictedApplierKeepsRunningIfTheAccountCannotSeeIt` reproduces.
 
+We compared all that an account with the documented privileges can read on two MySQL 9.6 replicas, one of them restricted: the
+replica status, the variables and every visible table. Only identities, times and activity counters differed. No trial statement is
+safe either, because its failure is the damage. The one remaining fix refuses every account that cannot read
+`replication_applier_configuration`. We built it, and the applier kept running. It was not adopted, because it also refuses every
+unrestricted MySQL cluster whose account follows the manual.
+
 **Tests.** `AttachedSetupTest`. `AttachedMysqlTest` now repeats its duplicate row in a second statement, as a client would.
