@@ -30,3 +30,7 @@ A second model read every changed or removed line of the tests in `checker/` and
 | `PrimaryRulesTest`: `restartIsUnverifiedWithoutAWorkersEvents`, `positionOfAResumedTenureProvesNothing` | Stricter: a second exit now leaves a node unverified, and each has a further case. |
 | `SampleRulesTest` | Stricter. A failure after the last read no longer excuses that round, and the old expectation moved to the trailing round. |
 | `LinkRulesTest`, `RoundsModel`, `MachineFailureTest` | Stricter: they need both agents' reports, follow a returned ack, and allow 10 s less. |
+| `MysqlRoundsTest.readsNewRowsAndRestoresADivergedPrimary` | Was weaker, and is restored. An added catch-up avoided the rewind, after which deleted rows must also be reported. The old body passes. |
+| `ServerDifferentialTest` | Stricter. `skip_replica_start` and `log_slave_updates` must now equal the direct server's values too. |
+| `MysqlFenceTest`, `MysqlReplicationTest`, `OlderRowCountTest`, `ReplicationFiltersTest`, `SqlWriteConnectionTest` | As strict. Code moved into helpers or gained arguments; the old inputs and assertions remain. |
+| `BinlogDecoderTest`, `MysqlInspectionTest`, `MysqlProcedureTest`, `MysqlSettingsTest` | As strict. Up to 811da74a, cases were only added. |
