@@ -41,7 +41,8 @@ final class CheckCommand implements Callable<Integer> {
     TrialChecker checker =
         new TrialChecker(
             files, new Launcher(List.of(launcher)), WireHistory.readFiles(tapFiles, files));
-    return printReport(checker.checkTrial(() -> observeCluster(files), Optional.empty()));
+    return printReport(
+        checker.checkTrial(() -> observeCluster(files), Optional.empty(), List.of()));
   }
 
   private static ClusterObservation observeCluster(TrialFiles files)

@@ -1,5 +1,6 @@
 package org.lossmeter.oracle.campaign;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +16,7 @@ import org.lossmeter.oracle.check.ClusterWatcher;
 import org.lossmeter.oracle.check.FaultObservation;
 import org.lossmeter.oracle.check.Launcher;
 import org.lossmeter.oracle.check.Promise;
+import org.lossmeter.oracle.check.PublishedFindings;
 import org.lossmeter.oracle.check.ReprocessingCheck;
 import org.lossmeter.oracle.check.TrialChecker;
 import org.lossmeter.oracle.check.TrialFiles;
@@ -48,6 +50,8 @@ public final class ScenarioRunner {
         ClusterWatcher watcher = new ClusterWatcher(files)) {
       RunningTrial trial = new RunningTrial(process, files, tap, inventory);
       Future<Optional<FaultObservation>> primaryFault = executor.submit(() -> observeFault(trial));
+      Future<List<JsonNode>> findings =
+          executor.submit(() -> PublishedFindings.collectVersions(files));
       List<Future<Boolean>> outsideFaults =
           scenario.outsideFaults.stream()
               .map(fault -> executor.submit(() -> fault.injectFault(trial)))
@@ -61,7 +65,8 @@ public final class ScenarioRunner {
           new TrialChecker(files, launcher, WireHistory.readFiles(List.of(tapFile), files))
               .checkTrial(
                   watcher::awaitSettledCluster,
-                  primaryFault.isDone() ? primaryFault.get() : Optional.empty());
+                  primaryFault.isDone() ? primaryFault.get() : Optional.empty(),
+                  findings.get());
       watcher.writeRoleChanges(directory.resolve("roles.json"));
       for (Future<Boolean> fault : outsideFaults) {
         report.figures().merge("outside_faults", fault.get() ? 1L : 0L, Long::sum);

@@ -56,10 +56,12 @@ public final class CampaignCheck {
         readLoss.countIdentities(),
         trueLoss.countIdentities(),
         part);
+    ListedClass listing = ListedClass.readClass(launcher, files, "lost", valid);
     part.expectEmpty(
         Promise.CLASSIFICATION,
-        ListedClass.readClass(launcher, files, "lost", valid).members().subtractSet(trueLoss),
+        listing.members().subtractSet(trueLoss),
         "unexpected in class lost");
+    part.expectEmpty(Promise.CLASSIFICATION, listing.listedTwice(), "listed twice in class lost");
     part.expectTrue(
         Promise.LEDGER_MAJORITY, valid == result.has("counts"), "invalid trial has counts");
     if (valid) {

@@ -17,7 +17,9 @@ public final class PrimaryLosses {
     losses =
         periods.stream()
             .filter(period -> period.findFirstUsableDump(wire).isPresent())
-            .map(period -> new Loss(period.firstSeenMillis(), findMissingAcks(period, wire)))
+            .map(
+                period ->
+                    new Loss(period.firstSeenMillis(), findMissingAcks(period, periods, wire)))
             .sorted(Comparator.comparingLong(Loss::firstSeenMillis))
             .toList();
   }
@@ -51,14 +53,23 @@ public final class PrimaryLosses {
 
   /**
    * A node that returns without a promotion may be a deposed primary, which need not have its
-   * successor's writes. It must have those that it acknowledged itself.
+   * successor's writes. It must have those that it acknowledged itself, and those from before its
+   * last promotion.
    */
-  private static IdentitySet findMissingAcks(WritablePeriod period, WireHistory wire) {
+  private static IdentitySet findMissingAcks(
+      WritablePeriod period, List<WritablePeriod> periods, WireHistory wire) {
+    long promotionMillis =
+        periods.stream()
+            .filter(other -> other.promoted() && other.node().equals(period.node()))
+            .mapToLong(WritablePeriod::startMillis)
+            .filter(millis -> millis <= period.startMillis())
+            .max()
+            .orElse(0);
     return period
         .findMissingEarlierWrites(wire)
         .intersectWith(
-            period.promoted()
-                ? wire.acknowledged
-                : wire.findAcknowledgedBefore(period.node(), period.startMillis()));
+            wire.acknowledged
+                .intersectWith(wire.findSentBefore(promotionMillis))
+                .unionWith(wire.findAcknowledgedBefore(period.node(), period.startMillis())));
   }
 }

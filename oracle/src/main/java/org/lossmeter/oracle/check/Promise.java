@@ -21,6 +21,9 @@ public enum Promise {
   FINDINGS(
       "A round's loss stays in the campaign's bounds and sample through lost machines, signals, reruns and --resume",
       "campaign_rounds_with_loss"),
+  RUNNING_FINDINGS(
+      "A running trial lists each lost write in its own round, and its bounds hold that round's true loss",
+      "published_loss"),
   LEDGER_MACHINE(
       "The failure of a machine with only a ledger minority costs no round", "machine_faults"),
   OLD_DISK(

@@ -71,11 +71,14 @@ record ReadCheck(List<WritablePeriod> periods, WireHistory wire) {
     return findPeriod(read).flatMap(period -> period.findFirstUsableDump(wire)).isPresent();
   }
 
+  /** The cut's time is rounded down, so it may precede the end of the node's previous process. */
   private Optional<WritablePeriod> findPeriod(RecordedRead read) {
+    long earliestMillis =
+        Math.max(read.cutMillis(), wire.findLastConnectionMillis(read.node(), read.beforeCut()));
     return periods.stream()
         .filter(
             period ->
-                period.node().equals(read.node()) && period.lastSeenMillis() >= read.cutMillis())
+                period.node().equals(read.node()) && period.lastSeenMillis() >= earliestMillis)
         .filter(period -> !period.dumps().isEmpty())
         .findFirst();
   }

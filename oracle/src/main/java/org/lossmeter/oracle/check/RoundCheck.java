@@ -16,6 +16,7 @@ final class RoundCheck {
   private final PrimaryLosses losses;
   private final ExpectedClasses expected;
   private final IdentitySet finalRows;
+  private final FindingsCheck findings;
   private IdentitySet earlierLoss = new IdentitySet();
   private IdentitySet sentEarlier = new IdentitySet();
   private long previousCutMillis;
@@ -27,13 +28,15 @@ final class RoundCheck {
       ReadCheck reads,
       PrimaryLosses losses,
       ExpectedClasses expected,
-      IdentitySet finalRows) {
+      IdentitySet finalRows,
+      FindingsCheck findings) {
     this.result = result;
     this.downtimes = downtimes;
     this.reads = reads;
     this.losses = losses;
     this.expected = expected;
     this.finalRows = finalRows;
+    this.findings = findings;
     settings = result.at("/trial/settings");
     wire = reads.wire();
   }
@@ -53,12 +56,17 @@ final class RoundCheck {
         .put(
             "undumped_intermediate_reads",
             round.intermediateReads().stream().filter(read -> !reads.hasUsableDump(read)).count());
+    IdentitySet lost = expected.findClass("lost").intersectWith(round.writes());
+    findings.checkLostWrites(round.number(), lost, report);
     if (result.path("rounds").size() > 1) {
       if (round.read() != null) {
         reads.checkPrimary(round.read(), report);
       }
-      expected.checkCounts(
-          round.result(), round.writes(), collectNewLoss(round, report), wire, report);
+      IdentitySet primaryLoss = collectNewLoss(round, report);
+      expected.checkCounts(round.result(), round.writes(), primaryLoss, wire, report);
+      if (round.number() < result.at("/trial/observations/rounds").size()) {
+        findings.checkFinishedRound(round.number(), lost, primaryLoss, report);
+      }
     }
     if (!result.has("omitted_loss_windows")) {
       LossWindowCheck.checkWindows(
@@ -67,7 +75,7 @@ final class RoundCheck {
               .valueStream()
               .filter(window -> window.path("round").asInt(1) == round.number())
               .toList(),
-          expected.findClass("lost").intersectWith(round.writes()),
+          lost,
           round.getMarkers(RecordedRound.REFERENCE_STEP),
           report);
     }

@@ -36,9 +36,12 @@ public final class TrialChecker {
    *
    * @param clusterSource waits for the cluster to settle; not called for an invalid trial
    * @param primaryFault when the first primary's process stopped or died, if that was observed
+   * @param findings the versions that the trial published while it ran
    */
   public CheckReport checkTrial(
-      Callable<ClusterObservation> clusterSource, Optional<FaultObservation> primaryFault)
+      Callable<ClusterObservation> clusterSource,
+      Optional<FaultObservation> primaryFault,
+      List<JsonNode> findings)
       throws Exception {
     boolean isInvalid = report.verdict().equals("invalid");
     if (isInvalid) {
@@ -72,7 +75,8 @@ public final class TrialChecker {
     expected.checkCounts(result, outcomes.issued, losses.findLoss(0, Long.MAX_VALUE), wire, report);
     checkTotals(expected, stored, cluster);
     RoundCheck roundCheck =
-        new RoundCheck(result, readDowntimes(), reads, losses, expected, stored);
+        new RoundCheck(
+            result, readDowntimes(), reads, losses, expected, stored, new FindingsCheck(findings));
     for (RecordedRound round : rounds) {
       report.addReport(
           rounds.size() > 1 ? "round " + round.number() + ": " : "",

@@ -85,6 +85,28 @@ public final class WireHistory {
         .acknowledged;
   }
 
+  /**
+   * Returns the time of the first ack on the newest connection on which {@code node} acknowledged
+   * one of {@code writes} at its first send, or 0 if there is none.
+   */
+  long findLastConnectionMillis(String node, IdentitySet writes) {
+    IdentitySet sentOnce = writes.subtractSet(sentTwice);
+    return connections.stream()
+        .filter(connection -> connection.node().equals(node))
+        .filter(
+            connection ->
+                connection.ranges().stream()
+                    .anyMatch(
+                        range ->
+                            range.reply() == Reply.ACK
+                                && sentOnce.intersectsRange(
+                                    range.clientId(), range.firstSequence(), range.lastSequence())))
+        .flatMap(connection -> connection.ackPeriods().stream().limit(1))
+        .mapToLong(ConnectionRecord.AckPeriod::firstMillis)
+        .max()
+        .orElse(0);
+  }
+
   /** Returns a time before the last write under {@code markers} was sent, or 0 if there is none. */
   long findMarkerMillis(Map<Integer, Marker> markers) {
     return streamRanges()

@@ -59,6 +59,7 @@ class OracleTrialTest {
 
     assertThat(report.violations()).isEmpty();
     assertThat(report.verdict()).as("%s", report).isEqualTo("loss");
+    assertThat(report.figures().get("published_loss")).isPositive();
   }
 
   @Test
@@ -79,7 +80,7 @@ class OracleTrialTest {
     Callable<List<String>> check =
         () ->
             new TrialChecker(files, LAUNCHER, WireHistory.readFiles(List.of(tapFile), files))
-                .checkTrial(() -> cluster, Optional.empty())
+                .checkTrial(() -> cluster, Optional.empty(), List.of())
                 .listMessages();
     assertThat(check.call()).isEmpty();
 

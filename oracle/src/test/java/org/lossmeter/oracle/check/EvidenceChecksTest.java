@@ -225,6 +225,42 @@ class EvidenceChecksTest {
   }
 
   @Test
+  void requiresOfAPrimaryThatReturnsTheAcksFromBeforeItsPromotion() {
+    WireHistory wire =
+        new WireHistory(
+            List.of(
+                createAcks("database-1", 0, 1000),
+                createAcks("database-2", 3000, 4000),
+                createAcks("database-3", 5000, 6000),
+                createAcks("database-2", 7000, 8000)));
+    WritablePeriod.Dump dump = new WritablePeriod.Dump(7100, 7200, new IdentitySet());
+    WritablePeriod restart =
+        new WritablePeriod("database-2", false, 6900, 6950, 8000, List.of(dump));
+
+    PrimaryLosses losses = new PrimaryLosses(List.of(createPromotion(), restart), wire);
+
+    assertThat(losses.findLoss(0, Long.MAX_VALUE).countIdentities()).isEqualTo(800);
+  }
+
+  /** The kill, the empty restart and the cut lie within one interval of the tap's clock. */
+  @Test
+  void matchesAReadWithTheRestartThatAcknowledgedItsWrites() {
+    WireHistory wire =
+        new WireHistory(
+            List.of(createAcks("database-2", 3000, 5000), createAcks("database-2", 5150, 5250)));
+    WritablePeriod killed = createPromotion(new WritablePeriod.Dump(3100, 3200, wire.sent));
+    WritablePeriod.Dump dump = new WritablePeriod.Dump(5300, 5310, createIdentities(2001, 2100));
+    WritablePeriod restart =
+        new WritablePeriod("database-2", false, 5050, 5100, 6000, List.of(dump));
+    RecordedRead read =
+        new RecordedRead("database-2", 5000, 100, wire.sent, wire.sent, new IdentitySet());
+
+    IdentitySet missing = new ReadCheck(List.of(killed, restart), wire).findMissingWrites(read);
+
+    assertThat(missing.countIdentities()).isEqualTo(800);
+  }
+
+  @Test
   void detectsADowntimeThatOmitsTheSecondOutage() throws IOException {
     WireHistory wire =
         new WireHistory(
@@ -238,6 +274,35 @@ class EvidenceChecksTest {
     assertThat(report.figures())
         .containsEntry("max_downtime_error_millis", 0L)
         .containsEntry("max_total_downtime_error_per_gap_millis", 500L);
+  }
+
+  /** The round lost the writes 101 to 200, and an unread primary lacked 300. */
+  @ParameterizedTest
+  @CsvSource({
+    "101, 100, 300, ",
+    "100, 100, 300, published as lost",
+    "101, 101, 300, published lower bound",
+    "101, 99, 300, published bounds",
+    "101, 100, 299, published bounds"
+  })
+  void comparesRunningFindingsWithTheTrueLoss(
+      long firstSequence, long lower, long upper, @Nullable String violation) throws IOException {
+    FindingsCheck findings =
+        new FindingsCheck(
+            List.of(
+                parseJson(
+                    """
+        {'number': 2, 'finished': true, 'revision': 1, 'loss_bounds': {'lower': %d, 'upper': %d},
+          'lost_writes': [{'client_id': 1, 'first_sequence': %d, 'last_sequence': 150}]}
+        """
+                        .formatted(lower, upper, firstSequence))));
+
+    findings.checkLostWrites(2, createIdentities(101, 200), report);
+    findings.checkFinishedRound(2, createIdentities(101, 200), createIdentities(1, 300), report);
+
+    assertThat(report.listMessages())
+        .hasSize(violation == null ? 0 : 1)
+        .allMatch(message -> message.startsWith(String.valueOf(violation)));
   }
 
   private static WritablePeriod createPromotion(WritablePeriod.Dump... dumps) {
