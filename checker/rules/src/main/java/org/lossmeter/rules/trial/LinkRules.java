@@ -19,7 +19,8 @@ record LinkRules(TrialFacts facts, StepObservation step, List<StepObservation> e
   private Stream<String> listMisses(String target) {
     List<String> peers =
         step.peers().stream().filter(peer -> carriesTraffic(target, peer)).toList();
-    if (!peers.isEmpty() && step.countTraffic(target) <= 0) {
+    if (!peers.isEmpty()
+        && listEquivalents(target).stream().allMatch(process -> step.countTraffic(process) <= 0)) {
       return Stream.of(target);
     }
     return peers.stream()
@@ -62,11 +63,17 @@ record LinkRules(TrialFacts facts, StepObservation step, List<StepObservation> e
                         && !step.hasProcess(router));
   }
 
-  /** A connection to one member of a store stands for those to the others. */
   private boolean wasConnected(String target, String peer) {
+    List<String> peers = listEquivalents(peer);
+    List<String> targets = peers.contains(target) ? List.of(target) : listEquivalents(target);
+    return targets.stream()
+        .anyMatch(first -> peers.stream().anyMatch(second -> step.hasConnection(first, second)));
+  }
+
+  /** A connection to one member of a store stands for those to the others. */
+  private List<String> listEquivalents(String process) {
     List<String> members = facts.topology().listProcesses(ProcessKind.STORE_MEMBER);
-    return (members.contains(peer) ? members : List.of(peer))
-        .stream().anyMatch(server -> step.hasConnection(target, server));
+    return members.contains(process) ? members : List.of(process);
   }
 
   /**

@@ -75,6 +75,22 @@ class LinkRulesTest {
     assertThat(listMisses(createLinkStep(PRIMARY, peers, HELD))).hasSize(2);
   }
 
+  @ParameterizedTest
+  @CsvSource({"store-1, primary", "store-2, primary", "store-1, replica"})
+  void storeMembersAsTargetsNeedOneConnectionOfEachPeer(String member, String connectedNode) {
+    StepObservation step =
+        StepFixture.createStep(
+            new ActionProperties(
+                ActionProperties.Impact.SLOWDOWN, ActionProperties.Evidence.HELD_BYTES),
+            List.of("store-1", "store-2"),
+            List.of(PRIMARY),
+            0,
+            null,
+            new StepEffect(member, connectedNode, 1));
+
+    assertThat(listMisses(step).isEmpty()).isEqualTo(connectedNode.equals(PRIMARY));
+  }
+
   @Test
   void routerReplacesOnlyItsOwnWorker() {
     assertThat(

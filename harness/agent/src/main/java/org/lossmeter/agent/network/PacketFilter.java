@@ -4,11 +4,16 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.commons.io.function.Uncheck;
 import org.lossmeter.common.Json;
 import org.lossmeter.network.LinkControl;
@@ -66,6 +71,7 @@ final class PacketFilter implements LinkControl {
   private final Map<String, String> hostsByProcess;
   private final List<Cut> allCuts = new ArrayList<>();
   private final List<Cut> activeCuts = new ArrayList<>();
+  private final Set<Cut> connectedCuts = new HashSet<>();
   private int counterCount;
 
   /** A running nft applies a change in about 1 ms, and a new one takes over 30 ms to exit. */
@@ -129,6 +135,7 @@ final class PacketFilter implements LinkControl {
   public synchronized CompletableFuture<Void> removeRules(String id) {
     List<Cut> remaining = activeCuts.stream().filter(cut -> !cut.ruleId.equals(id)).toList();
     if (remaining.size() < activeCuts.size()) {
+      recordConnections(id);
       runScript(
           "flush chain ip faults counts\nflush chain ip faults drops\nflush chain ip faults resets\n"
               + formatRules(remaining));
@@ -137,7 +144,7 @@ final class PacketFilter implements LinkControl {
     return CompletableFuture.allOf();
   }
 
-  /** Lists only the directions in which a packet was dropped. */
+  /** Lists the directions with a dropped packet, or with a connection at the rule's end. */
   @Override
   public synchronized CompletableFuture<List<LinkCount>> listCounts(String id) {
     Map<String, Cut> cutsByCounter =
@@ -154,7 +161,7 @@ final class PacketFilter implements LinkControl {
       for (JsonNode counter : listing.findValues("counter")) {
         Cut cut = cutsByCounter.get(counter.required("name").asText());
         long packetCount = counter.required("packets").asLong();
-        if (cut != null && packetCount > 0) {
+        if (cut != null && (packetCount > 0 || connectedCuts.contains(cut))) {
           counts.add(new LinkCount(cut.sender, cut.receiver, packetCount));
         }
       }
@@ -167,24 +174,8 @@ final class PacketFilter implements LinkControl {
   public synchronized CompletableFuture<Void> discardFrom(String deadProcess) {
     String host = hostsByProcess.get(deadProcess);
     if (host != null && !activeCuts.isEmpty()) {
-      String sockets =
-          Uncheck.get(
-              () ->
-                  network
-                      .getNode(host)
-                      .runCommand(
-                          "ss",
-                          "-Htn",
-                          "state",
-                          "fin-wait-1",
-                          "state",
-                          "last-ack",
-                          "state",
-                          "closing"));
       runScript(
-          CONNECTION
-              .matcher(sockets)
-              .results()
+          streamSockets(host, "fin-wait-1", "last-ack", "closing")
               .filter(socket -> isCut(host, socket.group(3)) || isCut(socket.group(3), host))
               .map(
                   socket ->
@@ -194,6 +185,29 @@ final class PacketFilter implements LinkControl {
               .collect(Collectors.joining()));
     }
     return CompletableFuture.allOf();
+  }
+
+  private Stream<MatchResult> streamSockets(String host, String... states) {
+    String[] command = ("ss -Htn state " + String.join(" state ", states)).split(" ", -1);
+    return CONNECTION
+        .matcher(Uncheck.get(() -> network.getNode(host).runCommand(command)))
+        .results();
+  }
+
+  /** A connection that was idle throughout a rule shows in no counter. */
+  private void recordConnections(String id) {
+    Map<String, List<String>> peerHostsByHost = new HashMap<>();
+    for (Cut cut : activeCuts.stream().filter(active -> active.ruleId.equals(id)).toList()) {
+      // Either end lists the connection, so a host that is already queried saves a command.
+      boolean usesSender = !peerHostsByHost.containsKey(hostsByProcess.get(cut.receiver));
+      List<String> peerHosts =
+          peerHostsByHost.computeIfAbsent(
+              hostsByProcess.get(usesSender ? cut.sender : cut.receiver),
+              host -> streamSockets(host, "established").map(socket -> socket.group(3)).toList());
+      if (peerHosts.contains(hostsByProcess.get(usesSender ? cut.receiver : cut.sender))) {
+        connectedCuts.add(cut);
+      }
+    }
   }
 
   private boolean isCut(String senderHost, String receiverHost) {

@@ -20,6 +20,7 @@ import org.lossmeter.agent.process.JavaCommands;
 import org.lossmeter.agent.process.JitMode;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.UsageException;
+import org.lossmeter.network.LinkCount;
 import org.lossmeter.network.LinkRule;
 import org.lossmeter.settings.SettingsLoader;
 
@@ -77,6 +78,15 @@ class PacketFilterTest {
                   "-ec",
                   "exec 3<>/dev/tcp/%s/%s; echo ready; read <&3; echo >&3; echo end; read"
                       .formatted(RECEIVER.host(), RECEIVER.port())));
+
+      filter
+          .addRule(
+              new LinkRule(
+                  "idle", Set.of("sender"), Set.of("receiver"), LinkRule.Kind.STALL, Duration.ZERO))
+          .join();
+      filter.removeRules("idle").join();
+      assertThat(filter.listCounts("idle").join())
+          .containsExactly(new LinkCount("sender", "receiver", 0));
 
       filter
           .addRule(
