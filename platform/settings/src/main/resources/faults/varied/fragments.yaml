@@ -7,7 +7,9 @@
 - &recovery
   - {action: wait, duration: "${detection:0.05..0.6}"}
   - {action: heal}
-  - {action: wait, duration: "${detection:0.15..0.4}"}
+  - {action: wait, duration: "${detection:0.15..0.4}"} # if ${builtin_manager}
+  # Other tools reconnect only in their next loop.
+  - {action: wait, duration: "${detection:0.3..0.5}"} # if ${other_manager}
 
 - &disturbance
   one_of:
@@ -158,8 +160,9 @@
 - &catch-up-fault
   one_of:
     - weight: 8
-    - name: new-primary-paused
-      steps: {action: signal, signal: stop, target: current-primary, duration: "${detection:0.05..0.4}"}
+    - {name: new-primary-paused, steps: {action: signal, signal: stop, target: current-primary, duration: "${detection:0.05..0.4}"}} # if ${builtin_manager}
+    # Another tool may have refused to promote.
+    - {name: successors-paused, steps: {action: signal, signal: stop, target: replicas, duration: "${detection:0.05..0.4}"}} # if ${other_manager}
     - name: replica-paused-in-catch-up
       requires: [builtin-manager, several-replicas]
       steps: {action: signal, signal: stop, target: current-replica, duration: "${detection:0.05..1.4}"}

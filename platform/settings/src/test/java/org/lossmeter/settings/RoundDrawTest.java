@@ -159,6 +159,19 @@ class RoundDrawTest {
         .contains(true, false);
   }
 
+  @Test
+  void anotherToolGetsTimeToReconnectBetweenTwoFlaps() {
+    TrialSettings settings =
+        loadOverrides(
+            "seed=1",
+            "fault={type: flapping-link, count: 50}",
+            "failover={manager: external, detection_timeout: 30s}");
+
+    assertThat(drawRounds(settings))
+        .extracting(draw -> draw.steps().get(3).duration())
+        .allMatch(recovery -> recovery.toSeconds() >= 9);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "kill-9, replicas-partitioned, database.nodes=3, true",
@@ -166,6 +179,9 @@ class RoundDrawTest {
     "kill-9, replicas-partitioned, database.nodes=2, false",
     "kill-9, replicas-partitioned, failover.manager=external, false",
     "split-brain, replicas-partitioned, database.nodes=7, true",
+    "replica-disconnect, new-primary-paused, database.nodes=3, true",
+    "replica-disconnect, new-primary-paused, failover.manager=external, false",
+    "replica-disconnect, successors-paused, failover.manager=external, true",
     "cluster-power-cut, all-disks-slow, database.nodes=2, true",
     "cluster-power-cut, all-disks-slow, database.nodes=7, true",
     "cluster-power-cut, all-disks-slow, replication.ack_point=receive, false"

@@ -79,6 +79,19 @@ class StackTest {
         .hasMessageContaining(expectedMessage);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    PATRONI + "fault.type=flapping-link fault.count=20, false",
+    PATRONI + "fault.type=flapping-link fault.count=1, true",
+    PATRONI + "fault.type=kill-9 fault.count=20, true",
+    SENTINELS + "fault.type=flapping-link fault.count=20, true"
+  })
+  void patroniNeedNotPromoteIfARoundMayLeaveNoCandidate(String settings, boolean expected) {
+    assertThat(
+            SettingsLoader.load(null, List.of(settings.split(" ")), 2).fault().requiresFailover())
+        .isEqualTo(expected);
+  }
+
   private static void validateSettings(String settings) {
     Adapters.validateSettings(SettingsLoader.load(null, List.of(settings.split(" ")), 2));
   }

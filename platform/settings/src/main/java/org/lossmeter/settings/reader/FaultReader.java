@@ -16,6 +16,7 @@ import org.lossmeter.common.Durations;
 import org.lossmeter.common.Json;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.common.fact.ReferenceStep;
+import org.lossmeter.settings.Action;
 import org.lossmeter.settings.DatabaseSettings;
 import org.lossmeter.settings.Direction;
 import org.lossmeter.settings.FailoverSettings;
@@ -123,8 +124,6 @@ public final class FaultReader {
     Duration offset = section.findValue("fault.at").map(this::readOffset).orElse(null);
     type.ifPresent(Value::asName);
     String label = type.map(Value::asLabel).orElse(steps.isPresent() ? "custom" : PRESETS.get(0));
-    boolean requiresFailover =
-        section.getBoolean("fault.requires_failover", requiresFailover(label, database, failover));
     int count = section.getInt("fault.count", 1, 1, MAX_ROUND_COUNT);
     Boolean varied = section.findValue("fault.varied").map(Value::asBoolean).orElse(null);
     Integer replayRound =
@@ -132,10 +131,15 @@ public final class FaultReader {
             .findValue("fault.replay_round")
             .map(value -> value.asInt(1, MAX_ROUND_COUNT))
             .orElse(null);
+    FaultSchedule schedule =
+        readSchedule(
+            label, Objects.requireNonNullElse(varied, count > 1 || replayRound != null), section);
+    boolean requiresFailover =
+        section.getBoolean(
+            "fault.requires_failover", requiresFailover(label, schedule, database, failover));
     return new FaultSettings(
         label,
-        readSchedule(
-            label, Objects.requireNonNullElse(varied, count > 1 || replayRound != null), section),
+        schedule,
         direction,
         duration,
         offset,
@@ -191,17 +195,28 @@ public final class FaultReader {
    * or the failover tool may promote no other node.
    */
   static boolean requiresFailover(
-      String faultType, DatabaseSettings database, FailoverSettings failover) {
+      String faultType,
+      FaultSchedule schedule,
+      DatabaseSettings database,
+      FailoverSettings failover) {
     // A real server shows no stalled fsync while its commits wait for a replica.
     boolean mayGoUndetected =
         faultType.equals("disk-stall")
             && failover.hasBuiltinManager()
             && !database.resolveType().withholdsVoteAfterRestart();
+    // A variant that resets the replicas' connections leaves the same candidates as that preset.
+    boolean mayDisconnect =
+        isPreset(faultType)
+            && schedule.possibleSteps().stream()
+                .anyMatch(step -> step.action() == Action.LINK_RESET);
+    List<String> presets =
+        mayDisconnect ? List.of(faultType, "replica-disconnect") : List.of(faultType);
     return !mayGoUndetected
         && !RESTARTING_PRESETS.contains(faultType)
         && database.resolveType().listManagerTypes().stream()
             .filter(manager -> manager.name().equals(failover.manager()))
-            .noneMatch(manager -> manager.presetsWithoutFailover().contains(faultType));
+            .noneMatch(
+                manager -> presets.stream().anyMatch(manager.presetsWithoutFailover()::contains));
   }
 
   public static boolean isPreset(String faultType) {

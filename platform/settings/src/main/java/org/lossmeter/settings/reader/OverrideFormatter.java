@@ -48,7 +48,10 @@ public final class OverrideFormatter {
         "fault.requires_failover",
         BooleanNode.valueOf(
             FaultReader.requiresFailover(
-                settings.fault().type(), settings.database(), settings.failover())));
+                settings.fault().type(),
+                settings.fault().schedule(),
+                settings.database(),
+                settings.failover())));
     return values.entrySet().stream()
         .filter(entry -> !entry.getValue().equals(defaults.get(entry.getKey())))
         .map(entry -> entry.getKey() + "=" + formatValue(entry.getValue()))

@@ -56,6 +56,7 @@ final class PresetVariables {
       values.put("other_replicas", joinReplicasExcept(replicas.get(0)));
     }
     addDetectionValues(database, failover.detectionTimeout());
+    values.put(failover.hasBuiltinManager() ? "builtin_manager" : "other_manager", "");
     addFallbackValues(replication.fallbackTimeout());
     addLoadValues(database, load);
     addReturnValues(database, replication);
