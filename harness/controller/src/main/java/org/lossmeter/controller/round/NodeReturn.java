@@ -32,6 +32,15 @@ record NodeReturn(TrialContext context, RoundPlan plan) {
         && context.monitor().listPrimaries().isEmpty();
   }
 
+  /**
+   * Returns whether the nodes also return to a settled primary that acknowledges no write. Unlike
+   * the built-in manager, another tool may promote a node that no running replica can follow.
+   */
+  boolean isDueWithoutAck() {
+    return !context.plan().settings().fault().requiresFailover()
+        && !context.getFailoverSettings().hasBuiltinManager();
+  }
+
   /** Returns {@code round} with the step, once the restarted nodes have recovered. */
   CompletableFuture<RoundObservation> restartDeadNodes(RoundObservation round) {
     return context

@@ -122,24 +122,34 @@ public final class Round {
    * Returns {@code report}, with the step of {@link NodeReturn} if the cluster needed it to settle.
    */
   CompletableFuture<RoundReport> awaitNodeReturn(RoundReport report) {
-    if (promotionCounters == null) {
+    PromotionCounters counters = promotionCounters;
+    if (counters == null) {
       return CompletableFuture.completedFuture(report);
     }
     context.progress().setActivity("waiting for the cluster to settle");
-    return restartDeadNodesIfDue(report.observation()).thenApply(report::withObservation);
+    return restartDeadNodesIfDue(report.observation(), counters).thenApply(report::withObservation);
   }
 
-  private CompletableFuture<RoundObservation> restartDeadNodesIfDue(RoundObservation round) {
+  private CompletableFuture<RoundObservation> restartDeadNodesIfDue(
+      RoundObservation round, PromotionCounters counters) {
     NodeReturn nodeReturn = new NodeReturn(context, plan);
-    return nodeReturn.hasBegun()
-        ? nodeReturn.restartDeadNodes(round)
-        : createSettleCondition(context, round)
-            .awaitSettled()
-            .thenCompose(
-                settled ->
-                    !settled && nodeReturn.isDue()
-                        ? nodeReturn.restartDeadNodes(round)
-                        : CompletableFuture.completedFuture(round));
+    if (nodeReturn.hasBegun()) {
+      return nodeReturn.restartDeadNodes(round);
+    }
+    SettleCondition condition = createSettleCondition(context, round);
+    return condition
+        .awaitSettled()
+        .thenCompose(
+            settled ->
+                settled && nodeReturn.isDueWithoutAck()
+                    ? awaitAcknowledgment(condition, counters)
+                        .thenApply(unused -> !hasNewAck(condition, counters))
+                    : CompletableFuture.completedFuture(!settled && nodeReturn.isDue()))
+        .thenCompose(
+            due ->
+                due
+                    ? nodeReturn.restartDeadNodes(round)
+                    : CompletableFuture.completedFuture(round));
   }
 
   private CompletableFuture<RoundReport> awaitServingPrimary(
@@ -189,21 +199,22 @@ public final class Round {
             condition.fromMillis(),
             context.getFailoverSettings().deadline(),
             Duration.ZERO,
-            () -> {
-              CompletableFuture<LoadObservation> atPromotion = counters.updateCounters();
-              boolean acknowledged =
-                  atPromotion.isDone()
-                      && condition
-                          .findPrimary()
-                          .map(RoleObservation::node)
-                          .filter(
-                              node ->
-                                  context.workers().getKnownCounters().countAcknowledgedBy(node)
-                                      > atPromotion.join().countAcknowledgedBy(node))
-                          .isPresent();
-              return acknowledged
-                  || (context.monitor().listStatuses().size() <= 1
-                      && context.clock().getMillis() >= reconnectedMillis);
-            });
+            () ->
+                hasNewAck(condition, counters)
+                    || (context.monitor().listStatuses().size() <= 1
+                        && context.clock().getMillis() >= reconnectedMillis));
+  }
+
+  private boolean hasNewAck(SettleCondition condition, PromotionCounters counters) {
+    CompletableFuture<LoadObservation> atPromotion = counters.updateCounters();
+    return atPromotion.isDone()
+        && condition
+            .findPrimary()
+            .map(RoleObservation::node)
+            .filter(
+                node ->
+                    context.workers().getKnownCounters().countAcknowledgedBy(node)
+                        > atPromotion.join().countAcknowledgedBy(node))
+            .isPresent();
   }
 }

@@ -54,6 +54,28 @@ class NodeReturnTest {
         .isEqualTo(!elected);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nodesReturnToAnotherToolsPrimaryOnlyIfItAcknowledgesNothing(boolean blocked) {
+    FakeTrial trial =
+        new FakeTrial(
+            "fault.requires_failover=false",
+            "failover.manager=external",
+            "failover.detection_timeout=3s");
+    long capacity = trial.worker.capacity;
+    trial.agent.killListener = () -> trial.agent.exitedProcesses.add("database-1");
+    trial.runAt(12_000, () -> trial.worker.capacity = blocked ? 0 : capacity);
+    trial.electAt(13_000, "database-2", 2);
+    trial.agent.restartListener =
+        () -> {
+          trial.agent.exitedProcesses.remove("database-1");
+          trial.worker.capacity = capacity;
+        };
+
+    assertThat(trial.runRound().countAcksAfterPromotion("database-2")).isPositive();
+    assertThat(trial.agent.appliedMillis.containsKey("restart-dead-nodes")).isEqualTo(blocked);
+  }
+
   @Test
   void faultThatRequiresAFailoverLeavesItsNodesDead() {
     FakeTrial trial = createTrial(true);
