@@ -16,6 +16,7 @@ import org.lossmeter.recording.observation.ReadObservation;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.rules.trial.RestoreRules;
+import org.lossmeter.settings.FailoverSettings;
 import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.Role;
 
@@ -62,7 +63,12 @@ final class ClusterRestore {
         round.steps().stream().flatMap(step -> step.targets().stream()).distinct().toList();
     this.read = Objects.requireNonNull(round.read());
     this.cursor = cursor;
-    this.timeout = BASE_TIMEOUT.plusMillis(context.clock().getMillis() / LOAD_TIME_DIVISOR);
+    // Another failover tool gets failover.deadline to restore a node before the rebuild starts.
+    FailoverSettings failover = context.getFailoverSettings();
+    this.timeout =
+        BASE_TIMEOUT
+            .plus(failover.hasBuiltinManager() ? Duration.ZERO : failover.deadline())
+            .plusMillis(context.clock().getMillis() / LOAD_TIME_DIVISOR);
   }
 
   /** Completes once every other node is a replica that has caught up. */

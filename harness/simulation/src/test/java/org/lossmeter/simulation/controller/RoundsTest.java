@@ -85,6 +85,23 @@ class RoundsTest {
         .isEqualTo(expectedSeconds);
   }
 
+  /** Patroni's restore waits for {@code failover.deadline} before it rebuilds a standby. */
+  @Test
+  void restoreOutlastsALongDeadlineOfAnotherFailoverTool() {
+    FakeTrial trial =
+        createTrial(
+            2,
+            "failover.manager=external",
+            "failover.detection_timeout=3s",
+            "failover.deadline=3m");
+    trial.cluster.restoreFailure = new IOException("not replicating yet");
+    trial.runAt(210_000, () -> trial.cluster.restoreFailure = null);
+
+    assertThat(trial.runToRecording().invalidity()).isNull();
+    assertThat(trial.getObservations().roundsFailure()).isNull();
+    assertThat(trial.getObservations().rounds()).hasSize(2);
+  }
+
   @Test
   void failedRestoreKeepsTheFinishedRounds() {
     FakeTrial trial = createTrial(5);
