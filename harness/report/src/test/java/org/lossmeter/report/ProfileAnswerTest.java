@@ -167,6 +167,27 @@ class ProfileAnswerTest {
   }
 
   @Test
+  void namesOnlyFaultsThatEachProfileRanInFirstSentence() throws IOException {
+    campaign.addAttempts(CLEAN).planTrial("safe", Expectation.ZERO_LOSS, "fault.type=pause");
+    campaign.planTrial("unsafe", Expectation.ZERO_LOSS).addAttempts(SyntheticAttempt.LOSS);
+    campaign
+        .planTrial("unsafe", Expectation.ZERO_LOSS, "fault.type=pause")
+        .addAttempts(SyntheticAttempt.SETUP_FAILED);
+    campaign
+        .planTrial("other", Expectation.ZERO_LOSS, "fault.type=power-cut")
+        .addAttempts(SyntheticAttempt.UNCOVERED);
+    campaign.planTrial("pending", Expectation.ZERO_LOSS, "fault.type=split-brain");
+
+    assertThat(CampaignText.format(campaign.build()).lines().findFirst().orElseThrow())
+        .startsWith("Under the fault kill-9, safe lost 0 acknowledged writes")
+        .containsSubsequence(
+            "; unsafe lost 13,500 writes",
+            "; under the fault power-cut, other lost 0 to 7 writes",
+            "; so far, pending has no conclusive round.")
+        .doesNotContain("pause", "split-brain");
+  }
+
+  @Test
   void withholdsYesFromServersThatRanOnlySomeFaults() throws IOException {
     campaign.addAttempts(CLEAN).setServer("2.0", "on");
     campaign.planTrial("safe", ZERO_LOSS, "fault.type=power-cut").addAttempts(CLEAN);

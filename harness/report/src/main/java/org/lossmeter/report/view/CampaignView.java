@@ -7,9 +7,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
+import java.util.StringJoiner;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.commons.lang3.StringUtils;
 import org.lossmeter.report.CampaignReport;
 import org.lossmeter.report.CampaignResult;
 import org.lossmeter.report.FindingText;
@@ -37,16 +39,36 @@ public record CampaignView(CampaignReport report, List<ProfileView> profiles) {
             .toList());
   }
 
-  /** Returns one sentence with the faults, and each profile's loss and current bound. */
+  /**
+   * Returns one sentence with each profile's faults, loss and current bound. It does not repeat the
+   * faults of the preceding profile.
+   */
   public String summarizeCampaign() {
-    List<String> faults =
-        report.result().rows().stream().map(CampaignRow::fault).distinct().toList();
-    return profiles.stream()
-        .map(
-            view ->
-                new AnswerText(view)
-                    .summarizeResult(view.equals(profiles.get(0)) ? "acknowledged write" : "write"))
-        .collect(Collectors.joining("; ", "Under " + Phrases.describeFaults(faults) + ", ", "."));
+    StringJoiner sentence = new StringJoiner("; ", "", ".");
+    Set<String> previousFaults = null;
+    for (ProfileView view : profiles) {
+      List<String> faults = listMeasuredFaults(view);
+      String scope =
+          faults.isEmpty() ? "so far, " : "under " + Phrases.describeFaults(faults) + ", ";
+      String result =
+          new AnswerText(view)
+              .summarizeResult(previousFaults == null ? "acknowledged write" : "write");
+      sentence.add(Set.copyOf(faults).equals(previousFaults) ? result : scope + result);
+      previousFaults = Set.copyOf(faults);
+    }
+    return StringUtils.capitalize(sentence.toString());
+  }
+
+  /** Omits the faults that have neither a conclusive round nor a possible loss. */
+  private static List<String> listMeasuredFaults(ProfileView view) {
+    return view.getProfile().rows().stream()
+        .filter(
+            row ->
+                row.totals().countConclusive() > 0
+                    || (row.lossBounds() != null && row.lossBounds().upper() > 0))
+        .map(CampaignRow::fault)
+        .distinct()
+        .toList();
   }
 
   /** Returns the leading sections, which the terminal prints. */
