@@ -20,6 +20,9 @@ public final class AckObserver {
   /** After this many gaps near the threshold it doubles, which bounds a slow load's events. */
   static final int MAX_SHORT_GAP_COUNT = 500;
 
+  /** The threshold returns to {@link #MIN_GAP_MICROS} after this long without such a gap. */
+  private static final long STEADY_MICROS = 1_000_000;
+
   private static final int SIGNIFICANT_DIGITS = 2;
 
   /** Takes an event that happened at {@code micros} on the worker's clock. Must not block. */
@@ -44,6 +47,8 @@ public final class AckObserver {
   private final Map<String, Long> stopMicrosByNode = new HashMap<>();
   private long gapMicros = MIN_GAP_MICROS;
   private int shortGapCount;
+  private long lastAckMicros;
+  private long steadyStartMicros;
   private @Nullable Histogram windowMicros;
   private long windowStartMicros;
   private long windowCommitCount;
@@ -54,6 +59,7 @@ public final class AckObserver {
   }
 
   public void recordAck(String node, long sentMicros, long nowMicros, boolean afterCancel) {
+    resetThresholdIfSteady(nowMicros);
     stopIdleRuns(nowMicros);
     Run run = findOrStartRun(node, nowMicros, Map.of());
     run.lastMicros = nowMicros;
@@ -63,6 +69,16 @@ public final class AckObserver {
     if (windowMicros != null) {
       windowMicros.recordValue(Math.max(0, nowMicros - sentMicros));
     }
+  }
+
+  private void resetThresholdIfSteady(long nowMicros) {
+    if (nowMicros - lastAckMicros >= MIN_GAP_MICROS) {
+      steadyStartMicros = nowMicros;
+    } else if (nowMicros - steadyStartMicros >= STEADY_MICROS) {
+      gapMicros = MIN_GAP_MICROS;
+      shortGapCount = 0;
+    }
+    lastAckMicros = nowMicros;
   }
 
   void recordCommit() {

@@ -75,6 +75,20 @@ class AckObserverTest {
   }
 
   @Test
+  void recordsShortGapsAgainAfterSteadyAcks() {
+    long micros = 0;
+    for (int round = 0; round < 4; round++) {
+      events.clear();
+      for (int index = 0; index < 600; index++) {
+        micros += index < 300 ? 10_000 : 130_000;
+        observer.recordAck("a", micros, micros, false);
+      }
+
+      assertThat(events).filteredOn(event -> event.contains("acks_stopped")).hasSize(300);
+    }
+  }
+
+  @Test
   void startsARunForAConnectionThatMayReachANewProcess() {
     observer.recordAck("a", 0, 2_000, false);
     observer.recordFirstAck("a", 1_000, 3_000);

@@ -1,0 +1,18 @@
+# Later rounds' downtime omitted short gaps
+
+**Found by** a reading of the code (by a model), after the journal had raised doubts about the report's figures.
+
+**Symptom.** Four equal rounds delayed each fsync by 130 ms for 25 s. Rounds 2 and 3 had a downtime of about 20 s, and round 4 had 3.3 s.
+
+**Cause.** After 500 short gaps a worker doubles its threshold of 80 ms, which bounds the events of a sparse load. It never lowered it again.
+
+**Fix.** One second of acks without a gap resets the threshold and the count.
+
+**Test.** `AckObserverTest.recordsShortGapsAgainAfterSteadyAcks`.
+
+## The other doubts
+
+- Round 1 of that trial had 4.2 s. The machine was overloaded, so gaps of that length also preceded the fault, and were left out
+  as designed. The manual had stated that rule only for low rates, and now gives its condition.
+- `disk_bytes` already omits the holes of sparse files, and [bug-event-times.md](bug-event-times.md) corrects the clocks' drift.
+- Latency is defined as the slowest worker's, and `discarded_bytes` as unknown on real servers.
