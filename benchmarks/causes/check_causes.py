@@ -5,8 +5,8 @@ Usage: check_causes.py LOSSMETER CAMPAIGN_DIRECTORY... [--jobs N]
 The first matching line of expected.csv names the mechanism that a loss must get, and the others
 that it may get. Every suggested fix then runs in a shell, exactly as printed, and must end as
 zero_loss. Two results are counted apart: a loss that the report said could remain, and no loss with
-a step that had no effect. Run the campaigns from the root of the checkout, user-files.yaml with
---local-config benchmarks/causes/files/local.yaml.
+steps that had no effect in the losing trial either. Run the campaigns from the root of the checkout,
+user-files.yaml with --local-config benchmarks/causes/files/local.yaml.
 """
 
 import argparse
@@ -40,6 +40,10 @@ def grade_mechanisms(trial, mechanisms):
     return "wrong"
 
 
+def find_missed_steps(report):
+    return set(re.findall(r"step '([^']*)' had no effect", report))
+
+
 def grade_fix(report, process):
     """Grades the process that ran the fix in the text `report`."""
     inferences = re.findall(r"Inferred: (.*)", process.stdout)
@@ -48,7 +52,9 @@ def grade_fix(report, process):
         return "fixed"
     if process.returncode == 3 and len(inferences) == 1 and f"Loss can remain: {inferences[0]}" in report:
         return "announced loss"
-    if process.returncode == 5 and reasons == ["fault_missed"]:
+    missed_steps = find_missed_steps(process.stdout)
+    missed_before = missed_steps and missed_steps <= find_missed_steps(report)
+    if process.returncode == 5 and reasons == ["fault_missed"] and missed_before:
         return "step without effect"
     return "not fixed"
 

@@ -44,6 +44,7 @@ class DiagnosisTest {
   private final List<Event> events = new ArrayList<>();
   private final List<RoleObservation> roles = new ArrayList<>();
   private final List<StepObservation> steps = new ArrayList<>();
+  private boolean rateMeasured;
 
   @BeforeEach
   void startCluster() {
@@ -349,6 +350,16 @@ class DiagnosisTest {
   }
 
   @Test
+  void fixMeasuresAnAutomaticRateAgain() {
+    failOver(10_000, "first");
+    rateMeasured = true;
+
+    String text = TrialText.format(analyzeTrial("replication.mode=async", "load.rate=900"));
+
+    assertThat(text).containsPattern("Test the fix: .* load.rate=auto ").contains("load.rate=900");
+  }
+
+  @Test
   void givesEveryServerSettingOfFixAndNoReplicationValueThatMayContradictThem() {
     failOver(10_000, "first");
     events.add(LossCause.ofUnsafeSettings(Map.of("source_flag", "ON")).toEvent(OLD));
@@ -448,7 +459,7 @@ class DiagnosisTest {
             List.of(),
             List.of(),
             List.of(),
-            false,
+            rateMeasured,
             new LoadObservation(30_000, 0, 0, 0, 0, 0, Map.of()),
             null);
     TrialRecord trial =

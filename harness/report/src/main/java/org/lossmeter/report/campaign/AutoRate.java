@@ -15,6 +15,12 @@ public final class AutoRate {
 
   private AutoRate() {}
 
+  /** Returns whether this attempt, or an earlier one of its campaign, measured its rate. */
+  public static boolean wasMeasured(TrialRecord trial) {
+    return findMeasuredRate(trial) != null
+        || (trial.observations() != null && trial.observations().rateMeasured());
+  }
+
   /** Returns null if the campaign planned a fixed rate, or the attempt ended without one. */
   public static @Nullable Long findMeasuredRate(TrialRecord trial) {
     JsonNode load = trial.settings().path("load");

@@ -67,6 +67,11 @@ final class RerunCommand {
     return copy;
   }
 
+  /** Safer settings may not sustain a rate that was measured without them. */
+  RerunCommand selectAutoRate() {
+    return addOverrides(List.of("load.rate=auto"));
+  }
+
   private RerunCommand addOverrides(List<String> overrides) {
     RerunCommand copy = new RerunCommand(settings, diagnosis, valuesByKey);
     for (String override : overrides) {

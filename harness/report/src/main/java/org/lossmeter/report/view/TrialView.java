@@ -16,6 +16,7 @@ import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.TrialRecord;
+import org.lossmeter.report.campaign.AutoRate;
 import org.lossmeter.result.Anomaly;
 import org.lossmeter.result.Counts;
 import org.lossmeter.result.Diagnosis;
@@ -106,6 +107,7 @@ public record TrialView(TrialResult result) {
     Fix fix = Fix.of(explanations, trial.settings());
     String command =
         createRerunCommand()
+            .map(rerun -> AutoRate.wasMeasured(trial) ? rerun.selectAutoRate() : rerun)
             .map(rerun -> rerun.addFix(fix).formatCommand("test-" + trial.attemptId()))
             .orElse("");
     return explanations.stream()
