@@ -6,6 +6,6 @@ for such rounds was 14.1 KB. These figures include the checkpoints, revisions an
 near the limit would have ended early, hours after its start.
 
 The estimate is now 1.5 KB per step and node, and for each worker 200 bytes plus 22 per step. Counts above it are refused, and need
-several trials. The controller keeps its own check. The same suspicion about memory with 100,000 clients was not tested.
+several trials. The controller keeps its own check. For memory, see [bug-controller-heap-with-many-clients.md](bug-controller-heap-with-many-clients.md).
 
 Test: `RoundScheduleTest.acceptedRoundsFitIntoTheLedger`.

@@ -12,6 +12,9 @@ import org.lossmeter.common.fact.ReferenceStep;
 
 /** When the rounds of a trial are due, as offsets from the start of its load. */
 public record RoundSchedule(TrialSettings settings) {
+  /** Measured at 790; see journal/bug-controller-heap-with-many-clients.md. */
+  private static final long CONTROLLER_BYTES_PER_CLIENT_ROUND = 1024;
+
   private static final long MIN_STEADY_MILLIS = 1_000;
   private static final long MAX_STEADY_MILLIS = 5_000;
 
@@ -72,6 +75,13 @@ public record RoundSchedule(TrialSettings settings) {
     return settings.fault().count() == 1
         ? estimateRoundDuration().minus(computeSteadyTime()).plus(computeOffset(1))
         : estimateRoundDuration();
+  }
+
+  /**
+   * Returns the controller's live heap for the rounds' markers and reads, with one read per round.
+   */
+  public long estimateControllerBytes() {
+    return CONTROLLER_BYTES_PER_CLIENT_ROUND * settings.load().clients() * settings.fault().count();
   }
 
   /** Returns how many writes the load probably issues at most. It does not depend on the seed. */

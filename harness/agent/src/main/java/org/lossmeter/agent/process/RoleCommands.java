@@ -7,6 +7,7 @@ import org.lossmeter.ledger.LedgerNodeMain;
 import org.lossmeter.load.WorkerMain;
 import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.Role;
+import org.lossmeter.settings.RoundSchedule;
 import org.lossmeter.settings.TrialSettings;
 
 /** The main class and the heap and direct memory limits of each harness role. */
@@ -16,8 +17,8 @@ final class RoleCommands {
 
   private static final int CONTROLLER_BASE_MIB = 512;
 
-  /** The ranges of a client in the reads of one round, and its markers. */
-  private static final long HEAP_BYTES_PER_CLIENT_ROUND = 256;
+  /** Leaves room for the young generation, and for intermediate reads. */
+  private static final int CONTROLLER_HEAP_FACTOR = 3;
 
   private static final int WORKER_BASE_MIB = 256;
   private static final long HEAP_BYTES_PER_CLIENT = 16 << 10;
@@ -65,7 +66,7 @@ final class RoleCommands {
 
   static JavaMain createController(TrialSettings settings) {
     long roundBytes =
-        HEAP_BYTES_PER_CLIENT_ROUND * settings.load().clients() * settings.fault().count();
+        CONTROLLER_HEAP_FACTOR * new RoundSchedule(settings).estimateControllerBytes();
     return new JavaMain(
         ControllerMain.class.getName(),
         Math.toIntExact(CONTROLLER_BASE_MIB + (roundBytes >> 20)),

@@ -80,7 +80,12 @@ public final class ResourceModel {
       Resources resources =
           new Resources(
               millicores + warmUpMillicores,
-              role == Role.DATABASE ? node.memoryBytes() : PROCESS_MEMORY_BYTES,
+              switch (role) {
+                case DATABASE -> node.memoryBytes();
+                case CONTROLLER ->
+                    Math.max(PROCESS_MEMORY_BYTES, 2 * schedule.estimateControllerBytes());
+                case LEDGER, WORKER, FAILOVER_MANAGER -> PROCESS_MEMORY_BYTES;
+              },
               PROCESS_DISK_BYTES + writeDiskBytes,
               Traffic.NONE,
               role == Role.DATABASE || role == Role.WORKER ? 1 : 0);

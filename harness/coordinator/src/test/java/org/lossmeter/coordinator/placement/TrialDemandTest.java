@@ -50,6 +50,20 @@ class TrialDemandTest {
     assertThat(ResourceModel.estimateDuration(settings)).isGreaterThan(Duration.ofMinutes(5));
   }
 
+  @Test
+  void controllerReservesMemoryForItsClientsAndRounds() {
+    TrialSettings settings =
+        SettingsLoader.load(
+            null,
+            List.of("load.clients=100000", "load.clients_per_connection=50", "fault.count=20"),
+            2);
+
+    assertThat(ResourceModel.listProcesses(settings))
+        .filteredOn(process -> process.role() == Role.CONTROLLER)
+        .singleElement()
+        .matches(controller -> controller.resources().memoryBytes() > 2_000_000_000);
+  }
+
   private static long estimateNodeDiskBytes(TrialSettings settings) {
     return ResourceModel.listProcesses(settings).get(0).resources().diskBytes();
   }
