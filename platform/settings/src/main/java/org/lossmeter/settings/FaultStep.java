@@ -38,6 +38,8 @@ public record FaultStep(
     @Nullable Trigger trigger,
     @Nullable Duration offset,
     @Nullable WaitCondition durationFrom) {
+  /** The limit of a duration or delay. Presets outlast a fallback timeout of up to a day. */
+  public static final Duration MAX_DURATION = Duration.ofDays(2);
 
   /**
    * The order and the defaults of the fields in a recording, for every action. Must not be

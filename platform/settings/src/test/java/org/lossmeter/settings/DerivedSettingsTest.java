@@ -22,6 +22,8 @@ class DerivedSettingsTest {
     "one-way-partition, replication.fallback_timeout=10s, hold, 12",
     "full-partition, replication.fallback_timeout=10s, hold, 12",
     "replica-lag, replication.fallback_timeout=10s, hold, 12",
+    "split-brain, replication.fallback_timeout=1h, hold, 3602",
+    "replica-lag, replication.fallback_timeout=86399s, hold, 86401",
     "replica-lag, replication.fallback_timeout=never, hold, 2"
   })
   void presetOutlastsTheTimeoutsInForce(String preset, String setting, String step, int seconds) {

@@ -258,7 +258,7 @@ class RoundDrawTest {
           """
       {action: wait, duration: 2s..1s}                      | minimum exceeds its maximum
       {action: wait, duration: 1..2s}                       | a duration with a unit
-      {action: wait, duration: 1s..2h}                      | from 1ms to 1h
+      {action: wait, duration: 1s..49h}                     | from 1ms to 48h
       {action: load-burst, duration: 1s}                    | needs factor
       {action: link-limit, target: primary}                 | needs bandwidth
       {action: wipe, wipe: torn-tail, target: primary}      | needs bytes

@@ -55,7 +55,7 @@ public final class StepFields {
   }
 
   Duration requireDelay() {
-    return requireValue("delay").asDuration(Duration.ofNanos(1_000), Duration.ofHours(1));
+    return requireValue("delay").asDuration(Duration.ofNanos(1_000), FaultStep.MAX_DURATION);
   }
 
   /** Recorded settings state the defaults of other actions' fields, so those are accepted. */

@@ -13,6 +13,7 @@ import org.lossmeter.common.Durations;
 import org.lossmeter.settings.DatabaseSettings;
 import org.lossmeter.settings.FailoverSettings;
 import org.lossmeter.settings.FaultSchedule;
+import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.ReplicationMode;
 import org.lossmeter.settings.ReplicationSettings;
@@ -23,7 +24,6 @@ final class PresetVariables {
   private static final Duration FALLBACK_MARGIN = Duration.ofSeconds(2);
   private static final Duration COMMIT_MARGIN = Duration.ofMillis(130);
   private static final Duration MIN_COMMIT_CYCLE = Duration.ofMillis(1);
-  private static final Duration MAX_STEP_DURATION = Duration.ofHours(1);
 
   /** Servers have no value for "never", so operators configure a timeout at least this long. */
   private static final Duration DISABLED_FALLBACK = Duration.ofDays(1);
@@ -85,7 +85,7 @@ final class PresetVariables {
             factor ->
                 Duration.ofMillis(
                     (long) Math.ceil(timeout.toMillis() * Double.parseDouble(factor))))
-        .map(multiple -> Durations.format(ObjectUtils.min(multiple, MAX_STEP_DURATION)))
+        .map(multiple -> Durations.format(ObjectUtils.min(multiple, FaultStep.MAX_DURATION)))
         .collect(Collectors.joining(".."));
   }
 

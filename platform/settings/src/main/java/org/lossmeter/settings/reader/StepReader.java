@@ -2,6 +2,7 @@ package org.lossmeter.settings.reader;
 
 import java.time.Duration;
 import java.util.List;
+import org.lossmeter.common.Durations;
 import org.lossmeter.settings.Action;
 import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.TargetBinding;
@@ -46,7 +47,9 @@ final class StepReader {
                     .asList(MAX_SELECTORS, StepReader::readSelector)
                 : List.of(),
             section.getList("peers", MAX_SELECTORS, StepReader::readSelector),
-            section.findDuration("duration", "1ms", "1h").orElse(null),
+            section
+                .findDuration("duration", "1ms", Durations.format(FaultStep.MAX_DURATION))
+                .orElse(null),
             fields.findChoice("unless", WaitCondition.values()),
             fields.findChoice("trigger", Trigger.values()),
             section.findDuration("offset", "0s", "1h").orElse(null),
