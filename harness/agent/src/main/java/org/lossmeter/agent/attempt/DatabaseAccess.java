@@ -68,6 +68,7 @@ public record DatabaseAccess(
     process.runRestore(
         () -> {
           checkRoles(node, primary);
+          long signalCount = process.countExternalSignals();
           process
               .getNodeLauncher()
               .restoreNode(
@@ -78,13 +79,23 @@ public record DatabaseAccess(
                       primary,
                       cursor,
                       round,
-                      observation -> addObservation(process, observation)));
+                      observation -> addObservation(process, signalCount, observation)));
         });
   }
 
-  /** A node that does not start on a full disk may have intact files. */
-  private void addObservation(ManagedProcess process, RestoreObservation observation) {
-    if (observation.kind() != RestoreObservation.Kind.UNREADABLE || !process.wasDiskFull()) {
+  /**
+   * A node may have intact files if it does not start on a full disk, or after more external
+   * signals than {@code signalCount}. The latter fails the restore before it replaces the files, so
+   * that the controller's retry checks them.
+   */
+  private void addObservation(
+      ManagedProcess process, long signalCount, RestoreObservation observation) {
+    boolean unreadable = observation.kind() == RestoreObservation.Kind.UNREADABLE;
+    if (unreadable && process.countExternalSignals() > signalCount) {
+      throw new IllegalStateException(
+          "another process signalled " + process.getName() + " during its restore");
+    }
+    if (!unreadable || !process.wasDiskFull()) {
       restoreObservations.add(observation);
     }
   }

@@ -154,6 +154,10 @@ public final class Incarnation {
     return process.exitValue();
   }
 
+  boolean wasKilledExternally() {
+    return !isAlive() && !exitPlanned && !InducedExits.isOwnExit(getExitCode());
+  }
+
   boolean isExitPlanned() {
     return exitPlanned;
   }

@@ -261,14 +261,24 @@ public final class ManagedProcess {
         UnplannedFault.Kind.EXITED,
         unplannedExits.get(),
         UnplannedFault.Kind.STOPPED,
-        incarnations.stream()
-            .map(Incarnation::getStops)
-            .mapToLong(StopTracker::getUnplannedSampleCount)
-            .sum(),
+        countUnplannedStopSamples(),
         UnplannedFault.Kind.AGENT_RESTARTED,
         (long) inheritedCount,
         UnplannedFault.Kind.DISK_FULL,
         fullDiskSampleCount.get());
+  }
+
+  /** Rises when a process other than the agent ends this one, and while it keeps it stopped. */
+  public long countExternalSignals() {
+    return incarnations.stream().filter(Incarnation::wasKilledExternally).count()
+        + countUnplannedStopSamples();
+  }
+
+  private long countUnplannedStopSamples() {
+    return incarnations.stream()
+        .map(Incarnation::getStops)
+        .mapToLong(StopTracker::getUnplannedSampleCount)
+        .sum();
   }
 
   public boolean wasDiskFull() {
