@@ -15,6 +15,11 @@ public enum ReasonDetail {
   NO_STEP(Reason.FAULT_MISSED, "no fault step was injected"),
   STEP_WITHOUT_EFFECT(Reason.FAULT_MISSED, "step '%s' had no effect (%s)"),
   STEPS_UNFINISHED(Reason.FAULT_INTERRUPTED, "the fault did not reach its last step"),
+  STEPS_UNOBSERVED(
+      Reason.FAULT_INTERRUPTED, "the controller paused between the first injection and step '%s'"),
+  STEP_DELAYED(
+      Reason.FAULT_INTERRUPTED,
+      "the harness delayed step '%s' by %,d ms, past a promotion or the end of an effect"),
   ROUNDS_UNFINISHED(Reason.FAULT_INTERRUPTED, "%,d of %,d rounds ran%s"),
   NO_FAILOVER_EVIDENCE(Reason.NO_FAILOVER, "the recording has no failover evidence"),
   NO_PROMOTION(Reason.NO_FAILOVER, "no fault caused a promotion"),
@@ -36,6 +41,9 @@ public enum ReasonDetail {
   LOAD_DROPPED_AT_STEP(
       Reason.UNDER_LOAD,
       "the harness was not seen to offer %,d ms of the load just before step '%s'"),
+  LOAD_OUTAGE(
+      Reason.UNDER_LOAD,
+      "the harness did not offer %,d ms of the load at once while the fault lasted"),
   FEW_OFFERED(
       Reason.UNDER_LOAD,
       "the harness offered %,d of the %,d writes scheduled around the fault; %d%% are required"),

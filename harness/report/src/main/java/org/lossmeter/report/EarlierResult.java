@@ -52,14 +52,21 @@ final class EarlierResult {
       new EnumMap<>(
           Map.of(
               Reason.FAULT_MISSED,
-                  "a step needs an effect on each target and live peer, and a hook's exit code is none",
-              Reason.NO_FAILOVER, "a node counts as a new primary once it has acknowledged a write",
-              Reason.UNPLANNED_DATABASE_FAULT, "an unplanned event affects only its own round",
-              Reason.UNDER_LOAD, "clients must reach the primary at the step 'fault'",
-              Reason.INSUFFICIENT_ACKS, "the primary must be under load at each step",
-              Reason.NOT_SETTLED, "settling needs a running failover tool and one observed primary",
+              "a step needs an effect on each target and live peer, and a hook's exit code is none",
+              Reason.FAULT_INTERRUPTED,
+              "the controller must not pause between two steps",
+              Reason.NO_FAILOVER,
+              "a node counts as a new primary once it has acknowledged a write",
+              Reason.UNPLANNED_DATABASE_FAULT,
+              "an unplanned event affects only its own round",
+              Reason.UNDER_LOAD,
+              "clients must reach the primary at the step 'fault'",
+              Reason.INSUFFICIENT_ACKS,
+              "the primary must be under load at each step",
+              Reason.NOT_SETTLED,
+              "settling needs a running failover tool and one observed primary",
               Reason.UNREAD_PRIMARY,
-                  "each primary that served clients must be verified, or it raises the upper bound"));
+              "each primary that served clients must be verified, or it raises the upper bound"));
 
   private final JsonNode published;
   private final JsonNode current;

@@ -40,6 +40,7 @@ import org.lossmeter.recording.Marker;
  *     machine responded, by the step's name
  * @param primariesVerified whether the rules verified every primary when the round ended; the
  *     workers' events behind that may have been lost since
+ * @param harness null in format 3, and if the fault or its load window is incomplete
  */
 @RecordBuilder
 public record RoundObservation(
@@ -61,7 +62,8 @@ public record RoundObservation(
     @Nullable Map<String, Long> droppedMillis,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         Map<String, Long> deliveryMillis,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean primariesVerified)
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean primariesVerified,
+    @Nullable HarnessObservation harness)
     implements RoundObservationBuilder.With {
   /** The round of an attempt that ended before its fault was due. */
   public static final RoundObservation NONE =
@@ -103,7 +105,8 @@ public record RoundObservation(
         Map.of(),
         null,
         Map.of(),
-        false);
+        false,
+        null);
   }
 
   /** Appends {@code furtherSteps}, whose effects ended at {@code endMillis}. */

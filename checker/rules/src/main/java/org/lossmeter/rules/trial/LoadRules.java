@@ -2,6 +2,7 @@ package org.lossmeter.rules.trial;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -11,6 +12,7 @@ import org.lossmeter.common.fact.ProcessGraph;
 import org.lossmeter.common.fact.ProcessKind;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Marker;
+import org.lossmeter.recording.observation.HarnessObservation;
 import org.lossmeter.recording.observation.LoadInterval;
 import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.RoleObservation;
@@ -30,6 +32,9 @@ public record LoadRules(RoundRules round, TrialFacts facts, Reasons reasons) {
    * What {@link #MIN_OFFERED_PERCENT} permits in a fault of about 8 s, whatever the real length.
    */
   private static final long MAX_DROPPED_MILLIS = 250;
+
+  /** A deposed primary may lose writes only in the last seconds of a long fault. */
+  private static final long MAX_OUTAGE_MILLIS = 1_000;
 
   private static final int MIN_ACK_PERCENT = 90;
   private static final int MIN_OFFERED_PERCENT = 97;
@@ -135,8 +140,19 @@ public record LoadRules(RoundRules round, TrialFacts facts, Reasons reasons) {
     }
   }
 
-  /** The harness must keep up and stay connected from the window's start to the promotion. */
+  /**
+   * The harness must keep up and stay connected from the window's start until the promotion and the
+   * end of the effects.
+   */
   void checkHarness() {
+    round
+        .observed()
+        .findFirstInjection()
+        .ifPresent(
+            first ->
+                new StepTimingRules(
+                        round.observed(), round.rounds().observations.roles(), facts.history())
+                    .checkSteps(first, reasons));
     LoadInterval interval = findInterval(round.observed().promotion()).orElse(null);
     if (interval == null) {
       reasons.add(ReasonDetail.LOAD_UNOBSERVED);
@@ -151,12 +167,28 @@ public record LoadRules(RoundRules round, TrialFacts facts, Reasons reasons) {
         interval.countIncrease(LoadObservation::countOffered),
         interval.countIncrease(LoadObservation::scheduled),
         reasons);
+    checkOfferedUntilEffectsEnd(interval);
     round.observed().steps().stream()
         .filter(
             step ->
                 needsLoad(step)
                     && (isReferenceStep(step) || step.startMillis() <= interval.end().millis()))
         .forEach(this::checkOfferedAtStep);
+  }
+
+  private void checkOfferedUntilEffectsEnd(LoadInterval untilPromotion) {
+    HarnessObservation harness = round.observed().harness();
+    if (harness == null
+        || hasOfferShortfall(
+            untilPromotion.countIncrease(LoadObservation::countOffered),
+            untilPromotion.countIncrease(LoadObservation::scheduled))) {
+      return;
+    }
+    if (harness.outageMillis() > MAX_OUTAGE_MILLIS) {
+      reasons.add(ReasonDetail.LOAD_OUTAGE, harness.outageMillis());
+    } else {
+      checkOffered(harness.offered(), harness.scheduled(), reasons);
+    }
   }
 
   private boolean isReferenceStep(StepObservation step) {
@@ -232,8 +264,9 @@ public record LoadRules(RoundRules round, TrialFacts facts, Reasons reasons) {
         .anyMatch(node -> new ClientAccess(topology, node).affectsAnyWorker(step));
   }
 
-  private static boolean overlaps(StepObservation step, LoadInterval interval) {
-    return step.startMillis() < interval.end().millis()
+  private boolean overlaps(StepObservation step, LoadInterval interval) {
+    long effectsEndMillis = Objects.requireNonNullElse(round.observed().effectsEndMillis(), 0L);
+    return step.startMillis() < Math.max(interval.end().millis(), effectsEndMillis)
         && step.lastsBeyond(interval.start().millis());
   }
 

@@ -38,11 +38,14 @@ public record UnplannedRules(TrialFacts facts, Observations observed, int number
         .map(UnplannedFault::describeFault);
   }
 
-  /** A failover tool that is down leaves a deposed node time to return with its writes. */
+  /**
+   * A failover tool that is down leaves a deposed node time to return with its writes, and such a
+   * router keeps the load from it.
+   */
   private boolean mayChangeFailover(UnplannedFault fault) {
     return facts.topology().hasKind(fault.process(), ProcessKind.DATABASE)
         || (Set.of(UnplannedFault.Kind.EXITED, UnplannedFault.Kind.STOPPED).contains(fault.kind())
-            && Stream.of(ProcessKind.MONITOR, ProcessKind.STORE_MEMBER)
+            && Stream.of(ProcessKind.MONITOR, ProcessKind.STORE_MEMBER, ProcessKind.ROUTER)
                 .anyMatch(kind -> facts.topology().hasKind(fault.process(), kind)));
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,7 @@ import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RowScan;
 import org.lossmeter.recording.SealEvidence;
 import org.lossmeter.recording.TrialRecord;
+import org.lossmeter.recording.observation.HarnessObservation;
 import org.lossmeter.recording.observation.LoadInterval;
 import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.NodeRole;
@@ -67,6 +69,7 @@ class EvidenceRulesTest {
   private @Nullable Map<String, Long> droppedMillis;
 
   private Map<String, Long> deliveryMillis = Map.of();
+  private @Nullable HarnessObservation harness;
 
   @BeforeEach
   void observeFailover() {
@@ -380,6 +383,55 @@ class EvidenceRulesTest {
     assertThat(findReasons().containsKey(Reason.INSUFFICIENT_ACKS)).isEqualTo(idle);
   }
 
+  @ParameterizedTest
+  @CsvSource({"9700, 1000, false", "9699, 0, true", "10000, 1001, true"})
+  void harnessMustOfferTheLoadUntilTheEffectsEnd(
+      long offeredCount, long outageMillis, boolean expected) {
+    harness = new HarnessObservation(10_000, offeredCount, outageMillis, Map.of());
+
+    assertThat(findReasons().containsKey(Reason.UNDER_LOAD)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"11999, true", "12000, false"})
+  void clientsMustStayConnectedUntilTheEffectsEnd(long stallMillis, boolean expected) {
+    effectsEndMillis = 12_000;
+    harnessSteps.add(createStep("stall", "link-stall", stallMillis, List.of("worker-1")));
+
+    assertThat(findReasons().containsKey(Reason.UNDER_LOAD)).isEqualTo(expected);
+  }
+
+  /** A stall ends at 7,000 ms, and the promotion is at 9,000 ms. */
+  @ParameterizedTest
+  @CsvSource({"6999, 8000, true", "7000, 8000, false", "8000, 8749, false", "8000, 8750, true"})
+  void delayMustNotMoveAStepPastAnEffectsEndOrAPromotion(
+      long dueMillis, long millis, boolean expected) {
+    addEarlierStep("link-stall", List.of(OTHER), "signal");
+    steps.add(createStep("late", "restart", millis, List.of(), StepEffect.ofProcess(OLD, 1)));
+    harness =
+        new HarnessObservation(
+            1, 1, 0, Map.of("late", new HarnessObservation.Delay(dueMillis, millis)));
+
+    assertThat(findReasons().containsKey(Reason.FAULT_INTERRUPTED)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "restart, 6200, true",
+    "restart, 6900, false",
+    "heal, 6200, true",
+    "restart, 4000, false"
+  })
+  void controllerMustNotPauseBetweenSteps(String action, long gapMillis, boolean expected) {
+    addEarlierStep("link-stall", List.of(OTHER), "signal");
+    steps.add(createStep("last", action, 7_000, List.of(), StepEffect.ofProcess(OLD, 1)));
+    roles.add(RoleObservation.ofGap(gapMillis, OTHER, false));
+    observeRole(gapMillis + 1_001, OTHER, NodeRole.REPLICA, 1);
+    roles.sort(Comparator.comparingLong(RoleObservation::millis));
+
+    assertThat(findReasons().containsKey(Reason.FAULT_INTERRUPTED)).isEqualTo(expected);
+  }
+
   private void setStepWindow(String step, long millis, long ackCount) {
     stepWindows =
         Map.of(
@@ -483,7 +535,8 @@ class EvidenceRulesTest {
             stepWindows,
             droppedMillis,
             deliveryMillis,
-            false);
+            false,
+            harness);
     JsonNode settings =
         Json.getMapper()
             .valueToTree(

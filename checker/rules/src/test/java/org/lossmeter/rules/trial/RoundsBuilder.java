@@ -270,7 +270,8 @@ public final class RoundsBuilder {
             Map.of(),
             null,
             Map.of(),
-            false));
+            false,
+            null));
     intermediateReads.clear();
     step = null;
     laterSteps.clear();

@@ -42,6 +42,11 @@ class UnplannedRulesTest {
   }
 
   @Test
+  void faultOfARouterAffectsItsRound() {
+    assertThat(listAffectedRounds("proxy", 11_000L, 12_000L)).isEqualTo("2");
+  }
+
+  @Test
   void faultOfALedgerNodeAffectsNoRound() {
     assertThat(listAffectedRounds("ledger-1", 0L, 30_000L)).isEmpty();
   }

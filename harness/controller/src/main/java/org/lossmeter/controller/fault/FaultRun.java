@@ -3,6 +3,7 @@ package org.lossmeter.controller.fault;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -14,6 +15,7 @@ import org.lossmeter.common.fact.ActionProperties;
 import org.lossmeter.control.BoundStep;
 import org.lossmeter.controller.TrialContext;
 import org.lossmeter.controller.async.Futures;
+import org.lossmeter.recording.observation.HarnessObservation;
 import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.settings.Action;
 import org.lossmeter.settings.FaultStep;
@@ -36,6 +38,7 @@ public final class FaultRun {
   private final ReactionWatch reaction;
   private final TriggerWatch triggers;
   private final TargetBinding binding;
+  private final StepDelays delays;
   private @Nullable StepRun lastInjection;
   private boolean lastWaitSawPromotion;
 
@@ -55,6 +58,7 @@ public final class FaultRun {
     this.context = context;
     this.idPrefix = idPrefix;
     this.wrapper = wrapper;
+    this.delays = new StepDelays(context);
     this.reaction = new ReactionWatch(context);
     this.triggers = new TriggerWatch(context, primary);
     this.binding = new TargetBinding(context.plan().settings(), primary, draw.targetSeed());
@@ -110,6 +114,10 @@ public final class FaultRun {
             .toList(),
         triggers.listFormerPrimary());
     steps.subList(steps.indexOf(step), steps.size()).forEach(StepRun::bindTargets);
+  }
+
+  public Map<String, HarnessObservation.Delay> getDelays() {
+    return delays.getDelays();
   }
 
   public long getFirstInjectionMillis() {
@@ -273,8 +281,8 @@ public final class FaultRun {
   /** A step whose trigger does not fire still runs, because later steps may depend on it. */
   private CompletableFuture<Void> awaitTrigger(StepRun step, boolean due) {
     return due
-        ? triggers
-            .awaitTrigger(step.getStep())
+        ? delays
+            .excludeWait(triggers.awaitTrigger(step.getStep()))
             .thenAccept(fired -> step.setTriggerFired(fired || isTriggerOptional(step.getStep())))
         : Futures.createCompleted();
   }
@@ -289,7 +297,8 @@ public final class FaultRun {
   private CompletableFuture<Void> prepareStep(StepRun step) {
     bindRemainingSteps(step);
     return step.injectsFault()
-        ? Futures.runSequence(this::observeLastInjection, () -> saveIntentAndRoles(step))
+        ? Futures.runSequence(
+            () -> delays.excludeWait(observeLastInjection()), () -> saveIntentAndRoles(step))
         : Futures.createCompleted();
   }
 
@@ -330,6 +339,7 @@ public final class FaultRun {
             unused -> {
               CompletableFuture<Boolean> confirmation = step.injectStep();
               injectionListener.accept(step.getStep(), confirmation);
+              delays.recordStart(step, confirmation);
               return confirmation;
             })
         .whenComplete((confirmed, failure) -> recordStep(step));
@@ -341,6 +351,7 @@ public final class FaultRun {
   }
 
   private void recordStep(StepRun run) {
+    delays.recordEnd(run);
     FaultStep step = run.getStep();
     if (step.awaitsCondition()) {
       lastWaitSawPromotion = run.getOperations().hasSeenPromotion();

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.lossmeter.adapter.PermanentSetupException;
@@ -53,6 +54,7 @@ public final class WorkerGroup {
   private final LoadHistory history;
   private RateSchedule schedule = RateSchedule.UNCHANGED;
   private LoadObservation baseline = LoadObservation.ZERO;
+  private Consumer<LoadObservation> sampleListener = sample -> {};
 
   private final NavigableMap<Long, LoadObservation> recentObservations = new TreeMap<>();
 
@@ -69,6 +71,11 @@ public final class WorkerGroup {
     this.clock = clock;
     plan.getProcesses(Role.WORKER)
         .forEach(worker -> workers.put(worker.name(), connector.apply(worker.name())));
+  }
+
+  /** {@code listener} gets each later result of {@link #observeLoad}. */
+  public void setSampleListener(Consumer<LoadObservation> listener) {
+    sampleListener = listener;
   }
 
   public LoadHistory getHistory() {
@@ -210,6 +217,7 @@ public final class WorkerGroup {
     // A late reply has later counters than observation.millis().
     long nowMillis = clock.getMillis();
     recentObservations.put(nowMillis, observation);
+    sampleListener.accept(observation);
     // A marker's counters can be as old as its timeout when its step begins.
     Long oldestMillis = recentObservations.floorKey(nowMillis - 2 * MARKER_TIMEOUT.toMillis());
     if (oldestMillis != null) {

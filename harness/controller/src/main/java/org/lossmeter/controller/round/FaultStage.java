@@ -11,8 +11,11 @@ import org.lossmeter.controller.TrialContext;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.fault.FaultRun;
 import org.lossmeter.controller.fault.HarnessFaults;
+import org.lossmeter.controller.load.OutageWatch;
 import org.lossmeter.controller.log.LogKey;
 import org.lossmeter.recording.Marker;
+import org.lossmeter.recording.observation.HarnessObservation;
+import org.lossmeter.recording.observation.LoadInterval;
 import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.recording.observation.StepObservation;
@@ -25,6 +28,7 @@ import org.lossmeter.settings.FaultStep;
  */
 final class FaultStage {
   private static final int MAX_WINDOW_REPEAT_COUNT = 2;
+  private static final long MAX_UNSAMPLED_MILLIS = 400;
 
   private final TrialContext context;
   private final RoundPlan round;
@@ -36,6 +40,7 @@ final class FaultStage {
   private final LongConsumer injectionListener;
   private final ExternalWindows externalWindows;
   private final InjectionWatch injections;
+  private final OutageWatch outages;
   private boolean stepsRunning;
   private boolean effectsLasting;
   private WindowCounters counters = new WindowCounters(null, null);
@@ -57,6 +62,7 @@ final class FaultStage {
     this.windowKey = round.createKey("window", WindowCounters.class);
     this.externalWindows = new ExternalWindows(context);
     this.injections = new InjectionWatch(context);
+    this.outages = new OutageWatch(context.plan().settings().load().workers());
     this.injectionListener = injectionListener;
     this.run =
         new FaultRun(
@@ -234,6 +240,7 @@ final class FaultStage {
   private CompletableFuture<RoundReport> finishStage(boolean completed, boolean effectsEnded) {
     effectsLasting = false;
     Long effectsEndMillis = effectsEnded ? Long.valueOf(context.clock().getMillis()) : null;
+    CompletableFuture<Optional<HarnessObservation>> harness = observeHarness(completed);
     return run.collectObservations()
         .thenApply(
             steps ->
@@ -248,7 +255,38 @@ final class FaultStage {
                     null))
         .thenApply(externalWindows::addWindows)
         .thenCompose(injections::addObservations)
+        .thenCombine(
+            harness, (observation, observed) -> observation.withHarness(observed.orElse(null)))
         .thenApply(observation -> new RoundReport(observation, false, List.of(), List.of()));
+  }
+
+  /**
+   * The last periodic sample serves unless it is old, or shows a shortfall that a silent worker can
+   * feign.
+   */
+  private CompletableFuture<Optional<HarnessObservation>> observeHarness(boolean completed) {
+    context.workers().setSampleListener(sample -> {});
+    LoadObservation start = counters.start();
+    if (!completed || start == null) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    LoadObservation last = outages.getLastSample();
+    boolean sufficient =
+        context.clock().getMillis()
+                - last.millis()
+                + new LoadInterval(start, last).computeDroppedMillis()
+            <= MAX_UNSAMPLED_MILLIS;
+    return (sufficient ? CompletableFuture.completedFuture(last) : context.workers().observeLoad())
+        .thenApply(
+            end -> {
+              outages.recordSample(end);
+              return Optional.of(
+                  new HarnessObservation(
+                      end.scheduled() - start.scheduled(),
+                      end.countOffered() - start.countOffered(),
+                      outages.computeOutageMillis(),
+                      run.getDelays()));
+            });
   }
 
   private void recordInjection(FaultStep step, LoadObservation marked) {
@@ -256,6 +294,8 @@ final class FaultStage {
       counters = new WindowCounters(window.getStartCounters(marked.millis()), marked);
       context.timers().superviseTask(context.log().decideValue(windowKey, counters));
       injectionListener.accept(marked.millis());
+      outages.recordSample(marked);
+      context.workers().setSampleListener(outages::recordSample);
     }
     injections.recordMarker(marked);
     if (round.draw().steps().stream().anyMatch(drawn -> drawn.describeAction().external())) {

@@ -141,6 +141,8 @@ final class SimulatedClient {
         sendReset();
         return;
       }
+      // A resumed process can be promoted and take a write within one event.
+      environment.truth().observeNode(node);
       GroundTruth.Ack ack =
           new GroundTruth.Ack(
               write.writeId(), write.sendNanos(), environment.truth().getPromotion(node));

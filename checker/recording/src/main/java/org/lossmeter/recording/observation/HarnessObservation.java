@@ -1,0 +1,32 @@
+package org.lossmeter.recording.observation;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * How well the harness kept up until a round's effects had ended.
+ *
+ * @param scheduled the writes that were due from the window's start on
+ * @param offered those of them for which the harness was ready
+ * @param outageMillis the most load that it did not offer in about 2 s after the first injection
+ * @param delays the steps that ran over 500 ms late, by name
+ */
+public record HarnessObservation(
+    long scheduled,
+    long offered,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long outageMillis,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        Map<String, Delay> delays) {
+  /**
+   * A step was due at {@code dueMillis}, and had reached its targets' machines by {@code millis}.
+   */
+  public record Delay(long dueMillis, long millis) {}
+
+  public HarnessObservation {
+    delays = Collections.unmodifiableMap(new TreeMap<>(delays));
+  }
+}

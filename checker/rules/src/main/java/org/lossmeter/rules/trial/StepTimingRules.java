@@ -1,0 +1,67 @@
+package org.lossmeter.rules.trial;
+
+import java.util.List;
+import org.lossmeter.common.fact.ActionProperties.Impact;
+import org.lossmeter.recording.observation.HarnessObservation;
+import org.lossmeter.recording.observation.NodeRole;
+import org.lossmeter.recording.observation.RoleObservation;
+import org.lossmeter.recording.observation.RoundObservation;
+import org.lossmeter.recording.observation.StepObservation;
+import org.lossmeter.result.ReasonDetail;
+import org.lossmeter.result.Reasons;
+
+/** A step that the harness delays can make a fault harmless, although every step has its effect. */
+record StepTimingRules(RoundObservation round, List<RoleObservation> roles, RoleHistory history) {
+  /** Under the length of any gap, and over the time by which a gap can precede its pause. */
+  private static final long GAP_MARGIN_MILLIS = 500;
+
+  void checkSteps(StepObservation first, Reasons reasons) {
+    List<StepObservation> later =
+        round.steps().stream()
+            .skip(round.steps().indexOf(first) + 1L)
+            .filter(step -> step.injectsFault() || isHeal(step))
+            .toList();
+    later.stream()
+        .filter(step -> hasGapBetween(first, step))
+        .findFirst()
+        .ifPresent(step -> reasons.add(ReasonDetail.STEPS_UNOBSERVED, step.name()));
+    HarnessObservation harness = round.harness();
+    for (StepObservation step : later) {
+      HarnessObservation.Delay delay = harness == null ? null : harness.delays().get(step.name());
+      if (delay != null && mayHaveChangedOrder(step, delay)) {
+        reasons.add(ReasonDetail.STEP_DELAYED, step.name(), delay.millis() - delay.dueMillis());
+      }
+    }
+  }
+
+  /** A heal is a step without an impact in which an effect ends at once. */
+  private boolean isHeal(StepObservation step) {
+    Long endMillis = step.endMillis();
+    return !step.wasSkipped()
+        && endMillis != null
+        && endMillis - step.startMillis() <= GAP_MARGIN_MILLIS
+        && hasEffectEnded(step, step.startMillis() - 1, endMillis);
+  }
+
+  private boolean hasGapBetween(StepObservation first, StepObservation step) {
+    return roles.stream()
+        .filter(role -> role.role() == NodeRole.UNOBSERVED)
+        .mapToLong(role -> role.millis() + GAP_MARGIN_MILLIS)
+        .anyMatch(millis -> millis > first.startMillis() && millis < step.startMillis());
+  }
+
+  /** A controller that was paused records the end of an effect only just after it has resumed. */
+  private boolean mayHaveChangedOrder(StepObservation step, HarnessObservation.Delay delay) {
+    long untilMillis = delay.millis() + RoleHistory.MAX_ACK_DELAY_MILLIS;
+    return hasEffectEnded(step, delay.dueMillis(), untilMillis)
+        || !history.listPromotions(delay.dueMillis(), untilMillis).isEmpty();
+  }
+
+  private boolean hasEffectEnded(StepObservation step, long afterMillis, long untilMillis) {
+    return round.steps().stream()
+        .limit(round.steps().indexOf(step))
+        .filter(
+            earlier -> earlier.injectsFault() && !earlier.hasImpact(Impact.EXIT, Impact.RESUMPTION))
+        .anyMatch(earlier -> earlier.lastsBeyond(afterMillis) && !earlier.lastsBeyond(untilMillis));
+  }
+}

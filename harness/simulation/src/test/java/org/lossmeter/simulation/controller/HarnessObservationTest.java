@@ -1,0 +1,82 @@
+package org.lossmeter.simulation.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.recording.observation.HarnessObservation;
+
+/** A stall begins at 10 s, and database-2 is promoted at 13 s. */
+class HarnessObservationTest {
+  private static final String STALL =
+      "{action: link-stall, target: primary, peers: replicas, duration: 60s}";
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1_500})
+  void recordsAnOutageAtTheEndOfALongFault(long outageMillis) {
+    FakeTrial trial = createTrial(STALL);
+    trial.runAt(70_000 - outageMillis, () -> trial.worker.stopped = outageMillis > 0);
+    trial.runAt(72_000, () -> trial.worker.stopped = false);
+
+    HarnessObservation harness = trial.runRound().harness();
+
+    assertThat(harness.scheduled()).isBetween(64_700L, 65_100L);
+    assertThat(harness.scheduled() - harness.offered()).isCloseTo(outageMillis, within(300L));
+    assertThat(harness.outageMillis()).isCloseTo(outageMillis, within(300L));
+  }
+
+  @Test
+  void missedPollsAreNoOutage() {
+    FakeTrial trial = createTrial(STALL);
+    trial.runAt(30_000, () -> trial.worker.replyDelayMillis = 5_000);
+    trial.runAt(35_000, () -> trial.worker.replyDelayMillis = 0);
+
+    assertThat(trial.runRound().harness().outageMillis()).isLessThan(50);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"none, 0", "controller, 800", "worker, 800", "agent, 800", "action, 0"})
+  void recordsWhatDelaysALaterStep(String cause, long expectedMillis) {
+    FakeTrial trial = createTrial(STALL, "{action: wait, duration: 2s}", FakeTrial.KILL);
+    trial.runAt(
+        11_950,
+        () -> {
+          if (cause.equals("controller")) {
+            trial.stopController(12_800);
+          }
+          trial.worker.markerDelayMillis = cause.equals("worker") ? 800 : 0;
+          trial.agent.stepReplyDelayMillis = List.of("agent", "action").contains(cause) ? 800 : 0;
+          trial.agent.eventDelayMillis = cause.equals("agent") ? 800 : 0;
+        });
+
+    HarnessObservation.Delay delay =
+        trial
+            .runRound()
+            .harness()
+            .delays()
+            .getOrDefault("fault", new HarnessObservation.Delay(12_000, 12_000));
+
+    assertThat(delay.dueMillis()).isCloseTo(12_000, within(50L));
+    assertThat(delay.millis()).isCloseTo(12_000 + expectedMillis, within(50L));
+  }
+
+  @Test
+  void waitForATriggerIsNoDelay() {
+    FakeTrial trial =
+        createTrial(
+            STALL,
+            "{name: fault, action: signal, signal: kill, target: primary, trigger: promotion, offset: 1s}");
+
+    assertThat(trial.runRound().harness().delays()).isEmpty();
+  }
+
+  private static FakeTrial createTrial(String... steps) {
+    FakeTrial trial = new FakeTrial("fault.steps=" + List.of(steps));
+    trial.electAt(13_000, "database-2", 2);
+    return trial;
+  }
+}
