@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.DurableFiles;
 import org.lossmeter.common.Json;
 import org.lossmeter.common.UsageException;
+import org.lossmeter.coordinator.campaign.CampaignCopy;
 import org.lossmeter.coordinator.campaign.CampaignSnapshot;
 import org.lossmeter.coordinator.campaign.OutputLock;
 import org.lossmeter.report.CampaignPool;
@@ -75,6 +76,7 @@ final class ReportCommand implements Callable<Integer> {
       checkOutputDirectory(outputDirectory);
     }
     CampaignPool pool = new CampaignPool(outputDirectory == null ? Path.of("") : outputDirectory);
+    List<CampaignCopy> copies = new ArrayList<>();
     for (Path directory : campaignDirectories) {
       boolean running =
           Files.isReadable(directory.resolve(OutputLock.FILE_NAME))
@@ -89,7 +91,10 @@ final class ReportCommand implements Callable<Integer> {
       if (!problems.isEmpty()) {
         return VerifyCommand.reportProblems(directory, problems);
       }
-      pool.addCampaign(directory, snapshot.result());
+      copies.add(CampaignCopy.of(directory, snapshot.result(), running));
+    }
+    for (CampaignCopy copy : copies) {
+      pool.addCampaign(copy.directory(), copy.resolvePendingTrials(copies));
     }
     CampaignReport report = pool.buildReport(targetBound);
     StandardOutput.printText(format.renderReport(report));

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What every agent of a campaign stores about it, whether or not it runs one of its attempts. It
@@ -12,17 +13,23 @@ import java.util.Map;
  *
  * @param labels the campaign's identity, as its attempts carry it
  * @param outputDirectory a path on the coordinator's machine; no agent opens it
+ * @param deadlineMillis the epoch time of the run's {@code --deadline}, if it has one
  * @param generation that of the coordinator that set {@code status}
+ * @param sequenceNumber orders the markers of one generation
  * @param findings by attempt ID, what a rebuilt campaign must not omit
+ * @param openAttempts the attempts that may have started, and that no coordinator has seen end
  */
 public record CampaignMarker(
     String campaignId,
     String planDigest,
     Map<String, String> labels,
     String outputDirectory,
+    @Nullable Long deadlineMillis,
     long generation,
+    long sequenceNumber,
     Status status,
-    Map<String, Finding> findings) {
+    Map<String, Finding> findings,
+    List<OpenAttempt> openAttempts) {
 
   /** Within one generation, the status only advances. */
   public enum Status {
@@ -63,8 +70,17 @@ public record CampaignMarker(
     }
   }
 
+  /**
+   * An attempt whose ledger's machines may hold a finding that no other machine knows.
+   *
+   * @param ledgerPlacement agent address by ledger node
+   */
+  public record OpenAttempt(
+      String attemptId, String trialId, int number, Map<String, String> ledgerPlacement) {}
+
   public CampaignMarker {
     findings = Map.copyOf(findings);
+    openAttempts = List.copyOf(openAttempts);
   }
 
   /** Returns the later of two copies, with the findings of both. */
@@ -73,7 +89,7 @@ public record CampaignMarker(
         Collections.max(
             List.of(this, other),
             Comparator.comparingLong(CampaignMarker::generation)
-                .thenComparing(CampaignMarker::status));
+                .thenComparingLong(CampaignMarker::sequenceNumber));
     Map<String, Finding> merged = new HashMap<>(findings);
     other.findings.forEach(
         (attemptId, finding) -> merged.merge(attemptId, finding, Finding::mergeWith));
@@ -82,8 +98,11 @@ public record CampaignMarker(
         planDigest,
         labels,
         latest.outputDirectory,
+        latest.deadlineMillis,
         latest.generation,
+        latest.sequenceNumber,
         latest.status,
-        merged);
+        merged,
+        latest.openAttempts);
   }
 }

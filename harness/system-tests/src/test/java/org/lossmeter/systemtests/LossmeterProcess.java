@@ -33,7 +33,13 @@ public final class LossmeterProcess implements AutoCloseable {
     stdoutFile = Files.createTempFile(workingDirectory, "stdout", ".log");
     stderrFile = Files.createTempFile(workingDirectory, "stderr", ".log");
     // A background job inherits an ignored SIGINT, for which a JVM installs no handler.
-    List<String> command = new ArrayList<>(List.of("env", "--default-signal=INT", "setsid"));
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                "env",
+                "--default-signal=INT",
+                "XDG_STATE_HOME=" + workingDirectory.resolve("state").toAbsolutePath(),
+                "setsid"));
     command.addAll(buildLauncher());
     command.addAll(arguments);
     process =

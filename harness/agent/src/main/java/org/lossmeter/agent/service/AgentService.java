@@ -30,6 +30,7 @@ import org.lossmeter.control.AttemptProgress;
 import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.control.BoundStep;
 import org.lossmeter.control.CampaignMarker;
+import org.lossmeter.control.CampaignMarkerStore;
 import org.lossmeter.control.FileArea;
 import org.lossmeter.control.KeptData;
 import org.lossmeter.control.MachineInfo;

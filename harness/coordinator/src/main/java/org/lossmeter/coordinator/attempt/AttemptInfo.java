@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.lossmeter.common.BuildInfo;
 import org.lossmeter.common.DurableFiles;
@@ -51,15 +52,18 @@ public record AttemptInfo(
 
   /** Returns whether one of {@code agents} holds the attempt's recording, if it has one. */
   public boolean hasLedgerMajorityIn(Collection<Endpoint> agents) {
-    List<String> ledgerAgents =
-        settings.createProcessGraph().listProcesses(ProcessKind.LEDGER).stream()
-            .map(placement::get)
-            .toList();
+    List<String> ledgerAgents = List.copyOf(selectLedgerPlacement().values());
     Set<String> addresses = agents.stream().map(Endpoint::toString).collect(Collectors.toSet());
     return 2 * Lists.countMatches(ledgerAgents, addresses::contains) > ledgerAgents.size();
   }
 
-  void writeTo(Path attemptDirectory) throws IOException {
+  public Map<String, String> selectLedgerPlacement() {
+    Map<String, String> selected = new TreeMap<>(placement);
+    selected.keySet().retainAll(settings.createProcessGraph().listProcesses(ProcessKind.LEDGER));
+    return selected;
+  }
+
+  public void writeTo(Path attemptDirectory) throws IOException {
     Files.createDirectories(attemptDirectory);
     JsonFiles.writeDurably(attemptDirectory.resolve(FILE_NAME), this);
     DurableFiles.syncParent(attemptDirectory);

@@ -25,4 +25,13 @@ public record CampaignContext(
   void logLine(String line) {
     attempts.log().accept(line);
   }
+
+  Map<String, String> createLabels(CampaignTrial trial, int number) {
+    Map<String, String> labels = AttemptKey.createLabels(identity, trial, number);
+    labels.putAll(attemptLabels);
+    if (getFleet().isLocal()) {
+      labels.put(AttemptKey.LOCAL_AGENT_LABEL, "true");
+    }
+    return labels;
+  }
 }

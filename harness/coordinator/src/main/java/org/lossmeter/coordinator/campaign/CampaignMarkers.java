@@ -1,21 +1,30 @@
 package org.lossmeter.coordinator.campaign;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.control.CampaignMarker;
+import org.lossmeter.control.CampaignMarkerStore;
+import org.lossmeter.coordinator.attempt.AttemptInfo;
 import org.lossmeter.coordinator.fleet.Fleet;
 import org.lossmeter.coordinator.fleet.Replies;
 
 /**
- * Keeps the agents' copies of one campaign's marker current. Confined to the scheduler's thread.
+ * Keeps the copies of one campaign's marker current: those of the agents and, once it has a
+ * finding, one outside the output directory on this machine. Confined to the scheduler's thread.
  */
 final class CampaignMarkers {
   private static final Duration REPLY_TIMEOUT = Duration.ofMinutes(1);
@@ -25,13 +34,19 @@ final class CampaignMarkers {
   private static final int MAX_FINDING_COUNT = 1_000;
 
   private final CampaignContext context;
-  private final KnownFindings findings;
+  private final TrialQueue queue;
+  private final @Nullable Long deadlineMillis;
+  private final Path stateDirectory = findStateDirectory();
+  private final Map<AttemptKey, CampaignMarker.OpenAttempt> openAttempts =
+      new TreeMap<>(AttemptKey.ORDER);
   private final Set<Endpoint> currentAgents = new HashSet<>();
   private @Nullable CampaignMarker lastMarker;
+  private long sequenceNumber;
 
-  CampaignMarkers(CampaignContext context, KnownFindings findings) {
+  CampaignMarkers(CampaignContext context, TrialQueue queue, @Nullable Duration deadline) {
     this.context = context;
-    this.findings = findings;
+    this.queue = queue;
+    this.deadlineMillis = deadline == null ? null : Instant.now().plus(deadline).toEpochMilli();
   }
 
   /** Returns the merged copies of the reachable agents, by campaign ID. */
@@ -50,41 +65,51 @@ final class CampaignMarkers {
                 CampaignMarker::campaignId, Function.identity(), CampaignMarker::mergeWith));
   }
 
-  /** Adds what the campaign's earlier coordinators knew to the known findings. */
-  void loadFindings() {
+  /**
+   * Adds what the campaign's earlier coordinators knew to the known findings, and returns the
+   * agents' marker.
+   */
+  Optional<CampaignMarker> loadMarker() throws IOException {
     CampaignIdentity identity = context.identity();
-    CampaignMarker marker =
-        listMarkers(context.getFleet(), identity.planDigest()).get(identity.campaignId());
-    if (marker != null) {
-      marker.findings().forEach(findings::addFinding);
-    }
+    Optional<CampaignMarker> remote =
+        Optional.ofNullable(
+            listMarkers(context.getFleet(), identity.planDigest()).get(identity.campaignId()));
+    Stream.of(remote, new CampaignMarkerStore(stateDirectory).findMarker(identity.campaignId()))
+        .flatMap(Optional::stream)
+        .forEach(marker -> marker.findings().forEach(queue.getFindings()::addFinding));
+    return remote;
+  }
+
+  /** Lists the attempt in every later marker, until the queue has its observed result. */
+  void addOpenAttempt(AttemptInfo info) {
+    AttemptKey key = AttemptKey.of(info);
+    openAttempts.put(
+        key,
+        new CampaignMarker.OpenAttempt(
+            key.attemptId(), key.trialId(), key.number(), info.selectLedgerPlacement()));
   }
 
   /**
    * Sends the marker to each agent that lacks its current version, and returns whether any has it.
    */
   boolean publishMarker(CampaignMarker.Status status) throws IOException {
+    openAttempts.keySet().removeIf(queue::hasObservedResult);
+    if (!createMarker(status).equals(lastMarker)) {
+      Map<String, CampaignMarker.Finding> previousFindings =
+          lastMarker == null ? Map.of() : lastMarker.findings();
+      sequenceNumber++;
+      lastMarker = createMarker(status);
+      currentAgents.clear();
+      if (!lastMarker.findings().equals(previousFindings)) {
+        storeLocalCopy(lastMarker);
+      }
+    }
     Fleet fleet = context.getFleet();
     if (fleet.isLocal()) {
       // The local agent's files are part of the output directory.
       return true;
     }
-    CampaignIdentity identity = context.identity();
-    CampaignMarker marker =
-        new CampaignMarker(
-            identity.campaignId(),
-            identity.planDigest(),
-            identity.toLabels(),
-            context.directory().toRealPath().toString(),
-            fleet.getGeneration(),
-            status,
-            findings.getFindings().entrySet().stream()
-                .limit(MAX_FINDING_COUNT)
-                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
-    if (!marker.equals(lastMarker)) {
-      lastMarker = marker;
-      currentAgents.clear();
-    }
+    CampaignMarker marker = Objects.requireNonNull(lastMarker);
     List<Endpoint> recipients =
         fleet.listAgents().stream().filter(agent -> !currentAgents.contains(agent)).toList();
     Replies<Void> replies =
@@ -94,5 +119,41 @@ final class CampaignMarkers {
             (agent, client) -> client.getApi().storeCampaignMarker(fleet.getGeneration(), marker));
     currentAgents.addAll(replies.values().keySet());
     return !currentAgents.isEmpty();
+  }
+
+  private CampaignMarker createMarker(CampaignMarker.Status status) throws IOException {
+    CampaignIdentity identity = context.identity();
+    return new CampaignMarker(
+        identity.campaignId(),
+        identity.planDigest(),
+        identity.toLabels(),
+        context.directory().toRealPath().toString(),
+        deadlineMillis,
+        context.getFleet().getGeneration(),
+        sequenceNumber,
+        status,
+        queue.getFindings().getFindings().entrySet().stream()
+            .limit(MAX_FINDING_COUNT)
+            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),
+        List.copyOf(openAttempts.values()));
+  }
+
+  /** An account without a writable home directory can still run campaigns. */
+  private void storeLocalCopy(CampaignMarker marker) {
+    try {
+      new CampaignMarkerStore(stateDirectory).mergeMarker(marker);
+    } catch (IOException e) {
+      context.logLine(
+          "Cannot record the findings in %s (%s), so --resume may accept an older backup. Set XDG_STATE_HOME to a writable directory."
+              .formatted(stateDirectory, e));
+    }
+  }
+
+  private static Path findStateDirectory() {
+    Path configured = Path.of(System.getenv().getOrDefault("XDG_STATE_HOME", ""));
+    return (configured.isAbsolute()
+            ? configured
+            : Path.of(System.getProperty("user.home"), ".local", "state"))
+        .resolve("lossmeter");
   }
 }

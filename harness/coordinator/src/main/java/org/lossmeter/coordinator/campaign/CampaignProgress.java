@@ -19,6 +19,8 @@ import org.lossmeter.coordinator.attempt.JsonFiles;
  * @param findings what the rounds of running attempts have found, by attempt directory
  * @param findingVersions the number of files in {@code round-findings} behind each of {@code
  *     findings}
+ * @param generation that of the coordinator; it orders the copies of a campaign
+ * @param ended whether that coordinator has published its final result
  */
 public record CampaignProgress(
     int plannedTrials,
@@ -28,7 +30,9 @@ public record CampaignProgress(
     int reachableMachines,
     Map<String, String> runningAttempts,
     Map<String, String> findings,
-    Map<String, Integer> findingVersions) {
+    Map<String, Integer> findingVersions,
+    long generation,
+    boolean ended) {
   private static final String FILE_NAME = "progress.json";
 
   /** Earlier releases wrote no {@code findings}. */

@@ -37,6 +37,7 @@ import org.lossmeter.report.TrialFiles;
 import org.lossmeter.report.TrialReport;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.TrialResult;
+import org.lossmeter.result.TrialSummary;
 import org.lossmeter.rules.trial.InvalidityRules;
 
 /**
@@ -66,30 +67,36 @@ final class CampaignRecovery {
   /** Replays the attempts on disk, and adopts those that only the agents can finish. */
   void restoreAttempts() throws IOException {
     Map<AttemptKey, StoredAttempt> stored = listStoredAttempts();
-    ResumeCheck.requirePublishedAttempts(
+    List<TrialSummary> published =
+        ResumeCheck.requirePublishedAttempts(
             context.directory(),
             stored.values().stream()
                 .map(StoredAttempt::committedDigest)
                 .filter(Objects::nonNull)
-                .collect(Collectors.toSet()))
-        .forEach(
-            trial ->
-                trial
-                    .attempts()
-                    .forEach(
-                        attempt ->
-                            queue
-                                .getFindings()
-                                .addAttempt(trial.trialId(), trial.expectation(), attempt, 0)));
+                .collect(Collectors.toSet()));
+    published.forEach(
+        trial ->
+            trial
+                .attempts()
+                .forEach(
+                    attempt ->
+                        queue
+                            .getFindings()
+                            .addAttempt(trial.trialId(), trial.expectation(), attempt, 0)));
     ResumeCheck.requireShownFindings(context.directory(), stored.keySet());
     Map<Path, AttemptInfo> infos =
         ResumeCheck.readAttempts(context.directory(), context.identity());
+    Optional<CampaignMarker> marker = markers.loadMarker();
+    if (marker.isPresent()) {
+      restoreOpenAttempts(marker.get(), published, infos);
+    }
     infos.forEach(
         (directory, info) -> ResumeCheck.requireAgents(directory, info, context.getFleet()));
     Files.createDirectories(context.directory().resolve(AttemptKey.TRIALS_DIRECTORY_NAME));
     DurableFiles.sync(context.directory());
     for (AttemptInfo info : infos.values()) {
       unobserved.addAttempt(info);
+      markers.addOpenAttempt(info);
     }
     infos
         .entrySet()
@@ -103,10 +110,12 @@ final class CampaignRecovery {
       context.retention().restoreDecision(attempts.get(index).getKey());
       running.recordResult(AttemptKey.of(attempts.get(index).getValue()), summaries.get(index));
     }
-    markers.loadFindings();
     Map<String, CampaignMarker.Finding> unavailable = queue.listOmittedFindings();
     stored.keySet().forEach(key -> unavailable.remove(key.attemptId()));
     ResumeCheck.requireNoneOmitted(unavailable);
+    marker.ifPresent(
+        previous ->
+            new IdentityLink(Path.of(previous.outputDirectory()), context.identity()).deleteLink());
     adoptUncollected(stored);
   }
 
@@ -116,7 +125,7 @@ final class CampaignRecovery {
    * Returns whether any attempt was adopted.
    */
   boolean adoptLateAttempts() throws IOException {
-    markers.loadFindings();
+    markers.loadMarker();
     Map<Endpoint, List<AttemptListing>> listings = StoredAttempt.fetchListings(context.getFleet());
     adoptUncollected(selectOwnAttempts(StoredAttempt.mergeListings(listings)));
     if (running.countAttempts() > 0) {
@@ -148,6 +157,33 @@ final class CampaignRecovery {
                     releaseAttempts(client.getApi(), keysByAgent.getOrDefault(agent, List.of())));
     if (!replies.failures().isEmpty()) {
       context.logLine(replies.describeFailures("Clean-up"));
+    }
+  }
+
+  /**
+   * Gives each open attempt of {@code marker} a directory and an entry in {@code infos}. The
+   * operator has discarded one that is {@code published} and has no directory.
+   */
+  private void restoreOpenAttempts(
+      CampaignMarker marker, List<TrialSummary> published, Map<Path, AttemptInfo> infos)
+      throws IOException {
+    Set<String> publishedIds =
+        TrialSummary.listAttempts(published).stream()
+            .map(AttemptSummary::attemptId)
+            .collect(Collectors.toSet());
+    for (CampaignMarker.OpenAttempt attempt : marker.openAttempts()) {
+      CampaignTrial trial = queue.getTrial(attempt.trialId());
+      AttemptInfo info =
+          new AttemptInfo(
+              attempt.attemptId(),
+              context.createLabels(trial, attempt.number()),
+              trial.createAttemptSettings(attempt.number()),
+              attempt.ledgerPlacement());
+      Path directory = AttemptKey.of(info).resolveDirectory(context.directory());
+      if (!publishedIds.contains(attempt.attemptId())
+          && infos.putIfAbsent(directory, info) == null) {
+        info.writeTo(directory);
+      }
     }
   }
 
@@ -216,7 +252,9 @@ final class CampaignRecovery {
       if (isCollected(key, entry.getValue())) {
         collectLateFindings(key, entry.getValue());
       } else if (queue.findResult(key) == null || refetchedAttemptIds.add(key.attemptId())) {
-        unobserved.addAttempt(AttemptInfo.of(entry.getValue().plan()));
+        AttemptInfo info = AttemptInfo.of(entry.getValue().plan());
+        unobserved.addAttempt(info);
+        markers.addOpenAttempt(info);
         running.adoptAttempt(entry.getValue());
       }
     }

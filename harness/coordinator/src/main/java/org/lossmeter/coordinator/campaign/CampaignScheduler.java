@@ -2,9 +2,12 @@ package org.lossmeter.coordinator.campaign;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.lossmeter.control.CampaignMarker;
+import org.lossmeter.coordinator.attempt.AttemptInfo;
 import org.lossmeter.coordinator.attempt.Cancellation;
 import org.lossmeter.coordinator.campaign.RunningAttempts.Completion;
 import org.lossmeter.coordinator.placement.Placement;
@@ -39,7 +42,7 @@ public final class CampaignScheduler {
     this.concurrency = new ConcurrencyLimit(limits.maxParallel());
     this.queue = new TrialQueue(plan);
     this.running = new RunningAttempts(context, queue);
-    this.markers = new CampaignMarkers(context, queue.getFindings());
+    this.markers = new CampaignMarkers(context, queue, limits.deadline());
     this.recovery = new CampaignRecovery(context, queue, running, markers);
     this.publisher = new ProgressPublisher(context, queue, running, markers);
   }
@@ -48,6 +51,9 @@ public final class CampaignScheduler {
   public CampaignResult runTrials() throws IOException, InterruptedException {
     try (running) {
       recovery.restoreAttempts();
+      if (!context.getFleet().isLocal()) {
+        new IdentityLink(context.directory().toRealPath(), context.identity()).createLink();
+      }
       do {
         markers.publishMarker(CampaignMarker.Status.OPEN);
         publisher.publishResult();
@@ -58,7 +64,10 @@ public final class CampaignScheduler {
     context.getFleet().getClusterLeases().finishRun();
     CampaignResult result = publisher.publishFinalResult();
     CampaignMarker.Status status = decideStatus();
-    if (!markers.publishMarker(status) && status == CampaignMarker.Status.ENDED) {
+    boolean recorded = markers.publishMarker(status);
+    if (status == CampaignMarker.Status.ENDED && recorded) {
+      new IdentityLink(context.directory().toRealPath(), context.identity()).deleteLink();
+    } else if (status == CampaignMarker.Status.ENDED) {
       context.logLine(
           "No agent recorded the end of this run. If you move its directory, start the next campaign without --resume.");
     }
@@ -122,7 +131,7 @@ public final class CampaignScheduler {
         .toList();
   }
 
-  private void startTrials(List<CampaignTrial> trials) {
+  private void startTrials(List<CampaignTrial> trials) throws IOException {
     // A campaign with an attached cluster runs one attempt at a time, so none is running here.
     if (trials.stream().anyMatch(trial -> trial.settings().database().cluster() != null)
         && !context.getFleet().getClusterLeases().tryAcquireCluster()) {
@@ -132,9 +141,17 @@ public final class CampaignScheduler {
         Placer.placeTrials(
             trials.stream().map(trial -> shapes.estimateShape(trial).demand()).iterator(),
             context.getFleet().listAvailableMachines());
-    for (int index = 0; index < placements.size(); index++) {
-      running.startAttempt(trials.get(index), placements.get(index));
+    if (placements.isEmpty()) {
+      return;
     }
+    Map<AttemptInfo, Placement> attempts = new LinkedHashMap<>();
+    for (int index = 0; index < placements.size(); index++) {
+      attempts.put(
+          running.planAttempt(trials.get(index), placements.get(index)), placements.get(index));
+    }
+    attempts.keySet().forEach(markers::addOpenAttempt);
+    markers.publishMarker(CampaignMarker.Status.OPEN);
+    attempts.forEach(running::startAttempt);
   }
 
   private Duration getElapsed() {

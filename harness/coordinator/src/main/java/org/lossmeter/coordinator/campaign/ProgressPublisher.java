@@ -73,7 +73,7 @@ final class ProgressPublisher {
     if (rewrites.isRewriteDue()) {
       publishResult();
     }
-    CampaignProgress progress = writeProgress();
+    CampaignProgress progress = writeProgress(/* ended= */ false);
     if (elapsed.compareTo(nextLogTime) >= 0) {
       nextLogTime = elapsed.plus(LOG_INTERVAL);
       context.logLine(ProgressText.formatElapsed(elapsed) + " " + progress.formatSummary());
@@ -95,7 +95,7 @@ final class ProgressPublisher {
     CampaignFiles.writeJson(context.directory(), result);
     ResumeCheck.requireNoneOmitted(queue.listOmittedFindings());
     CampaignFiles.writeReports(context.directory(), result);
-    CampaignProgress progress = writeProgress();
+    CampaignProgress progress = writeProgress(/* ended= */ true);
     if (progress.queuedTrials() > 0) {
       Cancellation cancellation = context.getCancellation();
       context.logLine(
@@ -109,7 +109,7 @@ final class ProgressPublisher {
     return result;
   }
 
-  private CampaignProgress writeProgress() throws IOException {
+  private CampaignProgress writeProgress(boolean ended) throws IOException {
     Map<String, String> findings = running.describeFindings();
     Map<String, Integer> findingVersions = new TreeMap<>();
     for (String name : findings.keySet()) {
@@ -125,7 +125,9 @@ final class ProgressPublisher {
             context.getFleet().listAvailableMachines().size(),
             running.describeAttempts(),
             findings,
-            findingVersions);
+            findingVersions,
+            context.getFleet().getGeneration(),
+            ended);
     progress.writeTo(context.directory());
     return progress;
   }

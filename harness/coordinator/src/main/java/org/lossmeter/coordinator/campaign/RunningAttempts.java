@@ -58,17 +58,14 @@ final class RunningAttempts implements AutoCloseable {
     this.queue = queue;
   }
 
-  void startAttempt(CampaignTrial trial, Placement placement) {
+  AttemptInfo planAttempt(CampaignTrial trial, Placement placement) {
     int number = queue.getNextAttemptNumber(trial.id());
-    Map<String, String> labels = AttemptKey.createLabels(context.identity(), trial, number);
-    labels.putAll(context.attemptLabels());
-    if (context.getFleet().isLocal()) {
-      labels.put(AttemptKey.LOCAL_AGENT_LABEL, "true");
-    }
-    submitAttempt(
-        AttemptPlans.createInfo(trial.createAttemptSettings(number), labels, placement),
-        placement,
-        null);
+    return AttemptPlans.createInfo(
+        trial.createAttemptSettings(number), context.createLabels(trial, number), placement);
+  }
+
+  void startAttempt(AttemptInfo info, Placement placement) {
+    submitAttempt(info, placement, null);
   }
 
   void adoptAttempt(StoredAttempt stored) {

@@ -126,6 +126,10 @@ final class TrialQueue {
     }
   }
 
+  boolean hasObservedResult(AttemptKey key) {
+    return findResult(key) != null && !getEntry(key.trialId()).unobserved.contains(key);
+  }
+
   KnownFindings getFindings() {
     return findings;
   }

@@ -7,11 +7,14 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.control.CampaignMarker;
 import org.lossmeter.coordinator.fleet.Fleet;
@@ -51,7 +54,8 @@ public final class UnfinishedCampaigns {
         marker ->
             marker.status() != CampaignMarker.Status.ENDED
                 && (storedIds.contains(marker.campaignId())
-                    || (agentMissing && !marker.findings().isEmpty()));
+                    || (agentMissing && !marker.findings().isEmpty())
+                    || hasUnreachableAttempt(marker, fleet));
     Comparator<CampaignMarker> byAge = Comparator.comparingLong(CampaignMarker::generation);
     String path = outputDirectory.toRealPath().toString();
     Optional<CampaignMarker> own =
@@ -65,7 +69,7 @@ public final class UnfinishedCampaigns {
       return Optional.empty();
     }
     CampaignIdentity identity = CampaignIdentity.parseLabels(marker.labels());
-    if (own.isEmpty() && hasIdleDirectory(marker, identity)) {
+    if (own.isEmpty() && isEarlierNight(marker, identity)) {
       log.accept(
           "The campaign of %s is unfinished; --resume with --output %s continues it."
               .formatted(identity.startedAt(), marker.outputDirectory()));
@@ -83,18 +87,43 @@ public final class UnfinishedCampaigns {
         identity.planDigest(),
         identity.toLabels(),
         "",
+        /* deadlineMillis= */ null,
         Instant.parse(identity.startedAt()).toEpochMilli(),
+        /* sequenceNumber= */ 0,
         CampaignMarker.Status.OPEN,
-        Map.of());
+        Map.of(),
+        List.of());
   }
 
-  /** A locked directory has a coordinator, which the rebuild replaces. */
-  private static boolean hasIdleDirectory(CampaignMarker marker, CampaignIdentity identity) {
+  private static boolean hasUnreachableAttempt(CampaignMarker marker, Fleet fleet) {
+    Set<String> reachable =
+        fleet.listAgents().stream()
+            .filter(agent -> !fleet.isLost(agent))
+            .map(Endpoint::toString)
+            .collect(Collectors.toSet());
+    return marker.openAttempts().stream()
+        .anyMatch(attempt -> !reachable.containsAll(attempt.ledgerPlacement().values()));
+  }
+
+  /**
+   * Returns whether the campaign's directory is idle, was moved, or has left an intact disk and is
+   * past its deadline. A locked directory has a coordinator, which the rebuild replaces.
+   */
+  private static boolean isEarlierNight(CampaignMarker marker, CampaignIdentity identity) {
     Path directory = Path.of(marker.outputDirectory());
+    if (!directory.isAbsolute()) {
+      return false;
+    }
     try {
-      return directory.isAbsolute()
-          && CampaignIdentity.readFrom(directory).equals(Optional.of(identity))
-          && !OutputLock.isLocked(directory);
+      if (CampaignIdentity.readFrom(directory).equals(Optional.of(identity))) {
+        return !OutputLock.isLocked(directory);
+      }
+      int linkCount = new IdentityLink(directory, identity).countLinks();
+      Long deadlineMillis = marker.deadlineMillis();
+      return linkCount > 1
+          || (linkCount == 1
+              && deadlineMillis != null
+              && deadlineMillis <= System.currentTimeMillis());
     } catch (IOException | UsageException unreadable) {
       return false;
     }

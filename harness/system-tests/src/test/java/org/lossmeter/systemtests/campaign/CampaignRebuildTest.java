@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.common.Endpoint;
+import org.lossmeter.common.Json;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.result.TrialSummary;
@@ -113,6 +114,57 @@ class CampaignRebuildTest extends SimulatedCampaignFixture {
     }
     startNight("out").awaitExit(3);
     assertThat(fixture.readVerdicts("out")).containsExactly(List.of(Verdict.LOSS));
+  }
+
+  @Test
+  void rebuildIsPendingWhileEveryAgentOfAStartedAttemptIsUnreachable() throws Exception {
+    fixture.writeCampaign(1, 0, LOAD);
+    LossmeterProcess first = startNight("out");
+    SimulatedController controller = awaitNextController();
+    first.killProcess();
+    controller.finishAttempt(7);
+    deleteDirectory("out");
+    controller.getPlan().getAgents().forEach(fleet::disconnectAgent);
+
+    LossmeterProcess second = startNight("out");
+    awaitNextController().finishAttempt(0);
+    assertThat(second.awaitExit(5).readStderr()).contains(controller.getPlan().attemptId());
+    assertThat(fixture.runCommand(5, "report", "out", "--bound=96%"))
+        .contains("Profile safe: not yet");
+
+    copyDirectory("out", "discarded");
+    deleteDirectory(fixture.findFirstAttempt("discarded").toString());
+    startNight("discarded").awaitExit(0);
+    fixture.runCommand(5, "report", "out", "discarded");
+
+    for (Endpoint agent : controller.getPlan().getAgents()) {
+      fleet.reconnectAgent(agent);
+    }
+    startNight("out").awaitExit(3);
+    assertThat(fixture.readVerdicts("out"))
+        .containsExactly(List.of(Verdict.LOSS, Verdict.ZERO_LOSS));
+  }
+
+  @Test
+  void onlyALaterCopyEndsThePendingTrialsOfAKilledCampaign() throws Exception {
+    fixture.writeCampaign(2, 0, LOAD);
+    fixture.startCampaign("out", "--deadline=1s").awaitExit(5);
+    copyDirectory("out", "earlier");
+    LossmeterProcess first = startNight("out");
+    SimulatedController controller = awaitNextController();
+    first.waitUntil(() -> fixture.readStatus("out").contains("1 running"));
+    first.killProcess();
+    controller.finishAttempt(0);
+    Files.move(directory.resolve("out"), directory.resolve("killed"));
+    fixture.startCampaign("out", "--resume", "--deadline=1s").awaitExit(5);
+
+    assertThat(fixture.runCommand(5, "report", "out", "killed", "--bound=96%"))
+        .contains("Profile safe: yes");
+    assertThat(
+            Json.getMapper()
+                .readTree(fixture.runCommand(5, "report", "earlier", "killed", "--format=json"))
+                .findValues("pending"))
+        .hasSize(2);
   }
 
   @Test

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -76,6 +77,31 @@ class LocalCampaignTest {
     campaign.awaitExit(5);
     assertThat(fixture.readVerdicts("out")).containsExactly(List.of(INVALID), List.of());
     assertNothingLeft(children);
+  }
+
+  @Tag("extended")
+  @Test
+  void backupFromBeforeALossIsNotResumed() throws Exception {
+    Files.writeString(
+        directory.resolve("campaign.yaml"),
+        """
+        faults:
+          - steps:
+              - {action: link-stall, target: primary, peers: replicas}
+              - {action: wait, duration: 2s}
+              - {name: fault, action: signal, signal: kill, target: primary}
+        settings: {replication.mode: async, load: {%s5s}}
+        """
+            .formatted(LOAD));
+    fixture.startCampaign("out", "--deadline=1s").awaitExit(5);
+    FileUtils.copyDirectory(
+        directory.resolve("out").toFile(), directory.resolve("backup").toFile());
+    fixture.startCampaign("out", "--resume").awaitExit(3);
+
+    assertThat(
+            fixture.startCampaign("backup", "--resume", "--deadline=1s").awaitExit(2).readStderr())
+        .containsPattern("lost [0-9,]+ acknowledged write");
+    fixture.startCampaign("out", "--resume").awaitExit(3);
   }
 
   @Test

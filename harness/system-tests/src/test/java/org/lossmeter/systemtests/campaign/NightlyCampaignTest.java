@@ -2,13 +2,18 @@ package org.lossmeter.systemtests.campaign;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.common.Json;
 import org.lossmeter.result.Verdict;
 import org.lossmeter.systemtests.LossmeterProcess;
 
@@ -38,7 +43,38 @@ class NightlyCampaignTest extends SimulatedCampaignFixture {
     assertThat(fixture.readVerdicts("tuesday"))
         .containsExactly(List.of(Verdict.INVALID, Verdict.ZERO_LOSS));
     assertThat(fixture.readVerdicts("wednesday")).containsExactly(List.of(Verdict.ZERO_LOSS));
+    assertThat(directory).isDirectoryNotContaining("glob:**/.lossmeter-*");
     assertThat(fleet.countStoredAttempts()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "moved,false,true",
+    "deleted,true,true",
+    "deleted,false,false",
+    "disk lost,true,false"
+  })
+  void archivedNightIsNotTakenForOneThatLostItsDisk(
+      String event, boolean deadlinePassed, boolean expectedNew) throws Exception {
+    fixture.writeCampaign(1, 0, LOAD);
+    LossmeterProcess tuesday = startNight("nights/tuesday");
+    awaitNextController();
+    tuesday.getHandle().destroy();
+    tuesday.awaitExit(5);
+    if (deadlinePassed) {
+      expireDeadline(fixture.readCampaignId("nights/tuesday"));
+    }
+    switch (event) {
+      case "moved" -> Files.move(directory.resolve("nights/tuesday"), directory.resolve("archive"));
+      case "deleted" -> deleteDirectory("nights/tuesday");
+      default -> deleteDirectory("nights");
+    }
+
+    LossmeterProcess wednesday =
+        fixture.startCampaign("nights/wednesday", "--resume", "--deadline=1s");
+
+    assertThat(wednesday.awaitExit(5).readStderr())
+        .contains(expectedNew ? "Starting campaign" : "Resuming the campaign");
   }
 
   @Test
@@ -77,5 +113,17 @@ class NightlyCampaignTest extends SimulatedCampaignFixture {
     LossmeterProcess campaign = startNight(output);
     awaitNextController().finishAttempt(0);
     campaign.awaitExit(0);
+  }
+
+  /** Moves the deadline in each agent's marker back by one day. */
+  private void expireDeadline(String campaignId) throws IOException {
+    for (int index = 0; index < fleet.listAgents().size(); index++) {
+      Path file = directory.resolve("fleet/agent-" + index + "/campaigns/" + campaignId + ".json");
+      ObjectNode marker = Json.fromBytes(Files.readAllBytes(file), ObjectNode.class);
+      marker.put(
+          "deadline_millis",
+          marker.path("deadline_millis").asLong(Long.MAX_VALUE) - Duration.ofDays(1).toMillis());
+      Files.write(file, Json.toBytes(marker));
+    }
   }
 }

@@ -1,4 +1,4 @@
-package org.lossmeter.agent.service;
+package org.lossmeter.control;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -9,30 +9,32 @@ import java.util.List;
 import java.util.Optional;
 import org.lossmeter.common.DurableFiles;
 import org.lossmeter.common.Json;
-import org.lossmeter.control.CampaignMarker;
-import org.lossmeter.control.FileTransfer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One durable file for each {@link CampaignMarker}. Thread-safe. */
-final class CampaignMarkerStore {
+public final class CampaignMarkerStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(CampaignMarkerStore.class);
   private static final String SUFFIX = ".json";
 
   private final Path directory;
 
-  CampaignMarkerStore(Path dataDirectory) {
+  public CampaignMarkerStore(Path dataDirectory) {
     directory = dataDirectory.resolve("campaigns");
   }
 
-  synchronized void mergeMarker(CampaignMarker marker) throws IOException {
-    Path file = FileTransfer.resolveInside(directory, marker.campaignId() + SUFFIX);
+  public synchronized void mergeMarker(CampaignMarker marker) throws IOException {
+    Path file = resolveFile(marker.campaignId());
     DurableFiles.syncParent(Files.createDirectories(directory));
     DurableFiles.replace(
         file, Json.toBytes(readMarker(file).map(marker::mergeWith).orElse(marker)));
   }
 
-  synchronized List<CampaignMarker> listMarkers(String planDigest) throws IOException {
+  public synchronized Optional<CampaignMarker> findMarker(String campaignId) throws IOException {
+    return readMarker(resolveFile(campaignId));
+  }
+
+  public synchronized List<CampaignMarker> listMarkers(String planDigest) throws IOException {
     List<CampaignMarker> markers = new ArrayList<>();
     for (String name : FileTransfer.listNames(directory)) {
       if (name.endsWith(SUFFIX)) {
@@ -54,5 +56,9 @@ final class CampaignMarkerStore {
       LOGGER.warn("{} is malformed and is ignored", file, e);
       return Optional.empty();
     }
+  }
+
+  private Path resolveFile(String campaignId) throws IOException {
+    return FileTransfer.resolveInside(directory, campaignId + SUFFIX);
   }
 }
