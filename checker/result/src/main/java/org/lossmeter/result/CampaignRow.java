@@ -1,6 +1,7 @@
 package org.lossmeter.result;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.soabase.recordbuilder.core.RecordBuilder;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.recording.LossBounds;
 
@@ -8,6 +9,8 @@ import org.lossmeter.recording.LossBounds;
  * The evidence for one profile and fault, under identical settings, servers and build.
  *
  * @param variant see {@link ProfileSummary#variant()}
+ * @param faultLabel {@code fault} with the settings that distinguish it from another of its type;
+ *     null if there is no other
  * @param unplannedDatabaseFault true for the separate row of losses that had an unplanned fault
  * @param lossProbabilityBound the one-sided 95% upper bound on the probability that one injection
  *     of the fault loses writes, with each unresolved or uncovered round taken as a loss; null
@@ -17,10 +20,12 @@ import org.lossmeter.recording.LossBounds;
  * @param trialLossProbabilityBound the same for a whole trial, whose rounds are not independent
  * @param repeatedSeeds conclusive attempts that have the seed of an earlier one
  */
+@RecordBuilder
 public record CampaignRow(
     String profile,
     @Nullable Integer variant,
     String fault,
+    @Nullable String faultLabel,
     Expectation expectation,
     String settingsDigest,
     String buildVersion,
@@ -31,7 +36,11 @@ public record CampaignRow(
     @Nullable Double failoverLossProbabilityBound,
     @Nullable Double trialLossProbabilityBound,
     int roundsPerTrial,
-    int repeatedSeeds) {
+    int repeatedSeeds)
+    implements CampaignRowBuilder.With {
+  public String formatFault() {
+    return faultLabel == null ? fault : faultLabel;
+  }
 
   public @Nullable LossBounds lossBounds() {
     return totals.lossBounds();

@@ -39,6 +39,7 @@ public record RowKey(
         profile,
         variant,
         fault,
+        /* faultLabel= */ null,
         expectation,
         settingsDigest,
         buildVersion,

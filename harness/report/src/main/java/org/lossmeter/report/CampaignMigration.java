@@ -118,7 +118,10 @@ final class CampaignMigration {
       for (CampaignRow row : migrated.rows()) {
         addCorrection(
             corrections,
-            "the loss probability bound of profile " + row.profile() + " under " + row.fault(),
+            "the loss probability bound of profile "
+                + row.profile()
+                + " under "
+                + row.formatFault(),
             String.valueOf(publishedRows.getOrDefault(createKey(row), row).lossProbabilityBound()),
             String.valueOf(row.lossProbabilityBound()));
       }
@@ -139,9 +142,18 @@ final class CampaignMigration {
   private Map<String, @Nullable LossBounds> listLossBounds(CampaignResult result) {
     Map<String, @Nullable LossBounds> bounds = new LinkedHashMap<>();
     if (document.path("totals").has("loss_bounds")) {
+      Map<String, @Nullable String> labelsByDigest = new HashMap<>();
+      published
+          .recompute()
+          .rows()
+          .forEach(row -> labelsByDigest.put(row.settingsDigest(), row.faultLabel()));
       for (CampaignRow row : result.rows()) {
         bounds.put(
-            "the loss of profile " + row.profile() + " under " + Phrases.describeFault(row),
+            "the loss of profile "
+                + row.profile()
+                + " under "
+                + Phrases.describeFault(
+                    row.withFaultLabel(labelsByDigest.get(row.settingsDigest()))),
             row.lossBounds());
       }
       bounds.put("the total loss", result.totals().lossBounds());
@@ -303,7 +315,7 @@ final class CampaignMigration {
     return List.of(
         row.profile(),
         String.valueOf(row.variant()),
-        Phrases.describeFault(row),
+        Phrases.describeFault(row.withFaultLabel(null)),
         row.settingsDigest());
   }
 

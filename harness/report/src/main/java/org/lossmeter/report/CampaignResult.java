@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.lossmeter.report.campaign.FaultLabels;
 import org.lossmeter.report.campaign.FindingTexts;
 import org.lossmeter.report.campaign.Headline;
 import org.lossmeter.report.campaign.Warnings;
@@ -29,7 +30,7 @@ import org.lossmeter.rules.campaign.RowRules;
  * @param warnings weaknesses of the evidence that do not change the verdict
  * @param targetBound the loss probability bound that each fault must meet for a yes
  * @param rowTimings one element for each of {@code rows}
- * @param controlProofs by fault
+ * @param controlProofs by {@link CampaignRow#formatFault}
  * @param settings resolved trial settings without the seed, by digest
  */
 public record CampaignResult(
@@ -94,7 +95,7 @@ public record CampaignResult(
         views.stream()
             .flatMap(view -> view.getProfile().rows().stream().map(view::computeTimings))
             .toList(),
-        ControlProof.indexFaults(rows),
+        ControlProof.indexFaults(rows, new FaultLabels(settings)),
         settings,
         trials);
   }

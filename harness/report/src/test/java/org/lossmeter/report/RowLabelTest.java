@@ -5,9 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.lossmeter.common.KnownIssue;
+import org.lossmeter.report.view.ControlProof;
 import org.lossmeter.result.Expectation;
 
 class RowLabelTest {
@@ -35,8 +36,34 @@ class RowLabelTest {
             .filter(label -> label.startsWith("one-way-partition"))
             .toList();
 
-    assertThat(labels).hasSize(2);
-    KnownIssue.expectFailure(
-        "same-fault-row-labels", () -> assertThat(labels).doesNotHaveDuplicates());
+    assertThat(labels)
+        .containsExactly(
+            "one-way-partition (direction=outbound)", "one-way-partition (direction=inbound)");
+  }
+
+  @Test
+  void controlProvesOnlyTheFaultThatItRan(@TempDir Path directory) throws IOException {
+    SyntheticCampaign campaign = new SyntheticCampaign(directory, 1);
+    String type = "fault.type=one-way-partition";
+    campaign
+        .planTrial("safe", Expectation.ZERO_LOSS, type, "fault.direction=inbound")
+        .addAttempts(SyntheticAttempt.CLEAN);
+    campaign
+        .planTrial("safe", Expectation.ZERO_LOSS, type, "fault.direction=outbound")
+        .addAttempts(SyntheticAttempt.CLEAN);
+    campaign
+        .planTrial("control", Expectation.LOSS, type, "fault.at=3s")
+        .addAttempts(SyntheticAttempt.LOSS);
+
+    assertThat(campaign.build().controlProofs())
+        .isEqualTo(
+            Map.of(
+                "one-way-partition (direction=inbound)",
+                ControlProof.NO_CONTROL,
+                "one-way-partition (direction=outbound)",
+                ControlProof.PROVEN));
+    assertThat(campaign.renderReport(ReportFormat.TEXT))
+        .containsIgnoringWhitespaces(
+            "No profile has shown that one-way-partition (direction=inbound) can lose");
   }
 }

@@ -59,7 +59,7 @@ public record EvidenceForecast(AnswerRules rules, ProfileSummary profile) {
   public List<String> listFaultsWithoutEvidence() {
     return profile.rows().stream()
         .filter(row -> row.totals().countConclusive() == 0)
-        .map(CampaignRow::fault)
+        .map(CampaignRow::formatFault)
         .distinct()
         .toList();
   }

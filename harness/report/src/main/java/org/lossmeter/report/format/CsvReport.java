@@ -105,7 +105,8 @@ public final class CsvReport {
             row -> row.totals().roundLoss() == null ? null : row.totals().roundLoss().lower()),
         new Column(
             "control_proof",
-            row -> Objects.requireNonNull(result.controlProofs().get(row.fault())).getLabel()),
+            row ->
+                Objects.requireNonNull(result.controlProofs().get(row.formatFault())).getLabel()),
         createTimingColumn(
             "downtime_p50_millis", Timings::writeDowntimeMillis, Timings.Distribution::p50),
         createTimingColumn(

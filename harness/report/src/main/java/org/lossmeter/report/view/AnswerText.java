@@ -90,7 +90,7 @@ record AnswerText(ProfileView view) {
   private String describeCaveats(Map<String, ControlProof> controlProofs) {
     List<String> unproven =
         view.getProfile().rows().stream()
-            .map(CampaignRow::fault)
+            .map(CampaignRow::formatFault)
             .distinct()
             .filter(fault -> controlProofs.get(fault) != ControlProof.PROVEN)
             .toList();

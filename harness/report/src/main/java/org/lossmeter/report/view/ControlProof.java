@@ -2,11 +2,13 @@ package org.lossmeter.report.view;
 
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.BinaryOperator;
+import org.lossmeter.report.campaign.FaultLabels;
 import org.lossmeter.result.CampaignRow;
 import org.lossmeter.result.Expectation;
 
@@ -16,9 +18,9 @@ public enum ControlProof {
   CONTROL_LOST_NOTHING,
   NO_CONTROL;
 
-  /** Returns the proof for each fault of {@code rows}, in their order. */
-  public static Map<String, ControlProof> indexFaults(List<CampaignRow> rows) {
-    Map<String, ControlProof> proofs = new LinkedHashMap<>();
+  /** Returns the proof for each fault label of {@code rows}, in their order. */
+  public static Map<String, ControlProof> indexFaults(List<CampaignRow> rows, FaultLabels labels) {
+    Map<List<?>, ControlProof> proofs = new HashMap<>();
     for (CampaignRow row : rows) {
       ControlProof proof = NO_CONTROL;
       if (row.expectation() != Expectation.CALIBRATION && !row.unplannedDatabaseFault()) {
@@ -29,9 +31,16 @@ public enum ControlProof {
         }
       }
       proofs.merge(
-          row.fault(), proof, BinaryOperator.minBy(Comparator.<ControlProof>naturalOrder()));
+          labels.identifyFault(row),
+          proof,
+          BinaryOperator.minBy(Comparator.<ControlProof>naturalOrder()));
     }
-    return proofs;
+    Map<String, ControlProof> proofsByLabel = new LinkedHashMap<>();
+    rows.forEach(
+        row ->
+            proofsByLabel.put(
+                row.formatFault(), proofs.getOrDefault(labels.identifyFault(row), NO_CONTROL)));
+    return proofsByLabel;
   }
 
   /** Returns the lowercase name used in files. */

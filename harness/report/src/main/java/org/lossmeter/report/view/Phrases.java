@@ -148,7 +148,7 @@ public final class Phrases {
   }
 
   public static String describeFault(CampaignRow row) {
-    return row.unplannedDatabaseFault() ? row.fault() + " + unplanned fault" : row.fault();
+    return row.formatFault() + (row.unplannedDatabaseFault() ? " + unplanned fault" : "");
   }
 
   public static String describeExpectation(Expectation expectation) {

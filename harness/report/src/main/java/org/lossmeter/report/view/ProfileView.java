@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.report.campaign.EvidenceForecast;
+import org.lossmeter.report.campaign.FaultLabels;
 import org.lossmeter.report.campaign.RecordedSettings;
 import org.lossmeter.result.Answer;
 import org.lossmeter.result.AttemptSummary;
@@ -49,7 +50,10 @@ public final class ProfileView {
         (digest, settings) ->
             sharedSettings.put(digest, RecordedSettings.computeDigestWithoutFault(settings)));
     List<ProfileSummary> profiles =
-        Pooling.groupProfiles(trials, digest -> sharedSettings.getOrDefault(digest, digest));
+        new FaultLabels(settingsByDigest)
+            .addLabels(
+                Pooling.groupProfiles(
+                    trials, digest -> sharedSettings.getOrDefault(digest, digest)));
     AnswerRules rules =
         new AnswerRules(
             profiles,
