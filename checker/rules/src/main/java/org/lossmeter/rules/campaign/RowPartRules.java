@@ -8,6 +8,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Reason;
+import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.result.AttemptEvidence;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.Counts;
@@ -35,6 +36,9 @@ public final class RowPartRules {
 
   /** Returns the planned and the unplanned part, or nothing if one row takes the whole attempt. */
   public static List<RowPart> listParts(TrialResult result) {
+    if (result.verdict() == Verdict.INVALID) {
+      return splitFindings(result);
+    }
     Map<Boolean, List<TrialResult.Round>> groups =
         result.rounds().stream()
             .collect(
@@ -63,11 +67,38 @@ public final class RowPartRules {
                   rounds.stream()
                       .flatMap(round -> Stream.ofNullable(round.lossBounds()))
                       .reduce(LossBounds.ZERO, LossBounds::add),
+                  /* roundLogOnlyAcks= */ 0,
                   result.lossWindows().stream()
                       .filter(window -> numbers.contains(window.round()))
                       .map(WindowSummary::of)
                       .min(WindowSummary.WORST_FIRST)
                       .orElse(null)));
+        });
+    return parts;
+  }
+
+  private static List<RowPart> splitFindings(TrialResult result) {
+    Map<Boolean, List<RoundFindings>> groups =
+        result.roundFindings().stream()
+            .collect(Collectors.partitioningBy(SampleRules::hasUnplannedLoss));
+    if (groups.values().stream().anyMatch(List::isEmpty)) {
+      return List.of();
+    }
+    List<RowPart> parts = new ArrayList<>();
+    groups.forEach(
+        (unplanned, rounds) -> {
+          AttemptEvidence evidence =
+              AttemptRules.assessAttempt(
+                  result.withRoundFindings(rounds).withRoundLoss(null), null);
+          parts.add(
+              new RowPart(
+                  unplanned,
+                  rounds.stream().map(RoundFindings::number).toList(),
+                  evidence.rounds(),
+                  /* counts= */ null,
+                  RoundFindings.sumLossBounds(rounds),
+                  evidence.roundLogOnlyAcks(),
+                  /* worstWindow= */ null));
         });
     return parts;
   }
@@ -79,6 +110,12 @@ public final class RowPartRules {
             .withRowParts(List.of())
             .withWorstWindow(part.worstWindow())
             .withDiagnosis(attempt.diagnosis().selectRounds(part.roundNumbers()));
+    if (part.counts() == null) {
+      return selected.withEvidence(
+          evidence
+              .withRoundLoss(LossBounds.ZERO.equals(part.lossBounds()) ? null : part.lossBounds())
+              .withRoundLogOnlyAcks(part.roundLogOnlyAcks()));
+    }
     // The planned part lacks some of the rounds, so its verdict is never zero loss.
     return selected
         .withEvidence(evidence)

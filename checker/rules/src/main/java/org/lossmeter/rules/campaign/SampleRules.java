@@ -119,6 +119,11 @@ public final class SampleRules {
         != RoundClass.EXCLUDED;
   }
 
+  static boolean hasUnplannedLoss(RoundFindings round) {
+    return round.lossBounds().lower() > 0
+        && round.reasons().contains(Reason.UNPLANNED_DATABASE_FAULT);
+  }
+
   /** Counts the rounds that an invalid attempt leaves in the sample. */
   static RoundTally tallyFindings(int plannedCount, TrialResult result, boolean harnessFailed) {
     Invalidity invalidity = result.trial() == null ? null : result.trial().invalidity();
@@ -146,7 +151,7 @@ public final class SampleRules {
         lossCount,
         0,
         0,
-        0,
+        Lists.countMatches(result.roundFindings(), SampleRules::hasUnplannedLoss),
         unresolvedCount + uncoveredCount,
         unresolvedCount,
         uncoveredCount);

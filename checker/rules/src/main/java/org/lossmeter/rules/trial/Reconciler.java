@@ -117,6 +117,9 @@ public final class Reconciler {
       } else if (observed.read() != null && observed.findFirstInjection().isPresent()) {
         new FailoverRules(rules, rounds.history, reasons).checkFailover();
       }
+      if (!rounds.hasFinalRead() && counts.lost() > 0) {
+        rules.checkUnplannedEvents(reasons);
+      }
       Verdict verdict = VerdictRules.decideVerdict(counts, reasons.listReasons());
       LossBounds bounds = VerdictRules.computeLossBounds(counts, unverified.countInRound(number));
       Optional<RoleObservation> oldPrimary = rules.findOldPrimary();

@@ -43,6 +43,14 @@ public record RoundRules(Rounds rounds, int number, RoundObservation observed) {
     }
   }
 
+  /** A loss that is known without the final read also needs its row in a campaign. */
+  void checkUnplannedEvents(Reasons reasons) {
+    TrialFacts facts = TrialFacts.of(rounds.recording.trial(), rounds.observations, rounds.history);
+    new UnplannedRules(facts, rounds.observations, number)
+        .describeEvents()
+        .forEach(text -> reasons.add(ReasonDetail.UNPLANNED_FAULT, text));
+  }
+
   private boolean wasDescribed(String node) {
     return rounds.observations.servers().stream().anyMatch(server -> server.node().equals(node));
   }

@@ -14,7 +14,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.common.Json;
-import org.lossmeter.common.KnownIssue;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.LossBounds;
@@ -133,6 +132,18 @@ class RoundCampaignTest {
     assertThat(rows.get(0).totals().counts().add(rows.get(1).totals().counts()))
         .isEqualTo(result.counts());
     assertCampaign(Verdict.LOSS, Answer.NO);
+
+    builder.invalidity = new Invalidity(Reason.LEDGER_MAJORITY_LOST, "");
+    trials.clear();
+    addTrial(Reconciler.reconcile(builder.build(ReadRows.empty())));
+    assertThat(Pooling.groupProfiles(trials, Function.identity()).get(0).rows())
+        .extracting(
+            row -> row.totals().countWithLoss(),
+            row -> LossBounds.ZERO.add(row.lossBounds()).lower())
+        .containsExactly(
+            Tuple.tuple(plannedLoss ? 1 : 0, plannedLost.getCardinality()),
+            Tuple.tuple(1, second.getCardinality()));
+    assertCampaign(Verdict.LOSS, Answer.NO);
   }
 
   @Test
@@ -160,9 +171,7 @@ class RoundCampaignTest {
     assertThat(lossRows)
         .extracting(row -> row.lossBounds().lower())
         .containsExactly(lost.getCardinality());
-    KnownIssue.expectFailure(
-        "unplanned-loss-of-invalid-attempt",
-        () -> assertThat(lossRows).allMatch(CampaignRow::unplannedDatabaseFault));
+    assertThat(lossRows).allMatch(CampaignRow::unplannedDatabaseFault);
   }
 
   private static RoundsBuilder runRounds(int missedCount) {
