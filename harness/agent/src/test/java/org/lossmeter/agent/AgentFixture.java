@@ -72,7 +72,7 @@ abstract class AgentFixture {
         0,
         null,
         null,
-        null,
+        directory.resolve("token"),
         localConfigurationFile,
         /* resumeAttempts= */ true,
         dataLimitBytes);

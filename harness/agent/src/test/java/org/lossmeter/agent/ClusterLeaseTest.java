@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -86,6 +88,39 @@ class ClusterLeaseTest extends AgentFixture {
     waitUntil(() -> api.listClusterLeases().join().isEmpty());
 
     assertThat(hookLog).hasContent("fault\ncleanup");
+  }
+
+  @Test
+  void renewsItsLeaseOnceNoApproverHasACoordinator() throws IOException {
+    api.renewClaim(GENERATION, "run").join();
+    assertThat(api.approveLeaseRenewal().join()).isFalse();
+    api.setLeaseApprovers(GENERATION, ATTEMPT_ID, List.of(server.getEndpoint())).join();
+    setLeaseAge(Duration.ofMinutes(2));
+    String previousLease = Files.readString(getLeaseFile());
+
+    api.renewClaim(GENERATION, "").join();
+
+    waitUntil(() -> !Files.readString(getLeaseFile()).equals(previousLease));
+    assertThat(hookLog).hasContent("fault");
+  }
+
+  @Test
+  void unreachableApproverPreventsTheRenewal() throws IOException {
+    try (Socket unconnected = new Socket()) {
+      unconnected.bind(new InetSocketAddress(AgentOptions.LOOPBACK_HOST, 0));
+      Endpoint unreachable = new Endpoint(AgentOptions.LOOPBACK_HOST, unconnected.getLocalPort());
+      Uptime start = setLeaseAge(Duration.ofMinutes(2));
+      api.setLeaseApprovers(GENERATION, ATTEMPT_ID, List.of(server.getEndpoint(), unreachable))
+          .join();
+
+      for (int requestCount = 0; requestCount < 2; requestCount++) {
+        long startNanos = System.nanoTime();
+        waitUntil(
+            () -> System.nanoTime() - startNanos > api.getLeaseApprovalAge().join().toNanos());
+      }
+
+      assertThat(getLeaseFile()).hasBinaryContent(Json.toBytes(start));
+    }
   }
 
   @Test

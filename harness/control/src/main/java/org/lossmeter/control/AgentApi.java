@@ -1,5 +1,6 @@
 package org.lossmeter.control;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -59,6 +60,19 @@ public interface AgentApi {
 
   /** Like {@link #grantClusterLease}, but leaves a missing or expired lease as it is. */
   CompletableFuture<Void> renewClusterLease(long generation, String attemptId, Uptime start);
+
+  /**
+   * Lets the agent renew the attempt's lease itself while every agent of {@code inventory}
+   * approves.
+   */
+  CompletableFuture<Void> setLeaseApprovers(
+      long generation, String attemptId, List<Endpoint> inventory);
+
+  /** Approves a renewal without a coordinator, unless one is in contact with this agent. */
+  CompletableFuture<Boolean> approveLeaseRenewal();
+
+  /** Returns the time since the last approval, or since this agent's start. */
+  CompletableFuture<Duration> getLeaseApprovalAge();
 
   /** Returns the attempts that got a lease on an attached cluster and are not cleaned up yet. */
   CompletableFuture<List<String>> listClusterLeases();

@@ -220,6 +220,10 @@ public final class Attempt {
     clusterLease.renewLease(start);
   }
 
+  public void startLeaseRenewal(List<Endpoint> approvers) {
+    new UnattendedLeaseRenewal(clusterLease, approvers, context, this::isActive).scheduleRenewal();
+  }
+
   public boolean hasClusterLease() {
     return clusterLease.isPresent();
   }

@@ -59,7 +59,7 @@ final class ClusterLease {
   }
 
   /** A lease that is unreadable or from an earlier boot has expired. */
-  private synchronized boolean isYoungerThan(Duration maxAge) {
+  synchronized boolean isYoungerThan(Duration maxAge) {
     try {
       return !isPresent()
           || measureAge(Uptime.readClock()).filter(age -> age.compareTo(maxAge) < 0).isPresent();

@@ -170,6 +170,23 @@ public final class AgentService implements AgentApi {
   }
 
   @Override
+  public CompletableFuture<Void> setLeaseApprovers(
+      long generation, String attemptId, List<Endpoint> inventory) {
+    return runAsync(
+        () -> checkGeneration(generation).getAttempt(attemptId).startLeaseRenewal(inventory));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> approveLeaseRenewal() {
+    return callAsync(claims::approveLeaseRenewal);
+  }
+
+  @Override
+  public CompletableFuture<Duration> getLeaseApprovalAge() {
+    return callAsync(claims::getApprovalAge);
+  }
+
+  @Override
   public CompletableFuture<List<String>> listClusterLeases() {
     return callAsync(
         () ->

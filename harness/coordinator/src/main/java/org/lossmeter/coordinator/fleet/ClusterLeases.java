@@ -67,6 +67,12 @@ public final class ClusterLeases {
   /** Gives a prepared attempt its lease on each of {@code holders}. */
   public void grantLeases(String attemptId, Collection<Endpoint> holders) throws IOException {
     sendGrants(attemptId, holders).requireAll("set-up");
+    caller
+        .callAgents(
+            holders.stream().filter(agents::contains).toList(),
+            OPERATION_TIMEOUT,
+            (agent, api) -> api.setLeaseApprovers(generation.getAsLong(), attemptId, agents))
+        .requireAll("set-up");
   }
 
   /** A failure is ignored, because the next poll repeats the renewal. */
@@ -83,10 +89,9 @@ public final class ClusterLeases {
    */
   public boolean tryAcquireCluster() {
     finishAttempts();
-    leaseStartNanos
-        .values()
-        .removeIf(
-            start -> nanoClock.getAsLong() - start >= ClusterLeaseLimits.RELEASE_AGE.toNanos());
+    if (!leaseStartNanos.isEmpty()) {
+      removeExpiredLeases();
+    }
     reportedAgents.retainAll(leaseStartNanos.keySet());
     leaseStartNanos.forEach(
         (agent, start) -> {
@@ -105,6 +110,21 @@ public final class ClusterLeases {
   public void finishRun() {
     if (clusterUsed) {
       finishAttempts();
+    }
+  }
+
+  /** An agent's own renewal needs every agent's approval, so any one reply bounds its time. */
+  private void removeExpiredLeases() {
+    long requestNanos = nanoClock.getAsLong();
+    Collection<Duration> approvalAges =
+        caller
+            .callAgents(agents, RENEWAL_TIMEOUT, (agent, api) -> api.getLeaseApprovalAge())
+            .values()
+            .values();
+    if (approvalAges.stream().anyMatch(age -> age.compareTo(ClusterLeaseLimits.RELEASE_AGE) >= 0)) {
+      leaseStartNanos
+          .values()
+          .removeIf(start -> requestNanos - start >= ClusterLeaseLimits.RELEASE_AGE.toNanos());
     }
   }
 

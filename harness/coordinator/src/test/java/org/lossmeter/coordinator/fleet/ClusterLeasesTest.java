@@ -24,16 +24,22 @@ import org.lossmeter.process.Uptime;
 
 class ClusterLeasesTest {
   private static final Endpoint AGENT = new Endpoint("agent", 1);
+
+  /** Stays reachable, and holds no lease. */
+  private static final Endpoint IDLE_AGENT = new Endpoint("idle", 1);
+
   private static final List<Endpoint> AGENTS = List.of(AGENT);
 
   private final Set<String> leasedAttemptIds = new HashSet<>();
   private final List<String> calls = new ArrayList<>();
   private final List<String> log = new ArrayList<>();
   private Duration now = Duration.ZERO;
+  private Duration approvalTime = Duration.ZERO;
   private boolean reachable = true;
   private boolean stopFails;
   private final ClusterLeases leases =
-      new ClusterLeases(AGENTS, this::callAgents, () -> 1, () -> now.toNanos(), log::add);
+      new ClusterLeases(
+          List.of(AGENT, IDLE_AGENT), this::callAgents, () -> 1, () -> now.toNanos(), log::add);
 
   @Test
   void agentWithoutALeaseDelaysNoAttempt() {
@@ -69,6 +75,18 @@ class ClusterLeasesTest {
 
     now = RELEASE_AGE;
 
+    assertThat(leases.tryAcquireCluster()).isTrue();
+  }
+
+  @Test
+  void waitsForALeaseThatTheAgentsRenewedDuringItsPause() throws IOException {
+    leases.grantLeases("first", AGENTS);
+    approvalTime = Duration.ofHours(1);
+    reachable = false;
+
+    now = approvalTime.plus(RELEASE_AGE).minusNanos(1);
+    assertThat(leases.tryAcquireCluster()).isFalse();
+    now = now.plusNanos(1);
     assertThat(leases.tryAcquireCluster()).isTrue();
   }
 
@@ -118,18 +136,30 @@ class ClusterLeasesTest {
       Collection<Endpoint> agents,
       Duration timeout,
       BiFunction<Endpoint, AgentApi, CompletableFuture<T>> request) {
-    AgentApi api =
-        (AgentApi)
-            Proxy.newProxyInstance(
-                AgentApi.class.getClassLoader(),
-                new Class<?>[] {AgentApi.class},
-                (proxy, method, arguments) -> handleCall(method.getName(), arguments));
+
     Map<Endpoint, CompletableFuture<T>> replies = new LinkedHashMap<>();
     agents.forEach(
         agent ->
             replies.put(
-                agent, request.apply(agent, api).orTimeout(timeout.toSeconds(), TimeUnit.SECONDS)));
+                agent,
+                request
+                    .apply(agent, createApi(agent))
+                    .orTimeout(timeout.toSeconds(), TimeUnit.SECONDS)));
     return Replies.awaitAll(replies);
+  }
+
+  private AgentApi createApi(Endpoint agent) {
+    return (AgentApi)
+        Proxy.newProxyInstance(
+            AgentApi.class.getClassLoader(),
+            new Class<?>[] {AgentApi.class},
+            (proxy, method, arguments) ->
+                agent.equals(AGENT)
+                    ? handleCall(method.getName(), arguments)
+                    : CompletableFuture.completedFuture(
+                        method.getName().equals("listClusterLeases")
+                            ? List.of()
+                            : now.minus(approvalTime)));
   }
 
   private CompletableFuture<?> handleCall(String method, Object[] arguments) {
@@ -146,6 +176,7 @@ class ClusterLeasesTest {
         switch (method) {
           case "readUptime" -> new Uptime("boot", now.toMillis());
           case "listClusterLeases" -> List.copyOf(leasedAttemptIds);
+          case "getLeaseApprovalAge" -> now.minus(approvalTime);
           default -> null;
         });
   }

@@ -54,10 +54,7 @@ class AttachedInventoryTest {
         arguments.addAll(List.of("load.duration=5m", "load.rate=100"));
         try (RunningTrial trial = new RunningTrial(directory, arguments.toArray(String[]::new))) {
           trial.process.awaitStderr("writing to");
-          Path leaseFile;
-          try (Stream<Path> attempts = Files.list(directory.resolve("agent/attempts"))) {
-            leaseFile = attempts.findFirst().orElseThrow().resolve("cluster-lease.json");
-          }
+          Path leaseFile = findLeaseFile();
           assertThat(leaseFile).exists();
           String grant = Files.readString(leaseFile);
           trial.process.waitUntil(() -> !Files.readString(leaseFile).equals(grant));
@@ -70,6 +67,38 @@ class AttachedInventoryTest {
           assertThat(directory.resolve("restored")).hasContent("staging");
         }
       }
+    }
+  }
+
+  @Test
+  void agentRenewsTheLeaseAfterTheCoordinatorsDeath() throws Exception {
+    AdapterContractTest.assumeInstalled("redis");
+    try (RedisDeployment deployment = new RedisDeployment(directory)) {
+      deployment.startServers();
+      try (LossmeterProcess agent = startAgent(deployment)) {
+        List<String> arguments = listTrialArguments(agent);
+        arguments.addAll(List.of("load.duration=10m", "load.rate=100"));
+        try (RunningTrial trial = new RunningTrial(directory, arguments.toArray(String[]::new))) {
+          trial.process.awaitStderr("writing to");
+          trial.process.killProcess();
+        }
+        Path leaseFile = findLeaseFile();
+        Uptime exit = Uptime.readClock();
+        DurableFiles.replace(
+            leaseFile, Json.toBytes(new Uptime(exit.bootId(), exit.millis() - 120_000)));
+
+        agent.waitUntil(
+            () ->
+                Json.fromBytes(Files.readAllBytes(leaseFile), Uptime.class).millis()
+                    > exit.millis());
+        assertThat(directory.resolve("restored")).doesNotExist();
+      }
+    }
+  }
+
+  private Path findLeaseFile() throws IOException {
+    try (Stream<Path> attempts = Files.list(directory.resolve("agent/attempts"))) {
+      return attempts.findFirst().orElseThrow().resolve("cluster-lease.json");
     }
   }
 
