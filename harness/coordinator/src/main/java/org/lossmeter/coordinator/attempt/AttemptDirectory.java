@@ -30,6 +30,7 @@ import org.lossmeter.rules.trial.InvalidityRules;
  */
 public record AttemptDirectory(Path path) {
   private static final String ABORT_FILE_NAME = "abort.json";
+  private static final String UNOBSERVED_FILE_NAME = "unobserved";
   private static final String STAGING_PREFIX = "download-";
 
   /** Returns whether a coordinator has stored anything of a round, or the reason for an abort. */
@@ -88,6 +89,19 @@ public record AttemptDirectory(Path path) {
     }
     return sumRevisions(
         PublishedFindings.addFindings(path, InvalidityRules.UNFINISHED).roundFindings());
+  }
+
+  /** Durably records that the attempt may have run on where no coordinator could see it. */
+  public void markUnobserved() throws IOException {
+    DurableFiles.replace(Files.createDirectories(path).resolve(UNOBSERVED_FILE_NAME), new byte[0]);
+  }
+
+  public boolean isUnobserved() {
+    return Files.exists(path.resolve(UNOBSERVED_FILE_NAME));
+  }
+
+  public void markObserved() throws IOException {
+    Files.deleteIfExists(path.resolve(UNOBSERVED_FILE_NAME));
   }
 
   /** Returns why a coordinator ended the attempt, if one has decided that. */

@@ -211,12 +211,25 @@ public final class AttemptRunner {
   }
 
   /** Requires a stopped attempt on every agent on which a controller may have run. */
-  private boolean isStoppedBeforeFault() {
+  private boolean isStopped(Map<Endpoint, AttemptStatus> statuses, boolean beforeFault) {
     boolean controllerMayHaveMoved = adopted || (monitor != null && monitor.hasControllerMoved());
-    Map<Endpoint, AttemptStatus> statuses = agents.pollStatuses().values();
+
     return placement.listAgents(role -> controllerMayHaveMoved || role == Role.CONTROLLER).stream()
         .map(statuses::get)
-        .allMatch(status -> status != null && !status.active() && !status.faultBegan());
+        .allMatch(
+            status -> status != null && !status.active() && !(beforeFault && status.faultBegan()));
+  }
+
+  /** An attempt can find and commit a loss while it has a controller and a ledger majority. */
+  private boolean mayHaveRunUnobserved(Map<Endpoint, AttemptStatus> statuses) {
+    List<Endpoint> stoppedAgents =
+        statuses.entrySet().stream()
+            .filter(entry -> !entry.getValue().active())
+            .map(Map.Entry::getKey)
+            .toList();
+    return !context.fleet().isLocal()
+        && !isStopped(statuses, /* beforeFault= */ false)
+        && !info.hasLedgerMajorityIn(stoppedAgents);
   }
 
   private void writeSecret(String fileName, String content) throws IOException {
@@ -263,10 +276,16 @@ public final class AttemptRunner {
         }
       } else if (!files.hasCommittedRecording()) {
         Invalidity reason = recordAbort(invalidity);
+        Map<Endpoint, AttemptStatus> statuses = agents.pollStatuses().values();
         // A recording that could not be fetched may hold a loss from before the fault.
         boolean beforeFault =
-            state.getPhase() != Phase.DONE && !recordingUnfetched && isStoppedBeforeFault();
-        state.findings.copyNewVersions(agents.pollStatuses().values(), agents::listRoundFindings);
+            state.getPhase() != Phase.DONE
+                && !recordingUnfetched
+                && isStopped(statuses, /* beforeFault= */ true);
+        state.findings.copyNewVersions(statuses, agents::listRoundFindings);
+        if (!reason.beforeFault() && mayHaveRunUnobserved(statuses)) {
+          files.markUnobserved();
+        }
         info.writeInvalidRecording(
             directory, beforeFault ? reason.markBeforeFault() : reason, events);
       }

@@ -19,7 +19,10 @@ public record CampaignLimits(int maxParallel, @Nullable Duration deadline) {
   /** Covers a round and the final read of a full-size trial. */
   private static final Duration MAX_GRACE_PERIOD = Duration.ofMinutes(3);
 
-  /** The grace period is at most this fraction of the deadline. */
+  /** An adopted attempt may be in a round, however short the deadline is. */
+  private static final Duration MIN_GRACE_PERIOD = Duration.ofMinutes(2);
+
+  /** The grace period begins at most this fraction of the deadline before it. */
   private static final int GRACE_PERIOD_DIVISOR = 4;
 
   public CampaignLimits {
@@ -28,7 +31,7 @@ public record CampaignLimits(int maxParallel, @Nullable Duration deadline) {
     }
   }
 
-  /** Returns the time left, once running trials need it to finish their current round. */
+  /** Returns the grace period, once running trials need it to finish their current round. */
   Optional<Duration> findGracePeriod(Duration elapsed) {
     if (deadline == null) {
       return Optional.empty();
@@ -36,7 +39,8 @@ public record CampaignLimits(int maxParallel, @Nullable Duration deadline) {
     Duration limit =
         Collections.min(List.of(MAX_GRACE_PERIOD, deadline.dividedBy(GRACE_PERIOD_DIVISOR)));
     return Optional.of(deadline.minus(elapsed))
-        .filter(remaining -> remaining.compareTo(limit) <= 0);
+        .filter(remaining -> remaining.compareTo(limit) <= 0)
+        .map(remaining -> Collections.max(List.of(remaining, MIN_GRACE_PERIOD)));
   }
 
   boolean exceedsDeadline(Duration elapsed) {

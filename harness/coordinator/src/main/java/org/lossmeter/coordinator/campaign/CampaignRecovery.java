@@ -135,13 +135,19 @@ final class CampaignRecovery {
     return false;
   }
 
+  /** Keeps the trial pending if this coordinator could not confirm the attempt's end. */
+  void recordCompletion(AttemptKey key) throws IOException {
+    unobserved.addAttempt(
+        AttemptInfo.readFrom(key.resolveDirectory(context.directory())).orElseThrow());
+  }
+
   /** Deletes what the agents hold of collected attempts, except those with kept data. */
   void deleteAgentFiles() {
     Map<Endpoint, List<AttemptKey>> keysByAgent = new HashMap<>();
     listStoredAttempts()
         .forEach(
             (key, attempt) -> {
-              if (isCollected(key, attempt) && !isKept(key)) {
+              if (isCollected(key, attempt) && queue.hasObservedResult(key) && !isKept(key)) {
                 for (Endpoint agent : attempt.agents()) {
                   keysByAgent.computeIfAbsent(agent, absent -> new ArrayList<>()).add(key);
                 }

@@ -109,6 +109,7 @@ public final class CampaignScheduler {
       Optional<Completion> completion = running.awaitCompletion(TICK_INTERVAL);
       while (completion.isPresent()) {
         concurrency.recordCompletion(running.countAttempts() + 1, completion.get().isDegraded());
+        recovery.recordCompletion(completion.get().key());
         publisher.logCompletion(completion.get());
         completion = running.awaitCompletion(Duration.ZERO);
       }

@@ -1,7 +1,6 @@
 package org.lossmeter.coordinator.campaign;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
@@ -9,7 +8,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import org.lossmeter.common.DurableFiles;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.coordinator.attempt.AttemptDirectory;
 import org.lossmeter.coordinator.attempt.AttemptInfo;
@@ -20,7 +18,6 @@ import org.lossmeter.report.TrialFiles;
  * trial is pending until its ledger's machines have been asked. Confined to the scheduler's thread.
  */
 final class UnobservedAttempts {
-  private static final String MARKER_FILE_NAME = "unobserved";
 
   private final CampaignContext context;
   private final TrialQueue queue;
@@ -35,14 +32,11 @@ final class UnobservedAttempts {
   void addAttempt(AttemptInfo info) throws IOException {
     AttemptKey key = AttemptKey.of(info);
     Path directory = key.resolveDirectory(context.directory());
-    Path marker = directory.resolve(MARKER_FILE_NAME);
-    if (!AttemptKey.hasLocalAgent(info)
-        && !TrialFiles.hasOutcome(directory)
-        && new AttemptDirectory(directory).readAbort().isEmpty()) {
-      Files.createDirectories(directory);
-      DurableFiles.replace(marker, new byte[0]);
+    AttemptDirectory files = new AttemptDirectory(directory);
+    if (!AttemptKey.hasLocalAgent(info) && !TrialFiles.hasOutcome(directory)) {
+      files.markUnobserved();
     }
-    if (Files.exists(marker)) {
+    if (files.isUnobserved()) {
       infos.put(directory, info);
       queue.setUnobserved(key, true);
     }
@@ -54,7 +48,7 @@ final class UnobservedAttempts {
       AttemptInfo info = Objects.requireNonNull(infos.get(directory));
       if (info.hasLedgerMajorityIn(listedAgents)
           || new AttemptDirectory(directory).hasCommittedRecording()) {
-        Files.delete(directory.resolve(MARKER_FILE_NAME));
+        new AttemptDirectory(directory).markObserved();
         infos.remove(directory);
         queue.setUnobserved(AttemptKey.of(info), false);
       } else {

@@ -210,6 +210,42 @@ class UnfinishedCampaignTest extends SimulatedCampaignFixture {
   }
 
   @Test
+  void attemptThatAPartitionedCoordinatorCouldNotStopIsPending() throws Exception {
+    fixture.writeCampaign(1, 0, LOAD);
+    LossmeterProcess campaign = startNight("out");
+    SimulatedController controller = awaitNextController();
+    campaign.waitUntil(() -> fixture.readStatus("out").contains("1 running"));
+    fleet.listAgents().forEach(fleet::disconnectAgent);
+    controller.finishAttempt(7);
+
+    campaign.getHandle().destroy();
+    campaign.awaitExit(5);
+
+    assertThat(fixture.readVerifiedResult("out").trials().get(0).pending()).isTrue();
+    for (Endpoint agent : fleet.listAgents()) {
+      fleet.reconnectAgent(agent);
+    }
+    startNight("out").awaitExit(3);
+  }
+
+  @Test
+  void shortDeadlineLetsAnAdoptedAttemptFinishItsRound() throws Exception {
+    fixture.writeCampaign(1, 0, LOAD);
+    LossmeterProcess killed = startNight("out");
+    SimulatedController controller = awaitNextController();
+    killed.killProcess();
+    controller.beginFault();
+
+    LossmeterProcess resumed = fixture.startCampaign("out", "--resume", "--deadline=1s");
+    resumed.awaitStderr("Finishing the current round");
+    assertThat(resumed.readStderr()).doesNotContain("at most 0 s");
+    controller.finishAttempt(7);
+
+    resumed.awaitExit(3);
+    assertThat(fixture.readVerdicts("out")).containsExactly(List.of(Verdict.LOSS));
+  }
+
+  @Test
   void attemptDirectoryFromBeforeAShownLossIsRefused() throws Exception {
     fixture.writeCampaign(1, 0, LOAD);
     LossmeterProcess campaign = startNight("out");
