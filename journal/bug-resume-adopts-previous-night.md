@@ -9,7 +9,7 @@ had recorded its end.
 
 **Fix.** The marker names the output directory. A campaign is rebuilt at that path. At another path it is rebuilt only if it is the
 latest,
-and its own directory is gone or still has a coordinator, which is then fenced. A killed night
-whose directory was moved away cannot be told from one that lost its disk, so the next night finishes it.
+and its own directory is gone or still has a coordinator, which is then fenced. A directory that was
+[moved away](bug-moved-night-is-resumed.md) does not count as gone.
 
 **Test.** `NightlyCampaignTest`.

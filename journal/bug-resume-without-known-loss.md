@@ -10,7 +10,7 @@ one.
 
 **Fix.** Every agent's campaign marker lists the attempts with findings, up to 1,000, and outlasts the campaign. `--resume` refuses if
 one of them is nowhere to be found, and the campaign refuses to end while its result shows less than the marker. Each new finding costs
-one small request and fsync per agent. A backup of a campaign without an inventory has no second copy to be compared with.
+one small request and fsync per agent. The coordinator keeps [a copy](bug-local-backup-resumed.md) too.
 
 **Test.** `CampaignRebuildTest.rebuildIsRefusedWhileEveryAgentWithTheLossIsUnreachable`, `.backupFromBeforeALossIsNotResumed` and
 `ResumeCheckTest.refusesDeletedAttemptWithUncoveredRound`.

@@ -10,6 +10,3 @@ without evidence.
 **Fix.** It counts them by the trial's settings, as the report's rows do.
 
 **Test.** `CampaignPlanTest.faultsOfOneTypeAreSeparateRows`.
-
-**Open.** A row's label is only the fault's type, so `report.txt` does not show which row has which settings. This is the issue
-`same-fault-row-labels`, which `RowLabelTest` reproduces.

@@ -10,7 +10,6 @@ which reran the trial and exited with 0.
 **Fix.** Such an attempt keeps its trial `pending` until a majority of its ledger's machines have replied, even with empty disks. The
 trial is still rerun. The campaign exits with 5
 and names the agents. If those machines never return,
-the operator deletes the attempt's directory. A rebuild cannot know of an attempt that had shown nothing and of which every agent is
-unreachable.
+the operator deletes the attempt's directory. For a rebuild, see [the marker's open attempts](bug-rebuild-misses-unreachable-attempt.md).
 
 **Test.** `UnfinishedCampaignTest.attemptThatRanWithoutACoordinatorIsPendingUntilItsAgentsReply`.

@@ -8,8 +8,12 @@
 **Cause.** Whole attempts were assigned to rows, and the answer named each losing trial's fault.
 
 **Fix.** An attempt with both kinds of rounds lists `row_parts`, and each row takes its part: counts, bounds, worst window and timings.
-Both rows count the attempt. The answer names the rows. The findings of an invalid attempt do not record unplanned faults, so they stay
-in the planned row, and the answer is still "no". This is the open issue `unplanned-loss-of-invalid-attempt`, which
-`RoundCampaignTest.unplannedLossOfAnInvalidAttemptLeavesThePlannedRow` reproduces.
+Both rows count the attempt. The answer names the rows.
 
-**Test.** `RoundCampaignTest.onlyTheRoundWithAnUnplannedFaultLeavesThePlannedRow`.
+**Invalid attempts.** Their losses at first stayed in the planned row, because the rule on unplanned events ran only with a final
+read. It now also runs for a round's findings if they have a loss, and an invalid attempt has `row_parts` too. On real processes, a
+replica was paused from outside in a losing round, and the coordinator was then killed: the loss moved to the unplanned row. Findings
+that an earlier build published lack the reason, and stay in the planned row.
+
+**Test.** `RoundCampaignTest.onlyTheRoundWithAnUnplannedFaultLeavesThePlannedRow` and
+`.unplannedLossOfAnInvalidAttemptLeavesThePlannedRow`.
