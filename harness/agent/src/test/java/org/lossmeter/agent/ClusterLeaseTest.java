@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -107,7 +108,7 @@ class ClusterLeaseTest extends AgentFixture {
   @Test
   void unreachableApproverPreventsTheRenewal() throws IOException {
     try (Socket unconnected = new Socket()) {
-      unconnected.bind(new InetSocketAddress(AgentOptions.LOOPBACK_HOST, 0));
+      unconnected.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
       Endpoint unreachable = new Endpoint(AgentOptions.LOOPBACK_HOST, unconnected.getLocalPort());
       Uptime start = setLeaseAge(Duration.ofMinutes(2));
       api.setLeaseApprovers(GENERATION, ATTEMPT_ID, List.of(server.getEndpoint(), unreachable))
