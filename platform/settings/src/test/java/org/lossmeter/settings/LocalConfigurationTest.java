@@ -1,6 +1,7 @@
 package org.lossmeter.settings;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.lossmeter.settings.SettingsFixtures.assertRefused;
 
 import java.io.IOException;
@@ -8,11 +9,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.common.Endpoint;
+import org.lossmeter.common.UsageException;
 
 class LocalConfigurationTest {
   @TempDir Path directory;
@@ -56,6 +60,25 @@ class LocalConfigurationTest {
       """)
   void refusesInvalidConfiguration(String text, String expectedCause) {
     assertRefused(() -> loadText(text), "local.yaml, line 1", expectedCause);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "hooks: {fence: [ipmi, -P, s3cret}",
+        "hooks: {fence: [ipmi, -P, 's3cret]}",
+        "hooks: {fence: [ipmi, -P, *s3cret]}",
+        "hooks: {fence: ipmi -P s3cret}",
+        "sql: {a: \"SELECT 's3cret'}",
+        "sql: {a: SELECT 's3cret'}",
+      })
+  void errorQuotesNoHookArgumentOrStatement(String text) {
+    Throwable error = catchThrowable(() -> loadText(text));
+
+    assertThat(error)
+        .isInstanceOf(UsageException.class)
+        .hasMessageContainingAll("local.yaml", "line 1");
+    assertThat(ExceptionUtils.getStackTrace(error)).doesNotContain("s3cret");
   }
 
   private LocalConfiguration loadText(String text) throws IOException {

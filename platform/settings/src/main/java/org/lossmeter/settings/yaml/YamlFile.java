@@ -11,10 +11,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.UsageException;
 import org.yaml.snakeyaml.DumperOptions.ScalarStyle;
 import org.yaml.snakeyaml.LoaderOptions;
 import org.yaml.snakeyaml.composer.Composer;
+import org.yaml.snakeyaml.error.Mark;
+import org.yaml.snakeyaml.error.MarkedYAMLException;
 import org.yaml.snakeyaml.error.YAMLException;
 import org.yaml.snakeyaml.nodes.MappingNode;
 import org.yaml.snakeyaml.nodes.Node;
@@ -100,8 +103,30 @@ public final class YamlFile {
       return node == null ? parseText(name, source, "---") : new Value(name, source, node);
     } catch (YAMLException e) {
       throw new UsageException(
-          (source + " " + name).strip() + " is not valid YAML: " + e.getMessage(), e);
+          (source + " " + name).strip() + " is not valid YAML: " + describeError(e));
     }
+  }
+
+  /** Omits the parser's quotation of the line and of an alias, which may be a hook's password. */
+  private static String describeError(YAMLException error) {
+    if (!(error instanceof MarkedYAMLException marked)) {
+      return String.valueOf(error.getMessage());
+    }
+    String context =
+        marked.getContext() == null
+            ? ""
+            : marked.getContext() + formatPosition(marked.getContextMark()) + ", ";
+    return context
+        + marked
+            .getProblem()
+            .replaceFirst("(?<=undefined alias) .*", " (quote text that starts with *)")
+        + formatPosition(marked.getProblemMark());
+  }
+
+  private static String formatPosition(@Nullable Mark mark) {
+    return mark == null
+        ? ""
+        : " at line " + (mark.getLine() + 1) + ", column " + (mark.getColumn() + 1);
   }
 
   /**
