@@ -185,6 +185,11 @@ public final class PostgresqlAdapter implements DatabaseAdapter {
   }
 
   @Override
+  public boolean needsStallBeforePowerCut() {
+    return true;
+  }
+
+  @Override
   public NodeLauncher createNodeLauncher() {
     return new ServerLauncher(this, new PostgresqlSetup());
   }

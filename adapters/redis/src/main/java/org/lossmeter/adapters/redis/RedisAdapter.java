@@ -134,6 +134,11 @@ public class RedisAdapter implements DatabaseAdapter {
   }
 
   @Override
+  public boolean needsStallBeforePowerCut() {
+    return true;
+  }
+
+  @Override
   public NodeLauncher createNodeLauncher() {
     return new ServerLauncher(this, new RedisSetup());
   }

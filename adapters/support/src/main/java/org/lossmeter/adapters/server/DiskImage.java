@@ -7,10 +7,23 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
+import org.lossmeter.common.Polling;
 
-/** An ext4 filesystem in a sparse file, on which power cuts and disk stalls are real. */
-record DiskImage(Path file) {
+/**
+ * An ext4 filesystem in a sparse file, on which power cuts and disk stalls are real.
+ *
+ * @param nested whether the server's files are on a second filesystem, in the image's only file.
+ *     The image's page cache is then the volatile cache of the server's device, and freezing the
+ *     image blocks the server's syncs but not its buffered writes.
+ */
+record DiskImage(Path file, boolean nested) {
+  /** Each image's name is unique, because mount(8) may find a loop device by its file's path. */
+  static final String DEVICE_FILE_GLOB = "device-*.ext4";
+
+  private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(30);
   private static final long EXT4_IOC_SHUTDOWN = 0x8004587DL;
   private static final int EXT4_GOING_FLAGS_NOLOGFLUSH = 2;
   private static final long FIFREEZE = 0xC0045877L;
@@ -22,7 +35,23 @@ record DiskImage(Path file) {
       return;
     }
     Path partialFile = Files.createTempFile(file.getParent(), "image", ".partial");
-    try (RandomAccessFile content = new RandomAccessFile(partialFile.toFile(), "rw")) {
+    createFilesystem(partialFile, nested ? sizeBytes + sizeBytes / 4 : sizeBytes);
+    if (nested) {
+      DiskImage outerImage = new DiskImage(partialFile, /* nested= */ false);
+      PrivateMount mount = PrivateMount.mountImage(outerImage, partialFile.resolveSibling("."));
+      try {
+        String name = DEVICE_FILE_GLOB.replace("*", UUID.randomUUID().toString());
+        createFilesystem(mount.getLocalPath().resolve(name), sizeBytes);
+      } finally {
+        mount.releaseMount();
+      }
+      outerImage.awaitDeviceRelease();
+    }
+    Files.move(partialFile, file);
+  }
+
+  private static void createFilesystem(Path target, long sizeBytes) throws IOException {
+    try (RandomAccessFile content = new RandomAccessFile(target.toFile(), "rw")) {
       content.setLength(sizeBytes);
     }
     // A new sparse file reads as zeros, so the journal needs no initialization.
@@ -34,8 +63,20 @@ record DiskImage(Path file) {
             "0",
             "-E",
             "lazy_journal_init=1,nodiscard",
-            partialFile.toString()));
-    Files.move(partialFile, file);
+            target.toString()));
+  }
+
+  /**
+   * Waits until no loop device is backed by this image. mount(8) would reuse that device, and with
+   * it a filesystem that has been shut down.
+   */
+  void awaitDeviceRelease() throws IOException {
+    List<String> command = List.of("losetup", "--associated", file.toString());
+    Polling.awaitCondition(
+        "the release of the loop device of " + file,
+        RELEASE_TIMEOUT,
+        IOException::new,
+        () -> ServerPrograms.runProgram(command).isEmpty());
   }
 
   /** Stops the filesystem without writing its journal or any dirty page. */

@@ -18,14 +18,18 @@ final class PrivateMount {
   private static final String READY_LINE = "mounted";
   private static final long EXIT_TIMEOUT_SECONDS = 120;
 
-  /** A frozen image is thawed first, because its blocked writers cannot exit. */
+  /**
+   * The working directory keeps an image reachable after its nested filesystem has covered it. A
+   * frozen image is thawed at the end, because its blocked writers cannot exit.
+   */
   private static final String HOLDER_SCRIPT =
       """
       trap '' HUP INT TERM PIPE
-      mount --no-mtab -o "$1" "$2" "$3" || exit
+      mount --no-mtab -o "$1" "$2" "$3" && cd "$3" || exit
+      [ -z "$4" ] || mount --no-mtab -o "$1" $4 "$3" || exit
       echo %s
       read -r _
-      [ "$1" = bind ] || fsfreeze --unfreeze "$3"
+      [ "$1" = bind ] || fsfreeze --unfreeze .
       """
           .formatted(READY_LINE);
 
@@ -38,15 +42,19 @@ final class PrivateMount {
   }
 
   static PrivateMount mountDirectory(Path directory, Path mountPoint) throws IOException {
-    return startHolder("bind", directory, mountPoint);
+    return startHolder("bind", directory, mountPoint, "");
   }
 
-  static PrivateMount mountImage(Path imageFile, Path mountPoint) throws IOException {
-    return startHolder("loop,nosuid,nodev,noinit_itable", imageFile, mountPoint);
+  static PrivateMount mountImage(DiskImage image, Path mountPoint) throws IOException {
+    return startHolder(
+        "loop,nosuid,nodev,noinit_itable,errors=continue",
+        image.file(),
+        mountPoint,
+        image.nested() ? DiskImage.DEVICE_FILE_GLOB : "");
   }
 
-  private static PrivateMount startHolder(String options, Path source, Path mountPoint)
-      throws IOException {
+  private static PrivateMount startHolder(
+      String options, Path source, Path mountPoint, String nestedFileGlob) throws IOException {
     Process holder =
         ServerPrograms.startProgram(
             List.of(
@@ -59,7 +67,8 @@ final class PrivateMount {
                 "lossmeter-mount",
                 options,
                 source.toString(),
-                mountPoint.toString()));
+                mountPoint.toString(),
+                nestedFileGlob));
     BufferedReader output = holder.inputReader(StandardCharsets.UTF_8);
     List<String> errorLines = new ArrayList<>();
     for (String line = output.readLine(); line != null; line = output.readLine()) {
@@ -75,6 +84,11 @@ final class PrivateMount {
   /** Returns the path by which this process reaches the mounted directory. */
   Path getLocalPath() throws IOException {
     return Path.of(getHolderDirectory(), "root", mountPoint.toString());
+  }
+
+  /** Like {@link #getLocalPath}, for the image below a nested filesystem. */
+  Path getImagePath() throws IOException {
+    return Path.of(getHolderDirectory(), "cwd");
   }
 
   /** Returns a command that runs {@code command} in the namespace, with the same PID. */

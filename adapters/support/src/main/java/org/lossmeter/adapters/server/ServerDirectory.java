@@ -108,8 +108,9 @@ public final class ServerDirectory {
   /** Makes the directory available to the server. Idempotent. */
   synchronized void attachDirectory() throws IOException {
     if (mount == null && image != null) {
-      mount = PrivateMount.mountImage(image.file(), serverPath);
-      image.verifyDevice(mount.getLocalPath());
+      image.awaitDeviceRelease();
+      mount = PrivateMount.mountImage(image, serverPath);
+      image.verifyDevice(mount.getImagePath());
     } else if (mount == null && !serverPath.equals(hostPath)) {
       try {
         mount = PrivateMount.mountDirectory(hostPath, serverPath);
@@ -133,20 +134,30 @@ public final class ServerDirectory {
     }
   }
 
-  /** Discards what was not synced, and detaches the directory. The server must have exited. */
+  /**
+   * Discards what was not synced, and detaches the directory. The server must have been killed. Its
+   * stalled syncs fail, which lets it exit.
+   */
   synchronized void cutPower() throws IOException {
     DiskImage requiredImage = requireImage();
     if (mount != null) {
-      requiredImage.shutDownFilesystem(mount.getLocalPath());
+      requiredImage.shutDownFilesystem(mount.getImagePath());
       detachDirectory();
     }
   }
 
   synchronized void setStalled(boolean stalled) throws IOException {
     if (stalled != frozen) {
-      requireImage().setFrozen(resolveLocalPath(""), stalled);
-      frozen = stalled;
+      DiskImage requiredImage = requireImage();
+      if (mount != null) {
+        requiredImage.setFrozen(mount.getImagePath(), stalled);
+        frozen = stalled;
+      }
     }
+  }
+
+  synchronized boolean isStalled() {
+    return frozen;
   }
 
   /** Thaws and releases the mount, if there is one. */

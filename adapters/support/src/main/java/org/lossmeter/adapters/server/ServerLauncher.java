@@ -12,6 +12,7 @@ import org.lossmeter.adapter.DatabaseAdapter;
 import org.lossmeter.adapter.LaunchCommand;
 import org.lossmeter.adapter.NodeLauncher;
 import org.lossmeter.adapter.RestoreRequest;
+import org.lossmeter.settings.Action;
 import org.lossmeter.settings.ProcessConfiguration;
 import org.lossmeter.settings.ServerCertificate;
 import org.lossmeter.settings.TrialSettings;
@@ -53,7 +54,10 @@ public final class ServerLauncher implements NodeLauncher {
   @Override
   public long cutPower(ProcessConfiguration node) throws IOException {
     ServerDirectory directory = getDirectory(node);
-    setup.releaseResources(directory);
+    // Reading a file could block on the stalled device.
+    if (!directory.isStalled()) {
+      setup.releaseResources(directory);
+    }
     directory.cutPower();
     return 0;
   }
@@ -140,7 +144,10 @@ public final class ServerLauncher implements NodeLauncher {
     Path dataDirectory = Files.createDirectories(Path.of(node.dataDirectory())).toRealPath();
     DiskImage image = null;
     if (!ServerFaults.listImageActions(settings).isEmpty()) {
-      image = new DiskImage(dataDirectory.resolve("server.ext4"));
+      image =
+          new DiskImage(
+              dataDirectory.resolve("server.ext4"),
+              ServerFaults.listDatabaseActions(settings).contains(Action.POWER_CUT));
       image.createIfMissing(
           SPARE_IMAGE_BYTES
               + settings.database().resolveSizes().preallocatedBytes()

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.lossmeter.common.KnownIssue;
 import org.lossmeter.settings.SettingsLoader;
 import org.lossmeter.settings.TrialSettings;
 
@@ -56,7 +55,7 @@ class ServerDirectoryTest {
 
   @Test
   void powerCutKeepsExactlyTheSyncedBytes() throws IOException {
-    ServerDirectory directory = attachDirectory("server", createImage("with space.ext4"));
+    ServerDirectory directory = attachDirectory("server", createNestedImage("with space.ext4"));
     directory.writeFile("log", "synced");
     Files.writeString(directory.resolveLocalPath("log"), " unsynced", StandardOpenOption.APPEND);
 
@@ -69,7 +68,7 @@ class ServerDirectoryTest {
   /** A direct write leaves a block where a running fsync does: on the device, but not flushed. */
   @Test
   void powerCutDiscardsABlockThatTheDeviceHasNotFlushed() throws IOException {
-    ServerDirectory directory = attachDirectory("server", createImage("server.ext4"));
+    ServerDirectory directory = attachDirectory("server", createNestedImage("server.ext4"));
     String flushed = "f".repeat(4096);
     directory.writeFile("log", flushed);
     directory.runProgram(
@@ -79,9 +78,24 @@ class ServerDirectoryTest {
     directory.cutPower();
     directory.attachDirectory();
 
-    String content = Files.readString(directory.resolveLocalPath("log"));
-    KnownIssue.expectFailure(
-        "power-cut-keeps-submitted-writes", () -> assertThat(content).isEqualTo(flushed));
+    assertThat(directory.resolveLocalPath("log")).hasContent(flushed);
+  }
+
+  @Test
+  void powerCutDiscardsAWriteWhoseSyncIsStalled() throws Exception {
+    ServerDirectory directory = attachDirectory("server", createNestedImage("server.ext4"));
+    directory.writeFile("log", "synced");
+    directory.setStalled(true);
+    List<String> command = List.of("sh", "-c", "echo unsynced >>log && echo written && sync log");
+    Process writer = new ProcessBuilder(directory.wrapCommand(command)).start();
+    assertThat(writer.inputReader().readLine()).isEqualTo("written");
+    assertThat(writer.waitFor(200, TimeUnit.MILLISECONDS)).isFalse();
+
+    directory.cutPower();
+    directory.attachDirectory();
+
+    assertThat(writer.waitFor()).isNotZero();
+    assertThat(directory.resolveLocalPath("log")).hasContent("synced");
   }
 
   @Test
@@ -122,7 +136,14 @@ class ServerDirectoryTest {
   }
 
   private DiskImage createImage(String name) throws IOException {
-    DiskImage image = new DiskImage(privateParent.resolve(name));
+    return formatImage(new DiskImage(privateParent.resolve(name), /* nested= */ false));
+  }
+
+  private DiskImage createNestedImage(String name) throws IOException {
+    return formatImage(new DiskImage(privateParent.resolve(name), /* nested= */ true));
+  }
+
+  private static DiskImage formatImage(DiskImage image) throws IOException {
     image.createIfMissing(64 << 20);
     return image;
   }

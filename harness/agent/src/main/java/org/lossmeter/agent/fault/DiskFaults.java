@@ -63,6 +63,17 @@ final class DiskFaults {
     };
   }
 
+  /**
+   * Ends the stall of a native process by cutting its disk's power. The process must have received
+   * SIGKILL, after which it cannot exit until its blocked syncs have failed.
+   */
+  synchronized void abortStalledSyncs() throws IOException {
+    if (process.isNative() && !impairments.isEmpty()) {
+      nodeLauncher.cutPower(process.getConfiguration());
+      impairments.clear();
+    }
+  }
+
   private synchronized void updateDisk(StorageControl control, Runnable update) throws IOException {
     update.run();
     boolean stalled = impairments.stream().anyMatch(FaultHost.DiskImpairment::stalled);

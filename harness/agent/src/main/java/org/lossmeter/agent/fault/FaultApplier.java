@@ -253,6 +253,9 @@ public final class FaultApplier {
     // A graceful shutdown can outlast any timeout, for example while a commit waits for a replica.
     if (signal == Signal.KILL) {
       runningByName.keySet().forEach(links::startDiscard);
+      for (ManagedProcess target : targets) {
+        getDiskFaults(target).abortStalledSyncs();
+      }
       running.stream().map(Incarnation::awaitExit).forEach(CompletableFuture::join);
     } else if (signal == Signal.TERM) {
       shuttingDown.addAll(running);

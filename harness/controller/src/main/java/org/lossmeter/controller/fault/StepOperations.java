@@ -1,6 +1,7 @@
 package org.lossmeter.controller.fault;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
@@ -9,6 +10,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.common.Durations;
 import org.lossmeter.common.Failures;
 import org.lossmeter.common.fact.ActionProperties;
@@ -19,10 +21,16 @@ import org.lossmeter.controller.load.BurstRun;
 import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.Role;
+import org.lossmeter.settings.Signal;
+import org.lossmeter.settings.action.DiskActions;
+import org.lossmeter.settings.action.ProcessActions;
 import org.lossmeter.settings.action.StepDriver;
 
 /** Carries out what the action of one bound step asks for, and observes the effects. */
 final class StepOperations implements StepDriver {
+  /** The time in which a replica can confirm a write whose fsync a power cut then interrupts. */
+  private static final Duration FINAL_SYNC_DURATION = Duration.ofMillis(100);
+
   private final TrialContext context;
   private final StepInjector injector;
   private final FaultState fault;
@@ -143,15 +151,49 @@ final class StepOperations implements StepDriver {
 
   @Override
   public CompletableFuture<Void> applyPart(FaultStep part) {
+    return applyPart(part, selectTargets(role -> role != Role.CONTROLLER));
+  }
+
+  private CompletableFuture<Void> applyPart(FaultStep part, List<String> targets) {
     if (lifted) {
       return CompletableFuture.failedFuture(new CancellationException("the step was lifted"));
     }
-    finalPart =
-        new BoundStep(
-            bound.id() + "part", part, selectTargets(role -> role != Role.CONTROLLER), List.of());
+    finalPart = new BoundStep(bound.id() + "part", part, targets, List.of());
     return injector
         .sendStep(finalPart)
         .whenComplete((unused, failure) -> partFailed |= failure != null);
+  }
+
+  @Override
+  public CompletableFuture<Void> suspendTargets() {
+    FaultStep stop = FaultStep.of(new ProcessActions.SendSignal(Signal.STOP, true));
+    List<String> replicas = listReplicasToStall();
+    if (replicas.isEmpty()) {
+      return applyPart(stop);
+    }
+    // SIGSTOP does not stop the other threads of a process whose main thread waits for its disk.
+    List<String> others = new ArrayList<>(selectTargets(role -> role != Role.CONTROLLER));
+    others.removeAll(replicas);
+    return applyPart(FaultStep.of(new DiskActions.Stall()), replicas)
+        .thenCompose(unused -> awaitDelay(FINAL_SYNC_DURATION))
+        .thenCompose(unused -> applyPart(stop, others));
+  }
+
+  /** A stalled primary would stop acknowledging, and its replicas would catch up before the cut. */
+  private List<String> listReplicasToStall() {
+    if (!context.plan().settings().database().resolveType().needsStallBeforePowerCut()) {
+      return List.of();
+    }
+    List<String> replicas = new ArrayList<>(selectTargets(role -> role == Role.DATABASE));
+    context.monitor().listStatuses().stream()
+        .filter(NodeStatus::primary)
+        .forEach(primary -> replicas.remove(primary.node()));
+    context
+        .monitor()
+        .getHistory()
+        .findLastPrimary(context.clock().getMillis())
+        .ifPresent(primary -> replicas.remove(primary.node()));
+    return replicas;
   }
 
   @Override

@@ -88,7 +88,7 @@ public final class ProcessActions {
     @Override
     public CompletableFuture<Void> injectFault(StepDriver driver) {
       return driver
-          .applyPart(FaultStep.of(new SendSignal(Signal.STOP, true)))
+          .suspendTargets()
           .thenCompose(unused -> driver.silenceLinks(autoRestart))
           .thenCompose(unused -> driver.applyOnAgents())
           .thenCompose(unused -> driver.discardHeldBytes());

@@ -20,6 +20,12 @@ public interface StepDriver {
    */
   CompletableFuture<Void> applyPart(FaultStep part);
 
+  /**
+   * Ends the targets' progress before a power cut: by SIGSTOP or, for a replica whose running fsync
+   * would still complete, by an earlier disk stall.
+   */
+  CompletableFuture<Void> suspendTargets();
+
   /** Stalls the links of each target that stays down, until {@link #restoreLinks}. */
   CompletableFuture<Void> silenceLinks(boolean autoRestart);
 

@@ -39,6 +39,13 @@ public interface DatabaseType {
     return false;
   }
 
+  /**
+   * Returns true if a power cut can discard a running fsync only after a disk stall has blocked it.
+   */
+  default boolean needsStallBeforePowerCut() {
+    return false;
+  }
+
   /** Returns true if writes are transactions, of which a connection runs one at a time. */
   default boolean hasTransactions() {
     return false;

@@ -1,0 +1,38 @@
+package org.lossmeter.systemtests.trial;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Tag("extended")
+@Tag("postgresql")
+class ServerPowerCutTest {
+  /**
+   * Under {@code remote_write}, a standby starts its fsync right after it has confirmed a write.
+   */
+  @ParameterizedTest
+  @CsvSource({"receive, 3, replica confirmed before fsync", "fsync, 0, zero_loss"})
+  void clusterPowerCutInterruptsTheStandbysFsync(
+      String ackPoint, int expectedExitCode, String expectedText, @TempDir Path directory)
+      throws IOException {
+    String[] settings = {
+      "database.type=postgresql",
+      "replication.ack_point=" + ackPoint,
+      "fault.type=cluster-power-cut",
+      "load.rate=200",
+      "load.on_timeout=close"
+    };
+    AdapterContractTest.assumeRunnable(List.of(settings));
+    try (RunningTrial trial = new RunningTrial(directory, settings)) {
+      trial.awaitResult(expectedExitCode);
+
+      assertThat(trial.process.readStdout()).contains(expectedText);
+    }
+  }
+}
