@@ -25,7 +25,7 @@ final class PrivateMount {
   private static final String HOLDER_SCRIPT =
       """
       trap '' HUP INT TERM PIPE
-      mount --no-mtab -o "$1" "$2" "$3" && cd "$3" || exit
+      mount --no-mtab -o "$1${4:+,barrier=0}" "$2" "$3" && cd "$3" || exit
       [ -z "$4" ] || mount --no-mtab -o "$1" $4 "$3" || exit
       echo %s
       read -r _
@@ -45,6 +45,11 @@ final class PrivateMount {
     return startHolder("bind", directory, mountPoint, "");
   }
 
+  /**
+   * The image below a nested filesystem sends no flush to the host's disk, which would double the
+   * time of an fsync. The host's cache survives an emulated power cut, and a real one ends the
+   * attempt.
+   */
   static PrivateMount mountImage(DiskImage image, Path mountPoint) throws IOException {
     return startHolder(
         "loop,nosuid,nodev,noinit_itable,errors=continue",
