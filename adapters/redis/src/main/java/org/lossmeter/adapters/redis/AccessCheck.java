@@ -8,6 +8,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.lossmeter.adapters.configuration.SourceLine;
 import org.lossmeter.common.UsageException;
 import redis.clients.jedis.BuilderFactory;
@@ -98,7 +100,8 @@ record AccessCheck(
       // Loading the file resets the default user.
       password = "";
       SourceLine.readLines(file, 1)
-          .forEach(line -> lines.add(new RedisLine(line.text(), line.formatLocation())));
+          .forEach(
+              line -> lines.add(new RedisLine(quoteWords(line.text()), line.formatLocation())));
     }
 
     List<String> commands = new ArrayList<>();
@@ -120,6 +123,17 @@ record AccessCheck(
     return commands.isEmpty() || check.acceptsCommands(List.of("ACL DRYRUN lossmeter-probe PING"))
         ? Optional.of(check)
         : Optional.empty();
+  }
+
+  /** In an ACL file, unlike an inline command, a quote is an ordinary character. */
+  private static String quoteWords(String rule) {
+    return Stream.of(rule.split(" ", -1))
+        .map(
+            word ->
+                word.matches(".*[\"'].*")
+                    ? '"' + word.replaceAll("[\"\\\\]", "\\\\$0") + '"'
+                    : word)
+        .collect(Collectors.joining(" "));
   }
 
   private boolean admitsReplica(List<RedisLine> lines) throws IOException {

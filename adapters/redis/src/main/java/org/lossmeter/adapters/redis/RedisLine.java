@@ -18,6 +18,12 @@ import org.lossmeter.common.UsageException;
  */
 record RedisLine(String text, String location) {
   private static final Pattern SYNTAX = Pattern.compile("([\"']?)([A-Za-z][\\w.-]*)\\1\\s+(.*)");
+
+  /** A quote can open within an argument, and its closing quote must end that argument. */
+  private static final Pattern BALANCED_QUOTES =
+      Pattern.compile(
+          "(?:[^\"']++|(?:\"(?:[^\"\\\\]++|\\\\.)*+\"|'(?:[^'\\\\]++|\\\\'?+)*+')(?!\\S))*+");
+
   private static final int MAX_INCLUDE_DEPTH = 10;
 
   /** Prints the files that match $2 from the directory $1, as glob(3) does for the server. */
@@ -84,6 +90,7 @@ record RedisLine(String text, String location) {
 
   /** Throws if the directive can be neither dropped nor passed to a server. */
   void checkIsolation() {
+    checkQuotes();
     if (isIsolated()) {
       return;
     }
@@ -93,6 +100,13 @@ record RedisLine(String text, String location) {
     }
     if (RedisFormat.INSTANCE.isOverridden(getName(), getValue())) {
       throw createError(getName() + " takes no path, URL, password or trailing comment");
+    }
+  }
+
+  /** Throws if a server cannot split the directive into arguments, and so would not start. */
+  void checkQuotes() {
+    if (!BALANCED_QUOTES.matcher(getArguments()).matches()) {
+      throw createError(getName() + " has unbalanced quotes");
     }
   }
 

@@ -114,6 +114,7 @@ record SentinelOptions(
     List<RedisLine> processLines = new ArrayList<>();
     Set<String> groups = new TreeSet<>();
     for (RedisLine line : lines) {
+      line.checkQuotes();
       List<String> words = line.listWords();
       String option = words.get(0).toLowerCase(Locale.ROOT);
       String number = words.get(words.size() - 1);

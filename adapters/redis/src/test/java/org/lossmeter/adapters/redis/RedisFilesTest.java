@@ -123,6 +123,8 @@ class RedisFilesTest {
         "redis | cluster-enable hunter2 | seed=1 | line 2: cluster-enable is unknown to the installed server",
         "redis | rename-command replconf hunter2 | seed=1 | line 2: REPLCONF is disabled or renamed",
         "redis | rename-command PUBLISH \"\" | failover.manager=sentinel | line 2: PUBLISH is disabled",
+        "redis | requirepass \"hunter2 | seed=1 | line 2: requirepass has unbalanced quotes",
+        "valkey | masterauth hunter2's | seed=1 | line 2: masterauth has unbalanced quotes",
         "redis | requirepass hunter2 | seed=1 | masterauth of database-2 differs from requirepass of database-1",
         "redis | user default on nopass ~* +@all -@dangerous | seed=1 | its ACL rules deny",
         "valkey | user default on >hunter2 ~* +@all | seed=1 | its ACL rules deny",
@@ -148,6 +150,16 @@ class RedisFilesTest {
         .isInstanceOf(UsageException.class)
         .hasMessageContaining(expectedMessage)
         .hasMessageNotContaining("hunter2");
+  }
+
+  @Test
+  void shouldAcceptAQuoteInAPasswordOfTheAclFile() throws IOException {
+    writeFile("users.acl", "user default on >it's\"x ~* +@all");
+    String lines = "aclfile " + directory.resolve("users.acl") + "\nmasterauth ";
+
+    assertThat(inspectFile(lines + "\"it's\\\"x\"")).hasSize(3);
+    assertThatThrownBy(() -> inspectFile(lines + "'it\\'s'"))
+        .hasMessageContaining("deny that login");
   }
 
   @Test
