@@ -8,6 +8,7 @@ import io.soabase.recordbuilder.core.RecordBuilder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.settings.topology.Link;
@@ -16,6 +17,8 @@ import org.lossmeter.settings.topology.Link;
  * Everything that the processes of one attempt must agree on.
  *
  * @param formerControllerAgents the agent that each move took the controller from, in order
+ * @param managerPassword guards a failover tool's API that can run programs. Unlike {@code token},
+ *     it is not given to the user.
  */
 @RecordBuilder
 public record AttemptPlan(
@@ -28,9 +31,10 @@ public record AttemptPlan(
     int controllerGeneration,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<Endpoint> formerControllerAgents,
-    @Nullable ServerCertificate certificate)
+    @Nullable ServerCertificate certificate,
+    String managerPassword)
     implements AttemptPlanBuilder.With {
-  /** Creates a plan without a certificate. */
+  /** Creates a plan without a certificate, and with a random {@code managerPassword}. */
   public AttemptPlan(
       String attemptId,
       String token,
@@ -48,10 +52,11 @@ public record AttemptPlan(
         proxies,
         controllerGeneration,
         List.of(),
-        null);
+        null,
+        UUID.randomUUID().toString());
   }
 
-  /** Omits {@code token}, which must not reach a log. */
+  /** Omits the secrets, which must not reach a log. */
   @Override
   public String toString() {
     return "AttemptPlan[attemptId="

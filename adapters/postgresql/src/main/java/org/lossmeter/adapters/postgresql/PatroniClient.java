@@ -75,7 +75,7 @@ final class PatroniClient implements ManagerClient {
     return BlockingTasks.runAsync(
         () -> {
           ProcessPlan leader = requireLeader();
-          byte[] login = (PostgresqlConnector.USER + ":" + plan.token()).getBytes(UTF_8);
+          byte[] login = (PostgresqlConnector.USER + ":" + plan.managerPassword()).getBytes(UTF_8);
           sendRequest(
               createRequest(leader, "switchover")
                   .timeout(plan.settings().failover().deadline())

@@ -126,7 +126,9 @@ final class PatroniConfiguration {
     root.putObject("restapi")
         .put("listen", apiAddress)
         .put("connect_address", apiAddress)
-        .putPOJO("authentication", login);
+        .putPOJO(
+            "authentication",
+            Map.of("username", PostgresqlConnector.USER, "password", plan.managerPassword()));
     root.putObject("etcd3")
         .putPOJO(
             "hosts",

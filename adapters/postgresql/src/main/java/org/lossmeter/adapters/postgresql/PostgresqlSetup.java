@@ -43,7 +43,8 @@ final class PostgresqlSetup implements ServerSetup {
 
   /**
    * The only role that can log in is no superuser, so the attempt's token does not let its holder
-   * run programs on the machine.
+   * run programs on the machine. Patroni queries that role's database as the superuser, whose fixed
+   * {@code search_path} excludes the role's functions and operators.
    */
   private static final String SETUP_SCRIPT =
       """
@@ -53,6 +54,7 @@ final class PostgresqlSetup implements ServerSetup {
       GRANT EXECUTE ON FUNCTION pg_promote, pg_reload_conf, pg_wal_replay_pause, \
       pg_wal_replay_resume TO lossmeter
       ALTER DATABASE postgres OWNER TO lossmeter
+      ALTER ROLE postgres SET search_path = pg_catalog
       %s
       GRANT SELECT, INSERT ON ALL TABLES IN SCHEMA public TO lossmeter
       """;
