@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
@@ -210,7 +211,8 @@ record ConfigurationInspector(
   }
 
   private void checkPatroniFile(NodeConfiguration node, PatroniFile patroni) {
-    if (patroni.enabledTags().contains("replicatefrom")) {
+    if (patroni.enabledTags().contains("replicatefrom")
+        && mayNameMember(patroni.content().at("/tags/replicatefrom").asText())) {
       throw new UsageException(
           patroni.getLocation("/tags/replicatefrom")
               + ": cascading replication is not supported; if no member has that name, remove the tag");
@@ -238,6 +240,15 @@ record ConfigurationInspector(
       }
       PatroniTool.checkTimeouts(settings.failover(), patroni);
     }
+  }
+
+  /** Patroni ignores an upstream that is no member. A shared file hides the members' names. */
+  private boolean mayNameMember(String name) {
+    Set<String> names =
+        nodes.stream()
+            .map(node -> node.user.patroni() == null ? "" : node.user.getStandbyName())
+            .collect(Collectors.toSet());
+    return names.size() < nodes.size() || names.contains("") || names.contains(name);
   }
 
   private String formatOrigin(NodeConfiguration node, ServerConfiguration configuration) {

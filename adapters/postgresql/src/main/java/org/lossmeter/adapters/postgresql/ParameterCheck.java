@@ -1,11 +1,13 @@
 package org.lossmeter.adapters.postgresql;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapters.sql.SqlRow;
 import org.lossmeter.adapters.sql.SqlSession;
@@ -34,6 +36,9 @@ record ParameterCheck(SqlSessionPool pool, TrialSettings settings, LocalConfigur
     ServerProgram server = ServerProgram.findProgram(machine);
     Map<Parameter, String> evaluated = new HashMap<>();
     for (NodeConfiguration node : NodeConfiguration.resolveNodes(settings, machine)) {
+      if (node.user.patroni() != null && !node.user.patroni().dynamic().isEmpty()) {
+        node.user.patroni().confirmDynamicSection(settings, queryDynamicSection(nodes.get(0)));
+      }
       for (Parameter parameter : node.listEffectiveParameters()) {
         String value = Objects.requireNonNull(running.get(node.name)).get(parameter.name());
         // Patroni may set the standby names, so confirmReplication checks them.
@@ -46,6 +51,17 @@ record ParameterCheck(SqlSessionPool pool, TrialSettings settings, LocalConfigur
         }
       }
     }
+  }
+
+  private JsonNode queryDynamicSection(String node) throws IOException {
+    return pool.runQuery(
+            node,
+            PostgresqlObserver.STATUS_TIMEOUT,
+            session -> Optional.ofNullable(PatroniSettings.querySettings(session)))
+        .map(PatroniSettings::dynamic)
+        .filter(dynamic -> !dynamic.isEmpty())
+        .orElseThrow(
+            () -> new IOException("Patroni has not saved its dynamic configuration on " + node));
   }
 
   private static Map<String, String> queryValues(SqlSession session) throws SQLException {

@@ -20,6 +20,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapters.server.ServerPrograms;
 import org.lossmeter.common.Json;
 import org.lossmeter.common.UsageException;
@@ -31,7 +32,8 @@ import org.lossmeter.settings.TrialSettings;
 /**
  * A node's patroni.yml, as the installed Patroni loads it. It may hold secrets.
  *
- * @param content the merged files, with their own spelling and types
+ * @param content the merged files, with their own spelling and types, and the first node's {@code
+ *     bootstrap.dcs}
  * @param locations by the JSON pointer of a key, its file and line
  * @param dynamic {@code bootstrap.dcs}, or nothing if Patroni discards that section as invalid
  * @param parameters what Patroni passes to the server, with its own defaults
@@ -86,7 +88,11 @@ record PatroniFile(
   private static final int SCRIPT_HEADER_BYTES = 1024;
 
   static PatroniFile loadFiles(
-      List<String> files, JsonNode dynamicOverrides, int serverVersion, LocalConfiguration machine)
+      List<String> files,
+      List<String> firstNodeFiles,
+      JsonNode dynamicOverrides,
+      int serverVersion,
+      LocalConfiguration machine)
       throws IOException {
     List<String> command =
         PatroniSetup.createCommand(findInterpreter(machine), "-I", "-W", "ignore", "-c");
@@ -96,6 +102,7 @@ record PatroniFile(
     }
     command.add(Integer.toString(serverVersion));
     command.add(dynamicOverrides.toString());
+    command.add(new String(Json.toBytes(firstNodeFiles), UTF_8));
     command.addAll(files);
     try {
       return Json.fromBytes(ServerPrograms.runProgram(command).getBytes(UTF_8), PatroniFile.class);
@@ -168,6 +175,26 @@ record PatroniFile(
     return new ConfigurationObservation(lines, changes);
   }
 
+  /**
+   * Throws unless {@code running} has each listed key of {@code bootstrap.dcs}, other than the
+   * server's parameters.
+   */
+  void confirmDynamicSection(TrialSettings settings, JsonNode running) throws IOException {
+    for (Map.Entry<String, JsonNode> key : flattenContent().entrySet()) {
+      String pointer = key.getKey();
+      if (pointer.startsWith(DYNAMIC_SECTION + "/")
+          && isEffective(pointer, key.getValue(), settings, List.of())
+          && isApplied(pointer, key.getValue())) {
+        String value = running.at(pointer.substring(DYNAMIC_SECTION.length())).asText("");
+        if (!value.equals(key.getValue().asText(""))) {
+          throw new PermanentSetupException(
+              "%s: %s is %s, but Patroni runs '%s'"
+                  .formatted(getLocation(pointer), formatKey(pointer), key.getValue(), value));
+        }
+      }
+    }
+  }
+
   List<Parameter> listParameters() {
     List<Parameter> result = new ArrayList<>();
     parameters.forEach(
@@ -226,7 +253,16 @@ record PatroniFile(
             .anyMatch(name -> pointer.equals(DYNAMIC_SECTION + "/" + name));
     return APPLIED_KEY.matcher(pointer).matches()
         && !replaced
+        && !isOverridden(pointer)
         && !(pointer.startsWith(DYNAMIC_SECTION) && isDynamicSectionDiscarded());
+  }
+
+  /** A node's own server section overrides the dynamic one, except that it cannot set use_slots. */
+  private boolean isOverridden(String pointer) {
+    boolean isDynamic = pointer.startsWith(DYNAMIC_SECTION + "/postgresql/");
+    return pointer.endsWith("/postgresql/use_slots")
+        ? !isDynamic
+        : isDynamic && !content.at(pointer.substring(DYNAMIC_SECTION.length())).isMissingNode();
   }
 
   /** A section with a {@code command} is a method of creating a cluster or a replica. */

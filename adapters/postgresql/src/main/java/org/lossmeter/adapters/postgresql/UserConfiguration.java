@@ -34,6 +34,7 @@ record UserConfiguration(
     List<Parameter> serverParameters,
     Map<String, Parameter> parameters,
     List<Parameter> alteredParameters,
+    List<String> unreadableFileNames,
     @Nullable PatroniFile patroni) {
 
   /** An option of a connection string or URI. A quoted value is consumed whole. */
@@ -57,6 +58,7 @@ record UserConfiguration(
             toolFiles,
             PatroniFile.loadFiles(
                 toolFiles,
+                machine.findFiles(settings, Role.DATABASE.formatName(1)).failoverTool(),
                 PatroniSettings.selectOverrides(settings),
                 server.queryVersionNumber(),
                 machine));
@@ -206,6 +208,7 @@ record UserConfiguration(
         List.copyOf(selectLastValues(List.of(base, altered, overrides)).values()),
         selectLastValues(List.of(base, patroniParameters, altered, overrides)),
         altered,
+        files.unreadableNames(),
         patroni);
   }
 

@@ -1,8 +1,8 @@
 """Prints, as JSON, what the installed Patroni makes of the files in the arguments.
 
 Arguments: the server's server_version_num, a JSON object that overrides keys of bootstrap.dcs,
-and the files, of which a later one overrides an earlier one.
-No error message quotes a file, because it may hold secrets.
+a JSON array with the first node's files, and this node's files, of which a later one
+overrides an earlier one. No error message quotes a file, because it may hold secrets.
 """
 
 import copy
@@ -10,13 +10,17 @@ import inspect
 import json
 import logging
 import os
+import re
 import sys
 
 import yaml
 from patroni.config import Config
 from patroni.postgresql.validator import transform_postgresql_parameter_value
-from patroni.utils import patch_config
+from patroni.utils import parse_bool, patch_config
 from patroni.version import __version__
+
+DYNAMIC_SECTION = "/bootstrap/dcs"
+DURABILITY_KEY = re.compile(DYNAMIC_SECTION + r"(/postgresql/parameters)?/(synchronous_\w+|fsync)")
 
 
 def add_locations(locations, file, prefix, node):
@@ -44,6 +48,32 @@ def load_files(files):
     return content, locations
 
 
+def get_normalized_value(content, pointer):
+    """Returns the value at pointer in one spelling, or None if there is none."""
+    for key in pointer.split("/")[1:]:
+        content = content.get(key) if isinstance(content, dict) else None
+    if content is None:
+        return None
+    switch = parse_bool(content)
+    return str(content).lower() if switch is None else switch
+
+
+def adopt_dynamic_section(content, locations, first_files):
+    """Replaces bootstrap.dcs with that of the first node, which stores it in etcd for all."""
+    first_content, first_locations = load_files(first_files)
+    for pointer in [key for key in locations if key.startswith(DYNAMIC_SECTION)]:
+        location = locations.pop(pointer)
+        allowed_values = (None, get_normalized_value(first_content, pointer))
+        if DURABILITY_KEY.fullmatch(pointer) and get_normalized_value(content, pointer) not in allowed_values:
+            sys.exit(
+                f"{location}: {os.path.basename(pointer)} differs from the first node's bootstrap.dcs, "
+                "but a cluster has one value; copy it from `patronictl show-config`"
+            )
+    dynamic = (first_content.get("bootstrap") or {}).get("dcs") or {}
+    content["bootstrap"] = dict(content.get("bootstrap") or {}, dcs=dynamic)
+    locations.update({key: value for key, value in first_locations.items() if key.startswith(DYNAMIC_SECTION)})
+
+
 def transform_parameters(version, parameters):
     """Returns the parameters that Patroni passes to the server, which omit the invalid ones."""
     # Patroni 3.0.3 added a fourth argument: the names that the server knows.
@@ -56,8 +86,10 @@ def transform_parameters(version, parameters):
     return {name: str(value) for name, value in transformed.items() if value is not None}
 
 
-def resolve_files(version, overrides, files):
+def resolve_files(version, overrides, first_files, files):
     content, locations = load_files(files)
+    if first_files and first_files != files:
+        adopt_dynamic_section(content, locations, first_files)
     if overrides:
         patch_config(content, {"bootstrap": {"dcs": overrides}})
         locations.update({f"/bootstrap/dcs/{name}": "database.settings" for name in overrides})
@@ -84,7 +116,7 @@ def resolve_files(version, overrides, files):
 
 logging.disable(logging.CRITICAL)
 try:
-    result = resolve_files(int(sys.argv[1]), json.loads(sys.argv[2]), sys.argv[3:])
+    result = resolve_files(int(sys.argv[1]), json.loads(sys.argv[2]), json.loads(sys.argv[3]), sys.argv[4:])
     print(json.dumps(result, default=str))
 except Exception as failure:
-    sys.exit(f"Patroni cannot load {', '.join(sys.argv[3:])}: {type(failure).__name__}")
+    sys.exit(f"Patroni cannot load {', '.join(sys.argv[4:])}: {type(failure).__name__}")

@@ -21,6 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.adapter.ConfigurationInspection;
 import org.lossmeter.adapters.server.ServerPrograms;
+import org.lossmeter.common.KnownIssue;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.recording.observation.SettingChange;
 import org.lossmeter.settings.LocalConfiguration;
@@ -351,6 +352,77 @@ class ConfigurationInspectorTest {
             "server: a.conf, nodes: {" + String.join(", ", nodes) + "}", "builtin");
 
     assertThat(inspection.replication().countAwaitedReplicas(4)).isEqualTo(1);
+  }
+
+  /** Here "archive" is a pg_receivewal, but a standby of that name would have the same file. */
+  @Test
+  void logReceiverWithAnArbitraryNameIsNoStandby() throws IOException {
+    ReplicationSettings observed =
+        inspectFile("a.conf", "synchronous_standby_names = archive").replication();
+
+    KnownIssue.expectFailure(
+        "log-receiver-as-standby", () -> assertThat(observed.countAwaitedReplicas(4)).isZero());
+  }
+
+  @Test
+  void everyNodeRunsTheDynamicSectionOfTheFirst() throws IOException {
+    String files = "failover_tool: a.yml, nodes: {database-2: {failover_tool: b.yml}}";
+    Files.writeString(
+        directory.resolve("a.yml"), "bootstrap: {dcs: {synchronous_mode: 'on', retry_timeout: 9}}");
+    Files.writeString(
+        directory.resolve("b.yml"),
+        "bootstrap: {dcs: {synchronous_mode: true, retry_timeout: 8, postgresql: {parameters: {work_mem: 8MB}}}}");
+    assertThat(inspectConfiguration(files, "patroni").nodes().get("database-2").lines())
+        .containsExactly(
+            "bootstrap.dcs.synchronous_mode: \"on\"", "bootstrap.dcs.retry_timeout: 9");
+
+    Files.writeString(directory.resolve("b.yml"), "bootstrap: {dcs: {synchronous_mode: false}}");
+
+    assertThatThrownBy(() -> inspectConfiguration(files, "patroni"))
+        .hasMessageContaining("b.yml, line 1: synchronous_mode differs from");
+  }
+
+  @Test
+  void listsOnlyThePatroniKeyThatHasPrecedence() throws IOException {
+    String content =
+        "bootstrap: {dcs: {postgresql: {use_slots: true, use_pg_rewind: true}}};postgresql: {use_slots: false, use_pg_rewind: false}";
+
+    assertThat(inspectFile("a.yml", content).nodes().get("database-1").lines())
+        .containsExactly(
+            "bootstrap.dcs.postgresql.use_slots: true", "postgresql.use_pg_rewind: false");
+  }
+
+  /** Patroni's example postgres2.yml has such a tag. */
+  @Test
+  void acceptsAnUpstreamTagThatNamesNoMember() throws IOException {
+    List<String> nodes = new ArrayList<>();
+    for (int number = 1; number <= 4; number++) {
+      Files.writeString(directory.resolve(number + ".yml"), "name: postgresql" + number);
+      nodes.add("database-%d: {failover_tool: %d.yml}".formatted(number, number));
+    }
+    String files = "nodes: {" + String.join(", ", nodes) + "}";
+    String content = "name: postgresql4\ntags: {replicatefrom: %s}";
+    Files.writeString(directory.resolve("4.yml"), content.formatted("postgres2"));
+    assertThat(inspectConfiguration(files, "patroni").nodes()).hasSize(4);
+
+    Files.writeString(directory.resolve("4.yml"), content.formatted("postgresql2"));
+
+    assertThatThrownBy(() -> inspectConfiguration(files, "patroni"))
+        .hasMessageContaining("cascading replication");
+  }
+
+  /** A cycle of links denies even root, as a data directory with mode 0700 denies other users. */
+  @Test
+  void reportsAnUnreadableFileOfTheDataDirectory() throws IOException {
+    Path dataDirectory = Files.createDirectory(directory.resolve("data"));
+    Path file = dataDirectory.resolve("postgresql.auto.conf");
+    Files.createSymbolicLink(file, file);
+
+    ConfigurationInspection inspection =
+        inspectFile("postgresql.conf", "data_directory = '" + dataDirectory + "'");
+
+    assertThat(inspection.nodes().get("database-1").changes())
+        .contains(SettingChange.createRequired("postgresql.auto.conf", "unreadable", "empty"));
   }
 
   private ConfigurationInspection inspectFile(String file, String content, String... overrides)

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assumptions.assumeThatCode;
 import static org.lossmeter.adapters.testkit.ServerCluster.NODE_3;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,7 +16,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapters.server.ServerPrograms;
 import org.lossmeter.adapters.testkit.ServerCluster;
+import org.lossmeter.common.Json;
 import org.lossmeter.settings.LocalConfiguration;
+import org.lossmeter.settings.SettingsLoader;
+import org.lossmeter.settings.TrialSettings;
 
 @Tag("extended")
 @Tag("postgresql")
@@ -48,5 +52,25 @@ class ParameterCheckTest {
     assertThatThrownBy(cluster.getObserver()::initializeCluster)
         .isInstanceOf(PermanentSetupException.class)
         .hasMessageEndingWith("work_mem is '5MB', but database-3 runs '6144'");
+  }
+
+  @Test
+  void refusesAnotherValueInPatronisDynamicConfiguration(@TempDir Path directory)
+      throws IOException {
+    LocalConfiguration machine = LocalConfiguration.load(null);
+    assumeThatCode(() -> PatroniFile.findInterpreter(machine)).doesNotThrowAnyException();
+    List<String> files =
+        List.of(
+            Files.writeString(directory.resolve("a.yml"), "bootstrap: {dcs: {failsafe_mode: true}}")
+                .toString());
+    ObjectNode running = Json.getMapper().createObjectNode();
+    PatroniFile file = PatroniFile.loadFiles(files, files, running, 150000, machine);
+    TrialSettings settings = SettingsLoader.load(null, List.of(), 2);
+    file.confirmDynamicSection(settings, running.put("failsafe_mode", true));
+
+    assertThatThrownBy(
+            () -> file.confirmDynamicSection(settings, running.put("failsafe_mode", false)))
+        .isInstanceOf(PermanentSetupException.class)
+        .hasMessageEndingWith("failsafe_mode is true, but Patroni runs 'false'");
   }
 }
