@@ -174,7 +174,9 @@ final class StepOperations implements StepDriver {
     // SIGSTOP does not stop the other threads of a process whose main thread waits for its disk.
     List<String> others = new ArrayList<>(selectTargets(role -> role != Role.CONTROLLER));
     others.removeAll(replicas);
-    return applyPart(FaultStep.of(new DiskActions.Stall()), replicas)
+    // An agent stalls the targets of one part in turn, which would let the first fall behind.
+    FaultStep stall = FaultStep.of(new DiskActions.Stall());
+    return Futures.awaitAll(replicas.stream().map(replica -> applyPart(stall, List.of(replica))))
         .thenCompose(unused -> awaitDelay(FINAL_SYNC_DURATION))
         .thenCompose(unused -> applyPart(stop, others));
   }
