@@ -1,19 +1,35 @@
-# A power cut does not expose remote_write
+# A power cut did not expose remote_write
 
-Found by a reading of the journal (by a model). Open.
+Found by a reading of the journal (by a model).
 
-**Symptom.** PostgreSQL with `remote_write` acknowledges before a standby's fsync, yet `cluster-power-cut` loses nothing.
+**Symptom.** PostgreSQL with `remote_write` acknowledges before a standby's fsync, yet `cluster-power-cut` lost nothing.
 
-| Order of the cut, PostgreSQL 18.6 | Rounds with a loss | Acknowledged writes |
+**Cause.** A standby starts its fsync right after it has confirmed the write. SIGSTOP lets that fsync finish, and a loop device
+keeps every submitted block. Three orders of stop, kill and shutdown each lost nothing in 10 rounds.
+
+**Fix.** The server's filesystem is in a file on a second filesystem, whose page cache acts as a drive's volatile cache. A power
+cut first freezes that outer filesystem on each replica, which blocks fsyncs but not buffered writes. It stops the other targets
+100 ms later, kills all, and shuts the outer filesystems down. No fsync returns without its data, and no live server sees an error.
+The primary's disk is never stalled, because its replicas would catch up.
+
+| `cluster-power-cut`, semi-sync | Rounds with a loss, before | After |
 |---|--:|--:|
-| Kill, then shut the filesystem down, as now | 0 of 10 | 235,385 |
-| Stop the processes, shut down, kill | 0 of 10 | 101,887 |
-| Shut down under the running servers, then kill | 0 of 10 | 97,160 |
+| PostgreSQL 18.6, `remote_write` | 0 of 5 | 5 of 5 |
+| The same under Patroni | | 1 of 1 |
+| PostgreSQL, `on`, two rounds of them under Patroni | | 0 of 12 |
+| MySQL 9.6 | | 0 of 14 |
+| Redis and Valkey, `appendfsync always` | | 0 of 11 |
+| Valkey under three Sentinels | 0 of 6 | 1 of 6 |
+| MariaDB 10.11, which drops its relay log | 2 of 3 | 2 of 3 |
 
-**Cause.** The order is not the cause. A standby starts its fsync right after it has reported the write, and a block that has
-been submitted to a loop device always reaches the image. A real drive loses it until the flush returns.
+The Sentinel loss has the cause `unknown`. The built-in manager, which compares rows, loses nothing on the same disks, so Sentinel
+presumably promoted the replica that was behind: a restarted one has no replication offset.
 
-**Needed.** A block device with a volatile cache between the filesystem and the image. Neither other order was kept: the last
-also shows a live server I/O errors that no power cut produces.
+**Wrong guesses.** With flushes on both filesystems, an append and fsync took 5.8 ms instead of 2.4 ms, and MySQL trials were
+inconclusive. Without the outer flush it takes 2.1 ms. Replicas were first stalled in turn, which let the first fall behind.
 
-**Test.** `ServerDirectoryTest.powerCutDiscardsABlockThatTheDeviceHasNotFlushed`, expected to fail.
+**Cost.** A node needs two loop devices, and its fsyncs no longer flush the host's disk. A power cut of a replica takes 100 ms
+longer. The kernel logs I/O errors of the loop device. Kept data needs two mounts.
+
+**Tests.** `ServerPowerCutTest`, and `ServerDirectoryTest.powerCutDiscardsABlockThatTheDeviceHasNotFlushed` and
+`powerCutDiscardsAWriteWhoseSyncIsStalled`.
