@@ -20,4 +20,7 @@ application takes during the trial is not seen.
 ran into its budget. A factor of 1.25 covered the worst size class exactly, but not the list's node. The factor is now 1.35, also for
 the read's replies.
 
+**A second gap.** A third tester (a model) evicted 14,321 keys with `load.keys: 10000000` and a long `failover.settle_time`. Memory was
+reserved only for the keys of the planned writes. Each later write now also pays for a key, until `load.keys` are paid for.
+
 **Test.** `RedisAttachTest`.

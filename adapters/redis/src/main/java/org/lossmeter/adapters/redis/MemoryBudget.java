@@ -27,8 +27,15 @@ final class MemoryBudget {
 
   private final AtomicLong remainingBytes;
 
-  private MemoryBudget(long bytes) {
+  /** Negative while this worker has not sent its share of the planned writes. */
+  private final AtomicLong unplannedWriteCount;
+
+  private final long unreservedKeyCount;
+
+  private MemoryBudget(long bytes, LoadSettings load) {
     remainingBytes = new AtomicLong(bytes);
+    unplannedWriteCount = new AtomicLong(-load.computeWriteCount() / load.workers());
+    unreservedKeyCount = load.keys() - load.computeWriteCount();
   }
 
   /** Throws unless the planned load fits on {@code node}, whose reply to INFO is {@code info}. */
@@ -70,15 +77,18 @@ final class MemoryBudget {
     if (availableBytes.isEmpty()) {
       throw failures.get(0);
     }
-    return new MemoryBudget(Collections.min(availableBytes) / load.workers());
+    return new MemoryBudget(Collections.min(availableBytes) / load.workers(), load);
   }
 
   boolean isExhausted() {
     return remainingBytes.get() <= 0;
   }
 
+  /** A write beyond the plan may create a key for which no memory was reserved. */
   void recordWrite(int valueLength) {
-    remainingBytes.addAndGet(-(long) estimateStoredBytes(valueLength));
+    long count = unplannedWriteCount.incrementAndGet();
+    int keyBytes = count > 0 && count <= unreservedKeyCount ? KEY_BYTES : 0;
+    remainingBytes.addAndGet(-keyBytes - (long) estimateStoredBytes(valueLength));
   }
 
   /**

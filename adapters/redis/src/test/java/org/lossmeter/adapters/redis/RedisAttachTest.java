@@ -13,9 +13,11 @@ import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.assertj.core.util.Throwables;
 import org.junit.jupiter.api.BeforeEach;
@@ -111,6 +113,28 @@ class RedisAttachTest {
     } finally {
       EventLoops.shutDownGroup(loops);
     }
+  }
+
+  @Test
+  void shouldChargeTheKeysOfWritesBeyondThePlan() throws IOException {
+    connector.runQuery(NODE_1, TIMEOUT, jedis -> jedis.configSet("maxmemory", "20mb"));
+    String[] load =
+        Stream.concat(Stream.of(SMALL_LOAD), Stream.of("load.keys=10000000"))
+            .toArray(String[]::new);
+    MemoryBudget budget =
+        MemoryBudget.queryWorkerShare(cluster.createAttachedContext(login, load).plan(), connector);
+    String value = "v".repeat(24);
+    List<List<String>> commands = new ArrayList<>();
+    while (!budget.isExhausted()) {
+      budget.recordWrite(value.length());
+      commands.add(List.of("RPUSH", "lossmeter-0123456789abcdef:" + commands.size(), value));
+    }
+
+    connector.runQuery(NODE_1, TIMEOUT, jedis -> RedisConnector.runPipeline(jedis, commands));
+
+    assertThat(commands.size()).isGreaterThan(1000);
+    assertThat(connector.queryInfo(NODE_1).getNumber("used_memory"))
+        .isLessThan((20 << 20) - RedisRowReader.MAX_BUFFERED_BYTES);
   }
 
   /** The larger values just exceed one of the allocator's size classes. */
