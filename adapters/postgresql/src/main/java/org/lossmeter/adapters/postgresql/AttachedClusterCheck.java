@@ -41,6 +41,35 @@ record AttachedClusterCheck(SqlSessionPool pool, List<String> nodes, TrialSettin
       ORDER BY free_count LIMIT 1
       """;
 
+  private static final String PUBLICATION_QUERY =
+      "SELECT min(pubname::text) FROM pg_publication WHERE (pubinsert OR pubupdate) AND ";
+
+  /** The catalog exists since PostgreSQL 15. */
+  private static final String SCHEMA_CONDITION =
+      """
+      oid IN (SELECT pnpubid FROM pg_publication_namespace
+        JOIN pg_namespace ON pg_namespace.oid = pnnspid WHERE nspname = current_schema())
+      """;
+
+  /** A subscriber gets no DDL, so its apply worker would fail for good at the first probe row. */
+  void checkPublications() throws IOException {
+    for (String node : nodes) {
+      String query =
+          PUBLICATION_QUERY
+              + (queryNumber(node, "SHOW server_version_num") < 150000
+                  ? "puballtables"
+                  : "(puballtables OR " + SCHEMA_CONDITION + ")");
+      String publication =
+          pool.runQuery(
+              node, PostgresqlObserver.STATUS_TIMEOUT, session -> session.queryText(query));
+      if (!publication.isEmpty()) {
+        throw new PermanentSetupException(
+            "on %s, the publication %s would include the probe table, which stops its subscribers; use an account with a database of its own"
+                .formatted(node, publication));
+      }
+    }
+  }
+
   /**
    * Each node may become the primary. Behind an endpoint, a pooler decides the load's connections.
    */

@@ -146,7 +146,10 @@ public final class PostgresqlAdapter implements DatabaseAdapter {
     AdapterContext context = AdapterContext.ofAttachedCluster(settings, localConfiguration);
     try (PostgresqlObserver observer = new PostgresqlObserver(context)) {
       ConfigurationInspection inspection = observer.inspectReplication();
-      new AttachedClusterCheck(observer.pool, observer.nodes, settings).checkConnectionLimits();
+      AttachedClusterCheck check =
+          new AttachedClusterCheck(observer.pool, observer.nodes, settings);
+      check.checkConnectionLimits();
+      check.checkPublications();
       return inspection;
     } finally {
       context.dialer().close();

@@ -66,6 +66,7 @@ class PostgresqlObserver implements ClusterObserver {
     String primary = findPrimary();
     AttachedClusterCheck check = new AttachedClusterCheck(pool, nodes, plan.settings());
     check.checkConnectionLimits();
+    check.checkPublications();
     confirmReplication(primary);
     check.awaitStandbys(primary);
 

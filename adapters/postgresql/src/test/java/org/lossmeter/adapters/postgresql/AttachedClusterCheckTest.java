@@ -2,11 +2,16 @@ package org.lossmeter.adapters.postgresql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 import static org.lossmeter.adapters.testkit.ServerCluster.NODE_1;
 import static org.lossmeter.adapters.testkit.ServerCluster.TIMEOUT;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.sql.Connection;
+import java.sql.DriverManager;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -19,6 +24,7 @@ import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.DatabaseLogin;
 import org.lossmeter.adapter.RowReader;
 import org.lossmeter.adapters.server.ServerPrograms;
+import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.adapters.sql.SqlSessionPool;
 import org.lossmeter.adapters.testkit.ServerCluster;
 import org.lossmeter.recording.RowSink;
@@ -54,6 +60,43 @@ class AttachedClusterCheckTest {
         "synchronous_commit='on'", login, "load.clients=4", "replication.ack_point=receive");
 
     assertThat(queryText(TABLE_COUNT)).isEqualTo("0");
+  }
+
+  @Test
+  void refusesAPublicationThatWouldIncludeTheProbeTable() throws Exception {
+    // The server's user cannot enter the test's directory.
+    Path rules = Files.createTempFile("lossmeter-", "-pg_hba.conf");
+    try {
+      Files.writeString(
+          rules,
+          "host all postgres 127.0.0.1/32 trust\nhost all,replication all all scram-sha-256\n");
+      Files.setPosixFilePermissions(rules, PosixFilePermissions.fromString("rw-r--r--"));
+      cluster.killNode(NODE_1);
+      cluster.startNode(NODE_1, "--hba_file=" + rules);
+    } finally {
+      Files.delete(rules);
+    }
+    String url =
+        "jdbc:postgresql://"
+            + cluster.getContext().plan().getProcess(NODE_1).address()
+            + "/lossmeter";
+    try (Connection connection = DriverManager.getConnection(url, "postgres", "")) {
+      SqlSession superuser = new SqlSession(connection);
+      for (String tables : List.of("ALL TABLES", "TABLES IN SCHEMA public")) {
+        superuser.executeStatement("CREATE PUBLICATION reporting FOR " + tables);
+
+        cluster.assertAttachRefused("the publication reporting", login, "load.clients=4");
+
+        superuser.executeStatement("DROP PUBLICATION reporting");
+      }
+      assertThat(queryText(TABLE_COUNT)).isEqualTo("0");
+      superuser.executeStatement(
+          "CREATE SCHEMA shop; CREATE PUBLICATION reporting FOR TABLES IN SCHEMA shop");
+    }
+    await()
+        .atMost(TIMEOUT)
+        .ignoreException(IOException.class)
+        .untilAsserted(() -> cluster.attachCluster(login, "load.clients=4"));
   }
 
   @Test
