@@ -3,6 +3,7 @@ package org.lossmeter.adapters.mysql;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.lossmeter.adapters.server.ServerFaults;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.recording.observation.ConfigurationObservation;
 
@@ -17,7 +18,6 @@ record UnsafeOptions(List<ServerOption> fileOptions, ServerVariables configured)
   private static final List<String> DATA_PATH_NAMES =
       List.of(
           "datadir", "log_bin", "relay_log", "innodb_data_home_dir", "innodb_log_group_home_dir");
-  private static final String TMPFS_PATH = "/(dev/shm|(var/)?run)(/.*)?";
 
   boolean isSemiSync() {
     return configured.isEnabled(ServerVariables.SOURCE_ENABLED)
@@ -38,12 +38,10 @@ record UnsafeOptions(List<ServerOption> fileOptions, ServerVariables configured)
               + ", but a trial measures only InnoDB tables; if yours are such, set database.settings.default_storage_engine to InnoDB");
     }
     for (String name : DATA_PATH_NAMES) {
-      Optional<ServerOption> option = ServerOption.findLast(fileOptions, name);
-      if (option.map(ServerOption::value).orElse("").matches(TMPFS_PATH)) {
-        throw new UsageException(
-            option.orElseThrow()
-                + " is on a tmpfs, which a power cut erases, but a trial keeps its files on disk");
-      }
+      ServerOption.findLast(fileOptions, name)
+          .ifPresent(
+              option ->
+                  ServerFaults.refuseTmpfsPath(option.toString(), String.valueOf(option.value())));
     }
   }
 

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.ConfigurationInspection;
 import org.lossmeter.adapters.configuration.DirectReplication;
+import org.lossmeter.adapters.server.ServerFaults;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.TrialSettings;
@@ -62,6 +63,9 @@ record ConfigurationInspector(
     checkUpstreams();
     checkAccessRules();
     ServerConfiguration weakest = Collections.min(servers, ServerConfiguration.DURABILITY_ORDER);
+    if (weakest.countAwaitedStandbys() > 0) {
+      nodes.forEach(node -> checkDataDirectory(node.user));
+    }
     NodeConfiguration weakestNode = nodes.get(servers.indexOf(weakest));
     boolean uniform =
         servers.stream()
@@ -144,6 +148,20 @@ record ConfigurationInspector(
       checkStandbyParameters(node);
     } else {
       checkAlteredParameters(node, patroni);
+    }
+  }
+
+  private static void checkDataDirectory(UserConfiguration user) {
+    user.findParameter("data_directory")
+        .ifPresent(
+            parameter ->
+                ServerFaults.refuseTmpfsPath(
+                    parameter.location() + ": data_directory", parameter.value()));
+    PatroniFile patroni = user.patroni();
+    if (patroni != null) {
+      String pointer = "/postgresql/data_dir";
+      ServerFaults.refuseTmpfsPath(
+          patroni.getLocation(pointer) + ": data_dir", patroni.content().at(pointer).asText());
     }
   }
 

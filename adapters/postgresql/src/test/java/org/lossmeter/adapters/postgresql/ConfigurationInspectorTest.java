@@ -95,6 +95,8 @@ class ConfigurationInspectorTest {
       a.yml | tags: {replicatefrom: pg-b} | cascading replication is not supported
       a.yml | tags: {nostream: true} | nostream is not supported
       a.yml | bootstrap: {dcs: {pause: true}} | pause is not supported
+      a.conf | synchronous_standby_names = '*';data_directory = '/dev/shm/hunter2' | line 2: data_directory is on a tmpfs
+      a.yml | bootstrap: {dcs: {synchronous_mode: on}};postgresql: {data_dir: /run/hunter2} | line 2: data_dir is on a tmpfs
       a.conf | wal_level = minimal | allows no standby
       a.conf | synchronous_standby_names = 'ANY 4 (*)' | no commit would return
       a.conf | synchronous_standby_names = 'ANY 2 (a)' | no commit would return

@@ -16,6 +16,7 @@ import org.lossmeter.adapter.ConfigurationInspection;
 import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapters.SettingConflict;
 import org.lossmeter.adapters.configuration.DirectReplication;
+import org.lossmeter.adapters.server.ServerFaults;
 import org.lossmeter.adapters.server.ServerPrograms;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.network.Dialer;
@@ -155,6 +156,13 @@ record RedisInspector(TrialSettings settings, LocalConfiguration machine) {
     Optional<RedisLine> cluster = lines.findLastUserLine("cluster-enabled");
     if (cluster.isPresent() && cluster.get().getValue().equalsIgnoreCase("yes")) {
       throw cluster.get().createError("cluster-enabled is yes, but Redis Cluster is not supported");
+    }
+    if (configuration.getValue(RedisConfiguration.APPEND_ONLY).equals("yes")
+        && settings.replication().countAwaitedReplicas(settings.database().nodes()) > 0) {
+      lines
+          .findLastUserLine("dir")
+          .ifPresent(
+              line -> ServerFaults.refuseTmpfsPath(line.location() + ": dir", line.getValue()));
     }
     SettingConflict conflict = configuration.findUnsupportedParameter(settings);
     if (conflict != null) {

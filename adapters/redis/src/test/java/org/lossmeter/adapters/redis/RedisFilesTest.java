@@ -125,6 +125,7 @@ class RedisFilesTest {
         "redis | rename-command PUBLISH \"\" | failover.manager=sentinel | line 2: PUBLISH is disabled",
         "redis | requirepass \"hunter2 | seed=1 | line 2: requirepass has unbalanced quotes",
         "valkey | masterauth hunter2's | seed=1 | line 2: masterauth has unbalanced quotes",
+        "redis | dir /run/hunter2 | seed=1 | line 2: dir is on a tmpfs",
         "redis | requirepass hunter2 | seed=1 | masterauth of database-2 differs from requirepass of database-1",
         "redis | user default on nopass ~* +@all -@dangerous | seed=1 | its ACL rules deny",
         "valkey | user default on >hunter2 ~* +@all | seed=1 | its ACL rules deny",

@@ -88,6 +88,17 @@ public final class ServerFaults {
     }
   }
 
+  /**
+   * Throws a {@link UsageException} that names {@code setting} if its {@code path} is on a tmpfs.
+   */
+  public static void refuseTmpfsPath(String setting, String path) {
+    if (path.matches("/(dev/shm|(var/)?run)(/.*)?")) {
+      throw new UsageException(
+          setting
+              + " is on a tmpfs, which a power cut erases, but a trial keeps its files on disk");
+    }
+  }
+
   /** Throws a {@link UsageException} unless each node of the trial has a network namespace. */
   public static void requireNamespaces(TrialSettings settings) {
     if (!settings.conditions().usesNamespaces()) {
