@@ -16,6 +16,9 @@ Found by a comparison with hand-started clusters (by a model).
 **Fix.** A name is refused if it is a known receiver's or a permanent slot's, or if there are more such names than unnamed
 nodes. `*` is refused if an archive command or a permanent slot shows a receiver. A shared Patroni name claims no node.
 
-**Limit.** No file shows a receiver with an arbitrary name. The report lists the user's names beside the nodes that they stood for.
+**Open** as `log-receiver-as-standby`. `synchronous_standby_names = archive` is the same file whether `archive` is a standby or a
+receiver, so no rule on the files can tell them apart. It would take a statement from every user who names a standby, which is
+the second option above. The report lists the user's names beside the nodes that they stood for.
+`logReceiverWithAnArbitraryNameIsNoStandby` is expected to fail.
 
 **Test.** `ConfigurationInspectorTest.refusesAFileWithoutQuotingSecrets` and `sharedPatroniNameStandsForOneStandby`.

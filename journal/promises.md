@@ -9,7 +9,7 @@ the project's own tests cover. **Broken** names a known issue of the README.
 |---|---|---|---|---|
 | B1 | The harness reports exactly how many acknowledged writes a failover loses, by fault type. | Existing MariaDB whose replicas filter out the probe table. A wire tap on about 35 trials: built-in, Redis, PostgreSQL, Patroni, MySQL, MariaDB. Unplanned failover after round 1 of a campaign; rows compared with rounds. The scripts of the first independent testers | 11a4a526, c9a7af62 | fixed |
 | B2 | A night runs 300 trials on 3-node clusters, each with 400 clients, 60,000 writes/s and 200 million writes. |  |  | untested |
-| B3 | Twelve faults exist, including kill -9, power cut, pause, one-way partition, full partition and replica lag. | 14 presets; a lag and a kill on real servers; power cuts on Redis and PostgreSQL | 11a4a526 | broken: `power-cut-keeps-submitted-writes` |
+| B3 | Twelve faults exist, including kill -9, power cut, pause, one-way partition, full partition and replica lag. | 14 presets; a lag and a kill on real servers; power cuts on Redis and PostgreSQL | 11a4a526 | fixed |
 | B4 | A built-in primary-replica database has switchable async, semi-sync and sync replication. | Built-in async, semi-sync and sync, with 3, 4, 5 and 7 nodes | 11a4a526 | held |
 | B5 | Many nodes run per machine, and large trials use up to 1,000 machines. |  |  | untested |
 | B6 | Every write has a client ID and sequence number; a replicated ledger outside the database is reconciled with the new primary's state and log. | A wire tap against `outcomes.csv` and the counts | 11a4a526 | held |

@@ -41,7 +41,4 @@ descriptor. This costs a dependency on JNA.
 A file that is synced and then appended to returns with only the synced bytes (`ServerDirectoryTest`). Under
 `cluster-power-cut`, PostgreSQL 18.6 with `fsync=off` lost 11,190 of 13,677 acknowledged writes.
 
-`remote_write` should lose writes in that fault too, but lost none in four trials. The likely cause, not measured: a
-standby starts its fsync right after reporting the write, and the agent kills the server before it shuts the filesystem
-down, so a running fsync completes. Shutting the filesystem down first might expose the loss, but a live server would then
-see I/O errors that no real power cut produces.
+`remote_write` should lose writes in that fault too, but lost none in four trials. See bug-power-cut-keeps-submitted-writes.md.
