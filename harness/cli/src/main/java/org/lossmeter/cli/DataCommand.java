@@ -28,11 +28,13 @@ import org.lossmeter.report.format.TextBuilder;
 import org.lossmeter.report.view.Table;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
+import picocli.CommandLine.TypeConversionException;
 
 /**
  * Works while a campaign runs on the agents: it claims none of them, and skips running attempts.
@@ -57,6 +59,7 @@ final class DataCommand implements Callable<Integer> {
       names = "--older-than",
       paramLabel = "DURATION",
       defaultValue = "0",
+      converter = AgeConverter.class,
       description = "Select only attempts that ended this long ago, such as 168h.")
   Duration minimumAge = Duration.ZERO;
 
@@ -198,5 +201,19 @@ final class DataCommand implements Callable<Integer> {
     }
     text.addLine((prune || pruneAll ? "Deleted: " : "Total: ") + Numbers.formatBytes(totalBytes));
     return text.toString();
+  }
+
+  /** Units ignore case, so an age of {@code 1M} would prune data that is a minute old. */
+  static final class AgeConverter implements ITypeConverter<Duration> {
+    @Override
+    public Duration convert(String text) {
+      if (text.strip().endsWith("M")) {
+        throw new TypeConversionException(
+            "'"
+                + text
+                + "' could mean minutes or months; write m for minutes, or 720h for 30 days");
+      }
+      return Main.parseDuration(text);
+    }
   }
 }

@@ -1,5 +1,6 @@
 package org.lossmeter.cli;
 
+import java.io.IOException;
 import java.time.Duration;
 import org.lossmeter.common.BuildInfo;
 import org.lossmeter.common.Durations;
@@ -7,6 +8,7 @@ import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.UsageException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.TypeConversionException;
@@ -50,7 +52,21 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
-    System.exit(createCommandLine().execute(args));
+    int exitCode = createCommandLine().execute(args);
+    System.exit(exitCode == ExitCode.OK ? checkOutput() : exitCode);
+  }
+
+  /** Returns the exit code of a command that succeeded. A pipe's reader may exit early. */
+  private static int checkOutput() {
+    try {
+      StandardOutput.checkWrites();
+      return ExitCode.OK;
+    } catch (StandardOutput.BrokenPipeException e) {
+      return ExitCode.OK;
+    } catch (IOException e) {
+      System.err.println("lossmeter: " + e.getMessage());
+      return ExitCode.SOFTWARE;
+    }
   }
 
   /** Returns the parser with its type converters and error handlers. */
@@ -65,7 +81,7 @@ public final class Main {
         .setExecutionExceptionHandler(errorReporter);
   }
 
-  private static Duration parseDuration(String text) {
+  static Duration parseDuration(String text) {
     try {
       return Durations.parse(text);
     } catch (UsageException | IllegalArgumentException e) {

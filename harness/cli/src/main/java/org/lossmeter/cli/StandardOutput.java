@@ -42,6 +42,11 @@ final class StandardOutput extends OutputStream {
   @Override
   public void write(byte[] bytes, int offset, int length) throws IOException {
     System.out.write(bytes, offset, length);
+    checkWrites();
+  }
+
+  /** Throws if any write to {@code System.out} has failed, also one through picocli's writer. */
+  static void checkWrites() throws IOException {
     if (System.out.checkError()) {
       throw isPipe()
           ? new BrokenPipeException()

@@ -54,6 +54,7 @@ class MainTest {
     "campaign ../../examples/night.yaml --output OUT --parallel 0, --parallel is 0",
     "campaign ../../examples/night.yaml --output OUT --deadline 8, invalid duration",
     "status OUT, campaign.json",
+    "data OUT --older-than 1M --prune, minutes or months",
     "confirm OUT, running trial"
   })
   void refusesBadInputBeforeWritingAnything(String command, String expectedMessage) {

@@ -136,6 +136,8 @@ class LauncherTest {
         .isEqualTo("141\n");
     assertThat(runScript("lossmeter writes trial >/dev/full; echo \"exit code $?\""))
         .contains("the output is incomplete", "exit code 1\n");
+    assertThat(runScript("lossmeter completion >/dev/full; echo \"exit code $?\""))
+        .contains("the output is incomplete", "exit code 1\n");
   }
 
   /** Returns the stdout and stderr of {@code script}, in which lossmeter names the launcher. */
