@@ -79,18 +79,13 @@ final class AttachedMysqlAdmin implements ClusterObserver {
 
   @Override
   public NodeStatus getStatus(String node) throws IOException {
-    // The server derives both operands from the statement's start time, so the result is stable.
-    String startTimeQuery =
-        "SELECT UNIX_TIMESTAMP() - variable_value FROM "
-            + flavor.getStatusTable()
-            + " WHERE variable_name = 'Uptime'";
     return pool.runQuery(
         node,
         STATUS_TIMEOUT,
         session ->
             NodeStatus.ofRole(
                 node,
-                session.queryText(startTimeQuery),
+                MysqlDialect.queryStartTime(session, flavor),
                 NodeControl.isWritable(session),
                 flavor.queryApplied(session).countTransactions()));
   }

@@ -159,7 +159,12 @@ final class PostgresqlDialect implements SqlDialect {
   }
 
   @Override
-  public String getIdentityClause() {
+  public String queryProcessIdentity(SqlSession session) throws SQLException {
+return queryServerIdentity(session);
+}
+
+@Override
+public String getIdentityClause() {
     return " RETURNING " + SERVER_IDENTITY;
   }
 }

@@ -38,7 +38,12 @@ record BudgetedConnection(WriteConnection connection, MemoryBudget budget)
   }
 
   @Override
-  public void close() {
+  public String getProcessIdentity() {
+return connection.getProcessIdentity();
+}
+
+@Override
+public void close() {
     connection.close();
   }
 }

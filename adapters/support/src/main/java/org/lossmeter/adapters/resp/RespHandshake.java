@@ -5,7 +5,7 @@ import java.util.List;
 import org.lossmeter.network.Resp;
 import org.lossmeter.network.SendBuffer;
 
-/** Parses the replies to a dialect's setup commands and to {@code INFO replication}. */
+/** Parses the replies to a dialect's setup commands and to {@code INFO}. */
 final class RespHandshake {
   private int missingStatusCount;
 
@@ -14,6 +14,7 @@ final class RespHandshake {
 
   private boolean primary;
   private String replicationId = "";
+private String processIdentity = "";
 
   RespHandshake(RespDialect dialect) {
     missingStatusCount = dialect.setupCommands().size();
@@ -21,7 +22,7 @@ final class RespHandshake {
 
   static void writeRequests(RespDialect dialect, SendBuffer output) {
     dialect.setupCommands().forEach(command -> output.writeBytes(Resp.encodeRequest(command)));
-    output.writeBytes(Resp.encodeRequest(List.of("INFO", "replication")));
+    output.writeBytes(Resp.encodeRequest(List.of("INFO")));
   }
 
   /**
@@ -34,7 +35,9 @@ final class RespHandshake {
       primary |= line.equals("role:master");
       if (line.startsWith("master_replid:")) {
         replicationId = line.substring(line.indexOf(':') + 1);
-      }
+} else if (line.startsWith("run_id:")) {
+processIdentity = line.substring(line.indexOf(':') + 1);
+}
       missingInfoBytes -= line.length() + 2;
       if (missingInfoBytes <= 0 && !primary) {
         throw new IOException("the node is not primary");
@@ -51,7 +54,11 @@ final class RespHandshake {
     return false;
   }
 
-  /** Returns the primary's replication ID, which no other primary has. */
+  String getProcessIdentity() {
+return processIdentity;
+}
+
+/** Returns the primary's replication ID, which no other primary has. */
   String getReplicationId() {
     return replicationId;
   }

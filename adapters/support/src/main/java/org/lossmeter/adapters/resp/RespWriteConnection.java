@@ -69,6 +69,7 @@ public final class RespWriteConnection extends DirectHandler implements WriteCon
 
   private @Nullable RespHandshake handshake;
   private @Nullable String answeringNode;
+private String processIdentity = "";
   private int unflushedWriteCount;
   private long pendingWriteCount;
   private boolean expectsPrimaryCount;
@@ -159,7 +160,12 @@ public final class RespWriteConnection extends DirectHandler implements WriteCon
   }
 
   @Override
-  public Optional<String> findAnsweringNode() {
+  public String getProcessIdentity() {
+return processIdentity;
+}
+
+@Override
+public Optional<String> findAnsweringNode() {
     return Optional.ofNullable(answeringNode);
   }
 
@@ -238,7 +244,8 @@ public final class RespWriteConnection extends DirectHandler implements WriteCon
   private void acceptLine() throws IOException {
     if (handshake != null) {
       if (handshake.acceptLine(line.toString()) && !ready.isDone()) {
-        if (resolver == null) {
+processIdentity = handshake.getProcessIdentity();
+if (resolver == null) {
           finishHandshake(null, null);
         } else {
           resolver

@@ -56,6 +56,7 @@ final class SqlWriteConnection implements WriteConnection {
 
   private volatile SqlDialect.@Nullable Canceller canceller;
   private volatile @Nullable String answeringNode;
+private volatile String processIdentity = "";
 
   SqlWriteConnection(
       SqlDialect dialect,
@@ -91,7 +92,12 @@ final class SqlWriteConnection implements WriteConnection {
   }
 
   @Override
-  public Optional<String> findAnsweringNode() {
+  public String getProcessIdentity() {
+return processIdentity;
+}
+
+@Override
+public Optional<String> findAnsweringNode() {
     return Optional.ofNullable(answeringNode);
   }
 
@@ -169,7 +175,8 @@ final class SqlWriteConnection implements WriteConnection {
               settings.database().endpoint() == null ? null : resolver,
               firstNode);
       dialect.prepareLoadSession(session, settings);
-      canceller = dialect.createCanceller(session, connectionSource);
+      processIdentity = dialect.queryProcessIdentity(session);
+canceller = dialect.createCanceller(session, connectionSource);
       // The worker enforces load.timeout.
       connection.setNetworkTimeout(Runnable::run, 0);
       statement.setEscapeProcessing(false);

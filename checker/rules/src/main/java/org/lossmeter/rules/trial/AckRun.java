@@ -14,8 +14,9 @@ import org.lossmeter.common.EventKinds;
  * @param newConnection whether its process may differ from that of the previous run
  * @param resumeMillis the start of the next run if that has no new connection, or else {@code
  *     endMillis}
- */
-record AckRun(long startMillis, long endMillis, boolean newConnection, long resumeMillis) {
+ * @param processIdentity the process that accepted the new connection; empty if it is unknown
+*/
+record AckRun(long startMillis, long endMillis, boolean newConnection, long resumeMillis, String processIdentity) {
   /** A run whose end was not recorded lasts for ever. */
   static List<AckRun> listRuns(List<Event> events, String node) {
     List<AckRun> runs = new ArrayList<>();
@@ -34,7 +35,7 @@ record AckRun(long startMillis, long endMillis, boolean newConnection, long resu
                 startMillis,
                 endMillis,
                 newConnection,
-                resumeMillisBySource.getOrDefault(event.source(), endMillis)));
+                resumeMillisBySource.getOrDefault(event.source(), endMillis), event.details().getOrDefault(EventKinds.PROCESS_IDENTITY, "")));
         resumeMillisBySource.compute(
             event.source(), (source, later) -> newConnection ? null : startMillis);
       }

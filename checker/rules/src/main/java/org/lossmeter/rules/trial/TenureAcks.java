@@ -158,7 +158,7 @@ record TenureAcks(RoundRules round, RoleHistory history) {
             .filter(
                 step -> step.hasImpact(ActionProperties.Impact.EXIT) && step.countEffects(node) > 0)
             .toList();
-    return mayFollowRestart(node, new AckRun(untilMillis, untilMillis, true, untilMillis))
+    return mayFollowRestart(node, new AckRun(untilMillis, untilMillis, true, untilMillis, ""))
         || exits.size() > 1
         || exits.stream()
             .flatMap(
@@ -173,8 +173,7 @@ record TenureAcks(RoundRules round, RoleHistory history) {
 
   /** Clients also reconnect after ordinary timeouts, so a step must have allowed a restart. */
   private boolean mayFollowRestart(String node, AckRun run) {
-    return run.newConnection()
-        && round.observed().steps().stream()
+    return run.newConnection() && !history.isObservedPrimary(node, run.processIdentity(), run.startMillis()) && round.observed().steps().stream()
             .filter(
                 step ->
                     step.resolveProperties().external()

@@ -35,6 +35,7 @@ final class ClientConnection implements WriteListener {
   private @Nullable RetryQueue retries;
   private int newestClientIndex;
   private String node;
+private String processIdentity = "";
   private boolean cancelling;
   private long cancelDeadlineMicros;
   private boolean draining;
@@ -60,7 +61,8 @@ final class ClientConnection implements WriteListener {
       closed = true;
     } else {
       node = newConnection.findAnsweringNode().orElse(node);
-      retries = retryQueue;
+      processIdentity = newConnection.getProcessIdentity();
+retries = retryQueue;
       if (retryQueue != null) {
         retryQueue.resendWrites(
             (clientIndex, key, value) -> {
@@ -181,6 +183,7 @@ final class ClientConnection implements WriteListener {
   @Override
   public void onNodeChange(String newNode) {
     node = newNode;
+processIdentity = "";
     acknowledged = false;
   }
 
@@ -212,7 +215,7 @@ final class ClientConnection implements WriteListener {
     if (outcome == Outcome.ACKNOWLEDGED) {
       if (!acknowledged) {
         acknowledged = true;
-        acks.recordFirstAck(node, write >> CLIENT_INDEX_BITS, nowMicros);
+        acks.recordFirstAck(node, processIdentity, write >> CLIENT_INDEX_BITS, nowMicros);
       }
       acks.recordAck(node, write >> CLIENT_INDEX_BITS, nowMicros, cancelling);
     }

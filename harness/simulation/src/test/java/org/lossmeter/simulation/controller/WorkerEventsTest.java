@@ -39,21 +39,19 @@ class WorkerEventsTest {
   }
 
   /** The primary keeps its process and answers polls until the hook kills it at 12.9 s. */
-  @Test
-  void reconnectJustBeforeAHooksKillLeavesNoPrimaryUnverified() {
+  @ParameterizedTest
+@CsvSource({"first, 12000, false", "first, 12899, false", "second, 12000, true", "'', 12000, true"})
+void reconnectJustBeforeAHooksKillLeavesNoPrimaryUnverified(String processIdentity, long reconnectMillis, boolean unverified) {
     FakeTrial trial =
         createTrial(
             2, "fault.steps=[{name: fault, action: external, hook: kill, target: primary}]");
-    recordAcks(trial, 12_000);
-    trial.runAt(12_900, () -> trial.cluster.removeNode("database-1"));
+    recordAcks(trial, reconnectMillis, processIdentity);
+trial.runAt(12_900, () -> trial.cluster.removeNode("database-1"));
     trial.agent.restoreListener =
         () -> trial.ledger.awaitMajorityLoss().complete("two nodes are dead");
     trial.runToAbort();
 
-    List<Reason> reasons = listPublishedReasons(trial);
-    KnownIssue.expectFailure(
-        "reconnect-before-external-kill",
-        () -> assertThat(reasons).doesNotContain(Reason.UNREAD_PRIMARY));
+    assertThat(listPublishedReasons(trial).contains(Reason.UNREAD_PRIMARY)).isEqualTo(unverified);
   }
 
   @Test
@@ -175,7 +173,11 @@ class WorkerEventsTest {
   }
 
   private static void recordAcks(FakeTrial trial, long startMillis) {
-    Map<String, String> details = Map.of(EventKinds.NEW_CONNECTION, "true");
+recordAcks(trial, startMillis, "");
+}
+
+private static void recordAcks(FakeTrial trial, long startMillis, String processIdentity) {
+Map<String, String> details = Map.of(EventKinds.NEW_CONNECTION, "true", EventKinds.PROCESS_IDENTITY, processIdentity);
     Event start = new Event("worker-1", EventKinds.ACKS_STARTED, "database-1", details);
     Event stop = new Event("worker-1", EventKinds.ACKS_STOPPED, "database-1", Map.of());
     trial.runAt(startMillis, () -> trial.agent.recordEvent(start));

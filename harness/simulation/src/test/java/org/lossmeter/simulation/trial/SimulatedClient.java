@@ -105,6 +105,7 @@ final class SimulatedClient {
     private final Executor requests;
     private final Executor replies;
     private boolean acknowledged;
+private String processIdentity = "";
 
     Connection(SimulatedServer node) {
       this.node = node;
@@ -119,7 +120,8 @@ final class SimulatedClient {
       sendRequest(
           () -> {
             if (node.isPrimary()) {
-              replies.execute(
+processIdentity = node.getStatus().processIdentity();
+replies.execute(
                   () ->
                       process.runTask(
                           () -> connection = Objects.requireNonNullElse(connection, this)));
@@ -171,7 +173,7 @@ final class SimulatedClient {
       long nowMicros = TimeUnit.NANOSECONDS.toMicros(simulator.getNowNanos());
       if (!acknowledged) {
         acknowledged = true;
-        acks.recordFirstAck(node.getName(), sentMicros, nowMicros);
+        acks.recordFirstAck(node.getName(), processIdentity, sentMicros, nowMicros);
       }
       acks.recordAck(node.getName(), sentMicros, nowMicros, /* afterCancel= */ false);
     }

@@ -13,7 +13,7 @@ public final class NodeReports {
   public static NodeStatus convertToStatus(NodeReport report) {
     return new NodeStatus(
         report.node(),
-        report.node() + "." + report.incarnation(),
+        report.formatProcessIdentity(),
         report.primary(),
         report.term(),
         report.upstream(),
