@@ -80,9 +80,7 @@ class RedisObserver implements ClusterObserver {
         0,
         upstream,
         List.of(),
-        position,
-        position,
-        position);
+        position, position, position, false, false, null, info.findReplicaSilenceMillis(plan.getProcesses(Role.DATABASE).size() - 1));
   }
 
   @Override

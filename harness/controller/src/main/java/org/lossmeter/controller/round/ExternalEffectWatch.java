@@ -30,6 +30,7 @@ final class ExternalEffectWatch {
   private final NavigableMap<Long, LoadObservation> samples;
 
   private final long markerMillis;
+private final ReplicaContact contact = new ReplicaContact();
 
   /** The last sample after which every node was seen in its initial state. */
   private long unchangedMillis;
@@ -88,11 +89,11 @@ final class ExternalEffectWatch {
       return Objects.requireNonNullElse(samples.ceilingKey(change.millis()), Long.MAX_VALUE);
     }
     return Collections.disjoint(change.nodes(), step.targets())
-        ? LoadRules.estimatePartitionMillis(
+        ? Math.max(contact.getLastMillis(), LoadRules.estimatePartitionMillis(
             findLastAckMillis(),
             confirmationMillis,
             unchangedMillis,
-            context.getFailoverSettings().detectionTimeout().toMillis())
+            context.getFailoverSettings().detectionTimeout().toMillis()))
         : unchangedMillis;
   }
 
@@ -118,6 +119,7 @@ final class ExternalEffectWatch {
             .toList();
     if (changedNodes.isEmpty() && !context.monitor().isElectionUnderWay()) {
       unchangedMillis = sample.millis();
+contact.recordSample(sample.millis(), context.monitor().listStatuses());
       change = null;
     } else if (change == null) {
       change = new Change(context.clock().getMillis(), changedNodes);

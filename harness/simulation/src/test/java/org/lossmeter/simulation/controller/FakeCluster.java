@@ -31,6 +31,11 @@ final class FakeCluster implements ClusterPort {
   int confirmationCount;
   boolean electing;
   String version = "1";
+
+/** The offset in each status that is set from now on; likewise {@link #replicaSilenceMillis}. */
+long offset;
+
+@Nullable Long replicaSilenceMillis;
   private final Map<String, NodeStatus> statuses = new TreeMap<>();
 
   FakeCluster() {
@@ -129,7 +134,7 @@ final class FakeCluster implements ClusterPort {
 
   private void setStatus(
       String node, String processIdentity, boolean primary, long term, @Nullable String upstream) {
-    Position position = new Position(term, 0);
+    Position position = new Position(term, offset);
     statuses.put(
         node,
         new NodeStatus(
@@ -143,7 +148,6 @@ final class FakeCluster implements ClusterPort {
             position,
             position,
             false,
-            false,
-            linearLog));
+            false, linearLog, replicaSilenceMillis));
   }
 }

@@ -1,5 +1,6 @@
 package org.lossmeter.simulation.controller;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;

@@ -1,5 +1,10 @@
 package org.lossmeter.systemtests.trial;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import org.lossmeter.recording.observation.RoleObservation;
+import org.lossmeter.common.EventKinds;
+import org.lossmeter.recording.RecordingReader;
+import org.lossmeter.recording.Recording;
 import static org.assertj.core.api.Assumptions.assumeThatCode;
 
 import java.io.IOException;
@@ -33,6 +38,7 @@ class AdapterContractTest {
   @MethodSource(TYPES)
   void asyncLosesWritesWhenALaggingReplicaIsPromoted(String type) throws IOException {
     createContract(type).checkAsyncLosesWrites(directory);
+assertProcessIdentities(directory.resolve("trial"));
   }
 
   @ParameterizedTest
@@ -41,7 +47,15 @@ class AdapterContractTest {
     createContract(type).checkUnknownSettingIsRefused(directory);
   }
 
-  static void assumeInstalled(String type) {
+  /** Each new connection must name its server process as the role polls do. */
+static void assertProcessIdentities(Path trialDirectory) throws IOException {
+Recording recording = RecordingReader.read(trialDirectory.resolve("recording"));
+assertThat(recording.events()).filteredOn(event -> event.details().containsKey(EventKinds.NEW_CONNECTION))
+.extracting(event -> event.details().get(EventKinds.PROCESS_IDENTITY)).isNotEmpty()
+.isSubsetOf(recording.trial().observations().roles().stream().map(RoleObservation::processIdentity).toList());
+}
+
+static void assumeInstalled(String type) {
     assumeRunnable(List.of("database.type=" + type, "fault.type=kill-9"));
   }
 

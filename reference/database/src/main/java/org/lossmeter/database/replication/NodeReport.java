@@ -36,4 +36,8 @@ public record NodeReport(
     LogPosition received,
     LogPosition synced,
     LogPosition applied,
-    LogPosition inherited) {}
+    LogPosition inherited) {
+public String formatProcessIdentity() {
+return node + "." + incarnation;
+}
+}

@@ -80,7 +80,7 @@ final class RoleCommands {
             "\r\n",
             "# Replication",
             "role:" + (report.primary() ? "master" : "slave"),
-            "node:" + report.node(),
+            "node:" + report.node(), "run_id:" + report.formatProcessIdentity(),
             "term:" + report.term(),
             "upstream:" + Objects.toString(report.upstream(), ""),
             "replica_set:" + String.join(",", report.replicaSet()),
