@@ -91,8 +91,8 @@ class AckObserverTest {
   @Test
   void startsARunForAConnectionThatMayReachANewProcess() {
     observer.recordAck("a", 0, 2_000, false);
-    observer.recordFirstAck("a", 1_000, 3_000);
-    observer.recordFirstAck("a", 4_000, 5_000);
+    observer.recordFirstAck("a", "", 1_000, 3_000);
+    observer.recordFirstAck("a", "", 4_000, 5_000);
 
     assertThat(events)
         .containsExactly(
