@@ -20,7 +20,8 @@ import org.lossmeter.recording.observation.LinearLog;
  *     up since
  * @param linearLog lets the checker verify a primary that died before its read; null unless the log
  *     is linear
- * @param replicaSilenceMillis on a primary, a time within which it has heard from every replica; null if it is unknown
+ * @param replicaSilenceMillis on a primary, a time within which it has heard from every replica;
+ *     null if it is unknown
  */
 public record NodeStatus(
     String node,
@@ -34,10 +35,36 @@ public record NodeStatus(
     Position applied,
     boolean diskUnverified,
     boolean diskIncomplete,
-    @Nullable LinearLog linearLog, @Nullable Long replicaSilenceMillis) {
-public NodeStatus(String node, String processIdentity, boolean primary, long term, @Nullable String upstream, List<String> replicaSet, Position received, Position synced, Position applied, boolean diskUnverified, boolean diskIncomplete, @Nullable LinearLog linearLog) {
-this(node, processIdentity, primary, term, upstream, replicaSet, received, synced, applied, diskUnverified, diskIncomplete, linearLog, null);
-}
+    @Nullable LinearLog linearLog,
+    @Nullable Long replicaSilenceMillis) {
+  public NodeStatus(
+      String node,
+      String processIdentity,
+      boolean primary,
+      long term,
+      @Nullable String upstream,
+      List<String> replicaSet,
+      Position received,
+      Position synced,
+      Position applied,
+      boolean diskUnverified,
+      boolean diskIncomplete,
+      @Nullable LinearLog linearLog) {
+    this(
+        node,
+        processIdentity,
+        primary,
+        term,
+        upstream,
+        replicaSet,
+        received,
+        synced,
+        applied,
+        diskUnverified,
+        diskIncomplete,
+        linearLog,
+        null);
+  }
 
   /** Creates the status of a node whose disk the failover manager does not check. */
   public NodeStatus(
@@ -77,7 +104,9 @@ this(node, processIdentity, primary, term, upstream, replicaSet, received, synce
         synced,
         applied,
         diskUnverified,
-        diskIncomplete, log, replicaSilenceMillis);
+        diskIncomplete,
+        log,
+        replicaSilenceMillis);
   }
 
   /** Returns a status without a term or positions, for an {@link ClusterObserver}. */

@@ -38,13 +38,16 @@ public interface WriteConnection {
     return Optional.empty();
   }
 
-  /** Returns the {@link NodeStatus#processIdentity} of the server that accepted this connection, or an empty text if it is unknown. */
-default String getProcessIdentity() {
-return "";
-}
+  /**
+   * Returns the {@link NodeStatus#processIdentity} of the server that accepted this connection, or
+   * an empty text if it is unknown.
+   */
+  default String getProcessIdentity() {
+    return "";
+  }
 
-/**
-* Asks the node to cancel the running write, as a driver's query timeout does. Does not block.
+  /**
+   * Asks the node to cancel the running write, as a driver's query timeout does. Does not block.
    * The connection sends nothing more, reports the reply if one comes, and then closes.
    *
    * @return false if no cancel was started, for example because the protocol has none

@@ -44,8 +44,8 @@ public final class EventKinds {
   /** A detail of {@link #ACKS_STARTED}: the first ack came on a connection that had none before. */
   public static final String NEW_CONNECTION = "new_connection";
 
-/** Accompanies {@link #NEW_CONNECTION}: the server process that accepted it, if that is known. */
-public static final String PROCESS_IDENTITY = "process_identity";
+  /** Accompanies {@link #NEW_CONNECTION}: the server process that accepted it, if that is known. */
+  public static final String PROCESS_IDENTITY = "process_identity";
 
   /**
    * The agent of a worker or the built-in manager did not return its events after this time, or any

@@ -112,16 +112,21 @@ record MysqlDialect(Flavor flavor, AttemptPlan plan) implements SqlDialect {
 
   @Override
   public String queryProcessIdentity(SqlSession session) throws SQLException {
-return plan.settings().database().cluster() == null ? NodeControl.queryControl(session).processIdentity() : queryStartTime(session, flavor);
-}
+    return plan.settings().database().cluster() == null
+        ? NodeControl.queryControl(session).processIdentity()
+        : queryStartTime(session, flavor);
+  }
 
-static String queryStartTime(SqlSession session, Flavor flavor) throws SQLException {
-// The server derives both operands from the statement's start time, so the result is stable.
-return session.queryText("SELECT UNIX_TIMESTAMP() - variable_value FROM " + flavor.getStatusTable() + " WHERE variable_name = 'Uptime'");
-}
+  static String queryStartTime(SqlSession session, Flavor flavor) throws SQLException {
+    // The server derives both operands from the statement's start time, so the result is stable.
+    return session.queryText(
+        "SELECT UNIX_TIMESTAMP() - variable_value FROM "
+            + flavor.getStatusTable()
+            + " WHERE variable_name = 'Uptime'");
+  }
 
-@Override
-public String queryServerIdentity(SqlSession session) throws SQLException {
+  @Override
+  public String queryServerIdentity(SqlSession session) throws SQLException {
     return session.queryText("SELECT CONCAT_WS(' ', @@server_id, @@hostname, @@port)");
   }
 }

@@ -160,11 +160,11 @@ final class PostgresqlDialect implements SqlDialect {
 
   @Override
   public String queryProcessIdentity(SqlSession session) throws SQLException {
-return queryServerIdentity(session);
-}
+    return queryServerIdentity(session);
+  }
 
-@Override
-public String getIdentityClause() {
+  @Override
+  public String getIdentityClause() {
     return " RETURNING " + SERVER_IDENTITY;
   }
 }

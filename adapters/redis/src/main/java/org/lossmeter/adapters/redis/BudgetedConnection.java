@@ -39,11 +39,11 @@ record BudgetedConnection(WriteConnection connection, MemoryBudget budget)
 
   @Override
   public String getProcessIdentity() {
-return connection.getProcessIdentity();
-}
+    return connection.getProcessIdentity();
+  }
 
-@Override
-public void close() {
+  @Override
+  public void close() {
     connection.close();
   }
 }

@@ -80,7 +80,13 @@ class RedisObserver implements ClusterObserver {
         0,
         upstream,
         List.of(),
-        position, position, position, false, false, null, info.findReplicaSilenceMillis(plan.getProcesses(Role.DATABASE).size() - 1));
+        position,
+        position,
+        position,
+        false,
+        false,
+        null,
+        info.findReplicaSilenceMillis(plan.getProcesses(Role.DATABASE).size() - 1));
   }
 
   @Override

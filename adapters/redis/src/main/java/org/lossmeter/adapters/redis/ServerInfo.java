@@ -1,21 +1,21 @@
 package org.lossmeter.adapters.redis;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import java.util.concurrent.TimeUnit;
+import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
-import java.io.IOException;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The fields of one reply to {@code INFO}. */
 record ServerInfo(Map<String, String> fields) {
   private static final Pattern LAG = Pattern.compile(",lag=([0-9]+)");
 
-static ServerInfo parseReply(String reply) {
+  static ServerInfo parseReply(String reply) {
     return new ServerInfo(
         reply
             .lines()
@@ -49,19 +49,30 @@ static ServerInfo parseReply(String reply) {
   }
 
   long countOnlineReplicas() {
-return streamOnlineReplicas().count();
-}
+    return streamOnlineReplicas().count();
+  }
 
-/** Returns null unless {@code replicaCount} replicas are online. Each acknowledges once a second, and its {@code lag} is the age of that in whole seconds. */
-@Nullable Long findReplicaSilenceMillis(int replicaCount) {
-List<Long> lags = streamOnlineReplicas().map(LAG::matcher).filter(Matcher::find).map(matcher -> Long.valueOf(matcher.group(1))).toList();
-return lags.isEmpty() || lags.size() < replicaCount ? null : TimeUnit.SECONDS.toMillis(Collections.max(lags) + 1);
-}
+  /**
+   * Returns null unless {@code replicaCount} replicas are online. Each acknowledges once a second,
+   * and its {@code lag} is the age of that in whole seconds.
+   */
+  @Nullable Long findReplicaSilenceMillis(int replicaCount) {
+    List<Long> lags =
+        streamOnlineReplicas()
+            .map(LAG::matcher)
+            .filter(Matcher::find)
+            .map(matcher -> Long.valueOf(matcher.group(1)))
+            .toList();
+    return lags.isEmpty() || lags.size() < replicaCount
+        ? null
+        : TimeUnit.SECONDS.toMillis(Collections.max(lags) + 1);
+  }
 
-private Stream<String> streamOnlineReplicas() {
-return fields.entrySet().stream()
+  private Stream<String> streamOnlineReplicas() {
+    return fields.entrySet().stream()
         .filter(
             field ->
-                field.getKey().matches("slave[0-9]+") && field.getValue().contains("state=online")).map(Map.Entry::getValue);
+                field.getKey().matches("slave[0-9]+") && field.getValue().contains("state=online"))
+        .map(Map.Entry::getValue);
   }
 }

@@ -14,7 +14,7 @@ final class RespHandshake {
 
   private boolean primary;
   private String replicationId = "";
-private String processIdentity = "";
+  private String processIdentity = "";
 
   RespHandshake(RespDialect dialect) {
     missingStatusCount = dialect.setupCommands().size();
@@ -35,9 +35,9 @@ private String processIdentity = "";
       primary |= line.equals("role:master");
       if (line.startsWith("master_replid:")) {
         replicationId = line.substring(line.indexOf(':') + 1);
-} else if (line.startsWith("run_id:")) {
-processIdentity = line.substring(line.indexOf(':') + 1);
-}
+      } else if (line.startsWith("run_id:")) {
+        processIdentity = line.substring(line.indexOf(':') + 1);
+      }
       missingInfoBytes -= line.length() + 2;
       if (missingInfoBytes <= 0 && !primary) {
         throw new IOException("the node is not primary");
@@ -55,10 +55,10 @@ processIdentity = line.substring(line.indexOf(':') + 1);
   }
 
   String getProcessIdentity() {
-return processIdentity;
-}
+    return processIdentity;
+  }
 
-/** Returns the primary's replication ID, which no other primary has. */
+  /** Returns the primary's replication ID, which no other primary has. */
   String getReplicationId() {
     return replicationId;
   }

@@ -69,7 +69,7 @@ public final class RespWriteConnection extends DirectHandler implements WriteCon
 
   private @Nullable RespHandshake handshake;
   private @Nullable String answeringNode;
-private String processIdentity = "";
+  private String processIdentity = "";
   private int unflushedWriteCount;
   private long pendingWriteCount;
   private boolean expectsPrimaryCount;
@@ -161,11 +161,11 @@ private String processIdentity = "";
 
   @Override
   public String getProcessIdentity() {
-return processIdentity;
-}
+    return processIdentity;
+  }
 
-@Override
-public Optional<String> findAnsweringNode() {
+  @Override
+  public Optional<String> findAnsweringNode() {
     return Optional.ofNullable(answeringNode);
   }
 
@@ -244,8 +244,8 @@ public Optional<String> findAnsweringNode() {
   private void acceptLine() throws IOException {
     if (handshake != null) {
       if (handshake.acceptLine(line.toString()) && !ready.isDone()) {
-processIdentity = handshake.getProcessIdentity();
-if (resolver == null) {
+        processIdentity = handshake.getProcessIdentity();
+        if (resolver == null) {
           finishHandshake(null, null);
         } else {
           resolver

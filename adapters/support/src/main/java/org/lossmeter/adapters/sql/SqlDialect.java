@@ -42,10 +42,13 @@ public interface SqlDialect {
   /** Returns a text that no other server returns, however the session reached this one. */
   String queryServerIdentity(SqlSession session) throws SQLException;
 
-/** Returns the process identity that the node's status has, or an empty text if it is unknown. Called once per load connection. */
-default String queryProcessIdentity(SqlSession session) throws SQLException {
-return "";
-}
+  /**
+   * Returns the process identity that the node's status has, or an empty text if it is unknown.
+   * Called once per load connection.
+   */
+  default String queryProcessIdentity(SqlSession session) throws SQLException {
+    return "";
+  }
 
   /**
    * Returns the clause with which an INSERT returns {@link #queryServerIdentity} for each row, or

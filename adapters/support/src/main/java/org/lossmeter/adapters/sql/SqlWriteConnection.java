@@ -56,7 +56,7 @@ final class SqlWriteConnection implements WriteConnection {
 
   private volatile SqlDialect.@Nullable Canceller canceller;
   private volatile @Nullable String answeringNode;
-private volatile String processIdentity = "";
+  private volatile String processIdentity = "";
 
   SqlWriteConnection(
       SqlDialect dialect,
@@ -93,11 +93,11 @@ private volatile String processIdentity = "";
 
   @Override
   public String getProcessIdentity() {
-return processIdentity;
-}
+    return processIdentity;
+  }
 
-@Override
-public Optional<String> findAnsweringNode() {
+  @Override
+  public Optional<String> findAnsweringNode() {
     return Optional.ofNullable(answeringNode);
   }
 
@@ -176,7 +176,7 @@ public Optional<String> findAnsweringNode() {
               firstNode);
       dialect.prepareLoadSession(session, settings);
       processIdentity = dialect.queryProcessIdentity(session);
-canceller = dialect.createCanceller(session, connectionSource);
+      canceller = dialect.createCanceller(session, connectionSource);
       // The worker enforces load.timeout.
       connection.setNetworkTimeout(Runnable::run, 0);
       statement.setEscapeProcessing(false);

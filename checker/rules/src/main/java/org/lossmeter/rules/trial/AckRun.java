@@ -15,8 +15,13 @@ import org.lossmeter.common.EventKinds;
  * @param resumeMillis the start of the next run if that has no new connection, or else {@code
  *     endMillis}
  * @param processIdentity the process that accepted the new connection; empty if it is unknown
-*/
-record AckRun(long startMillis, long endMillis, boolean newConnection, long resumeMillis, String processIdentity) {
+ */
+record AckRun(
+    long startMillis,
+    long endMillis,
+    boolean newConnection,
+    long resumeMillis,
+    String processIdentity) {
   /** A run whose end was not recorded lasts for ever. */
   static List<AckRun> listRuns(List<Event> events, String node) {
     List<AckRun> runs = new ArrayList<>();
@@ -35,7 +40,8 @@ record AckRun(long startMillis, long endMillis, boolean newConnection, long resu
                 startMillis,
                 endMillis,
                 newConnection,
-                resumeMillisBySource.getOrDefault(event.source(), endMillis), event.details().getOrDefault(EventKinds.PROCESS_IDENTITY, "")));
+                resumeMillisBySource.getOrDefault(event.source(), endMillis),
+                event.details().getOrDefault(EventKinds.PROCESS_IDENTITY, "")));
         resumeMillisBySource.compute(
             event.source(), (source, later) -> newConnection ? null : startMillis);
       }

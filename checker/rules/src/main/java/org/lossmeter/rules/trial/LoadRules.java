@@ -145,14 +145,6 @@ public record LoadRules(RoundRules round, TrialFacts facts, Reasons reasons) {
    * end of the effects.
    */
   void checkHarness() {
-    round
-        .observed()
-        .findFirstInjection()
-        .ifPresent(
-            first ->
-                new StepTimingRules(
-                        round.observed(), round.rounds().observations.roles(), facts.history())
-                    .checkSteps(first, reasons));
     LoadInterval interval = findInterval(round.observed().promotion()).orElse(null);
     if (interval == null) {
       reasons.add(ReasonDetail.LOAD_UNOBSERVED);

@@ -303,13 +303,22 @@ public final class RoleHistory {
         .isPresent();
   }
 
-  /** Returns whether the last reply of {@code node} by {@code millis} came from {@code processIdentity} as a primary. */
-boolean isObservedPrimary(String node, String processIdentity, long millis) {
-return !processIdentity.isEmpty() && findLastReply(node, millis).filter(role -> role.role() == NodeRole.PRIMARY && role.processIdentity().equals(processIdentity)).isPresent();
-}
+  /**
+   * Returns whether the last reply of {@code node} by {@code millis} came from {@code
+   * processIdentity} as a primary.
+   */
+  boolean isObservedPrimary(String node, String processIdentity, long millis) {
+    return !processIdentity.isEmpty()
+        && findLastReply(node, millis)
+            .filter(
+                role ->
+                    role.role() == NodeRole.PRIMARY
+                        && role.processIdentity().equals(processIdentity))
+            .isPresent();
+  }
 
-/**
-* Returns whether a poll saw as primary the process of {@code node} that acknowledged writes
+  /**
+   * Returns whether a poll saw as primary the process of {@code node} that acknowledged writes
    * between the two times: either then, or because one process replied before and after the start.
    */
   boolean hasSeenPrimaryProcess(String node, long startMillis, long endMillis) {

@@ -37,6 +37,8 @@ public record RoundRules(Rounds rounds, int number, RoundObservation observed) {
       load.checkAcksWithoutFault();
     } else {
       ManagerFailureRule.checkRound(this, first.startMillis(), reasons);
+      new StepTimingRules(observed, rounds.observations.roles(), rounds.history)
+          .checkSteps(first, reasons);
       load.checkAcks(first);
       load.checkClientAccess(observed.findReferenceStep().orElseThrow());
       new FailoverRules(this, rounds.history, reasons).checkFailover();

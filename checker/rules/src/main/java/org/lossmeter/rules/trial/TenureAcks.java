@@ -173,7 +173,9 @@ record TenureAcks(RoundRules round, RoleHistory history) {
 
   /** Clients also reconnect after ordinary timeouts, so a step must have allowed a restart. */
   private boolean mayFollowRestart(String node, AckRun run) {
-    return run.newConnection() && !history.isObservedPrimary(node, run.processIdentity(), run.startMillis()) && round.observed().steps().stream()
+    return run.newConnection()
+        && !history.isObservedPrimary(node, run.processIdentity(), run.startMillis())
+        && round.observed().steps().stream()
             .filter(
                 step ->
                     step.resolveProperties().external()

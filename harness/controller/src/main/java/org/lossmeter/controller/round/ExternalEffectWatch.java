@@ -30,7 +30,7 @@ final class ExternalEffectWatch {
   private final NavigableMap<Long, LoadObservation> samples;
 
   private final long markerMillis;
-private final ReplicaContact contact = new ReplicaContact();
+  private final ReplicaContact contact = new ReplicaContact();
 
   /** The last sample after which every node was seen in its initial state. */
   private long unchangedMillis;
@@ -89,11 +89,13 @@ private final ReplicaContact contact = new ReplicaContact();
       return Objects.requireNonNullElse(samples.ceilingKey(change.millis()), Long.MAX_VALUE);
     }
     return Collections.disjoint(change.nodes(), step.targets())
-        ? Math.max(contact.getLastMillis(), LoadRules.estimatePartitionMillis(
-            findLastAckMillis(),
-            confirmationMillis,
-            unchangedMillis,
-            context.getFailoverSettings().detectionTimeout().toMillis()))
+        ? Math.max(
+            contact.getLastMillis(),
+            LoadRules.estimatePartitionMillis(
+                findLastAckMillis(),
+                confirmationMillis,
+                unchangedMillis,
+                context.getFailoverSettings().detectionTimeout().toMillis()))
         : unchangedMillis;
   }
 
@@ -119,7 +121,7 @@ private final ReplicaContact contact = new ReplicaContact();
             .toList();
     if (changedNodes.isEmpty() && !context.monitor().isElectionUnderWay()) {
       unchangedMillis = sample.millis();
-contact.recordSample(sample.millis(), context.monitor().listStatuses());
+      contact.recordSample(sample.millis(), context.monitor().listStatuses());
       change = null;
     } else if (change == null) {
       change = new Change(context.clock().getMillis(), changedNodes);

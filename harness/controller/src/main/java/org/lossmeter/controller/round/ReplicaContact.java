@@ -1,48 +1,49 @@
 package org.lossmeter.controller.round;
 
-import org.lossmeter.adapter.Position;
-import org.lossmeter.adapter.NodeStatus;
-import org.jspecify.annotations.Nullable;
 import java.util.Collections;
-import java.util.TreeMap;
-import java.util.NavigableMap;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.adapter.NodeStatus;
+import org.lossmeter.adapter.Position;
 
 /**
  * Finds until when a primary still reached all of its replicas, from the nodes' statuses alone. A
  * partition cannot have begun earlier, even if the load's acks had stopped.
  */
 final class ReplicaContact {
-/** The last sample at which the primary had each position. */
-private final NavigableMap<Position, Long> millisByPosition = new TreeMap<>();
+  /** The last sample at which the primary had each position. */
+  private final NavigableMap<Position, Long> millisByPosition = new TreeMap<>();
 
-private @Nullable Position replicated;
-private long lastMillis;
+  private @Nullable Position replicated;
+  private long lastMillis;
 
-long getLastMillis() {
-return lastMillis;
-}
+  long getLastMillis() {
+    return lastMillis;
+  }
 
-/** {@code statuses} were requested after {@code millis}. */
-void recordSample(long millis, List<NodeStatus> statuses) {
-List<NodeStatus> primaries = statuses.stream().filter(NodeStatus::primary).toList();
-List<Position> positions = statuses.stream().filter(status -> !status.primary()).map(NodeStatus::received).toList();
-if (primaries.size() != 1 || positions.isEmpty()) {
-return;
-}
-Long silenceMillis = primaries.get(0).replicaSilenceMillis();
-if (silenceMillis != null) {
-lastMillis = Math.max(lastMillis, millis - silenceMillis);
-}
-Position written = primaries.get(0).received();
-millisByPosition.put(written, millis);
-// A replica can be ahead, because it was asked later or has transactions of its own.
-Position common = Collections.min(List.of(written, Collections.min(positions)));
-Map.Entry<Position, Long> earlier = millisByPosition.lowerEntry(common);
-if (earlier != null && !Collections.min(positions).equals(replicated)) {
-lastMillis = Math.max(lastMillis, earlier.getValue());
-}
-replicated = Collections.min(positions);
-}
+  /** {@code statuses} were requested after {@code millis}. */
+  void recordSample(long millis, List<NodeStatus> statuses) {
+    List<NodeStatus> primaries = statuses.stream().filter(NodeStatus::primary).toList();
+    List<Position> positions =
+        statuses.stream().filter(status -> !status.primary()).map(NodeStatus::received).toList();
+    if (primaries.size() != 1 || positions.isEmpty()) {
+      return;
+    }
+    Long silenceMillis = primaries.get(0).replicaSilenceMillis();
+    if (silenceMillis != null) {
+      lastMillis = Math.max(lastMillis, millis - silenceMillis);
+    }
+    Position written = primaries.get(0).received();
+    millisByPosition.put(written, millis);
+    // A replica can be ahead, because it was asked later or has transactions of its own.
+    Position common = Collections.min(List.of(written, Collections.min(positions)));
+    Map.Entry<Position, Long> earlier = millisByPosition.lowerEntry(common);
+    if (earlier != null && !Collections.min(positions).equals(replicated)) {
+      lastMillis = Math.max(lastMillis, earlier.getValue());
+    }
+    replicated = Collections.min(positions);
+  }
 }

@@ -93,10 +93,10 @@ public final class AckObserver {
   /**
    * Precedes the first ack on a connection. Unless {@code node} acknowledged another write while
    * this one was in flight, the connection may reach a new process, and its acks start a new run.
-*
-* @param processIdentity empty if it is unknown
-*/
-public void recordFirstAck(String node, String processIdentity, long sentMicros, long nowMicros) {
+   *
+   * @param processIdentity empty if it is unknown
+   */
+  public void recordFirstAck(String node, String processIdentity, long sentMicros, long nowMicros) {
     stopIdleRuns(nowMicros);
     for (int index = runs.size() - 1; index >= 0; index--) {
       if (runs.get(index).node.equals(node) && runs.get(index).lastMicros < sentMicros) {
@@ -104,11 +104,10 @@ public void recordFirstAck(String node, String processIdentity, long sentMicros,
       }
     }
     Map<String, String> details = new TreeMap<>(Map.of(EventKinds.NEW_CONNECTION, "true"));
-if (!processIdentity.isEmpty()) {
-details.put(EventKinds.PROCESS_IDENTITY, processIdentity);
-}
-findOrStartRun(node, nowMicros, details).lastMicros =
-        nowMicros;
+    if (!processIdentity.isEmpty()) {
+      details.put(EventKinds.PROCESS_IDENTITY, processIdentity);
+    }
+    findOrStartRun(node, nowMicros, details).lastMicros = nowMicros;
   }
 
   public void stopIdleRuns(long nowMicros) {

@@ -35,7 +35,7 @@ final class ClientConnection implements WriteListener {
   private @Nullable RetryQueue retries;
   private int newestClientIndex;
   private String node;
-private String processIdentity = "";
+  private String processIdentity = "";
   private boolean cancelling;
   private long cancelDeadlineMicros;
   private boolean draining;
@@ -62,7 +62,7 @@ private String processIdentity = "";
     } else {
       node = newConnection.findAnsweringNode().orElse(node);
       processIdentity = newConnection.getProcessIdentity();
-retries = retryQueue;
+      retries = retryQueue;
       if (retryQueue != null) {
         retryQueue.resendWrites(
             (clientIndex, key, value) -> {
@@ -183,7 +183,7 @@ retries = retryQueue;
   @Override
   public void onNodeChange(String newNode) {
     node = newNode;
-processIdentity = "";
+    processIdentity = "";
     acknowledged = false;
   }
 

@@ -81,29 +81,32 @@ class ExternalWindowTest {
   }
 
   /** Other traffic, or the replicas' heartbeats, cross the links until the partition. */
-@ParameterizedTest
-@CsvSource({"true, 25000", "true, 20000", "false, 25000", "false, 20000"})
-void contactWithTheReplicasShowsThatThePartitionCameLater(boolean heartbeats, long partitionMillis) {
-FakeTrial trial = createTrial(5_000, "8s");
-for (long tickMillis = 10_000; tickMillis < 28_000; tickMillis += 100) {
-long millis = tickMillis;
-trial.runAt(millis, () -> {
-long contactMillis = Math.min(millis, partitionMillis);
-trial.cluster.replicaSilenceMillis = heartbeats ? millis - contactMillis + 100 : null;
-trial.cluster.offset = heartbeats ? 0 : millis;
-trial.cluster.setPrimary("database-1", 1, "first");
-trial.cluster.setReplica("database-3", 1, "database-1");
-trial.cluster.offset = heartbeats ? 0 : contactMillis;
-trial.cluster.setReplica("database-2", 1, "database-1");
-});
-}
-trial.runAt(28_000, () -> trial.cluster.setReplica("database-2", 2, null));
+  @ParameterizedTest
+  @CsvSource({"true, 25000", "true, 20000", "false, 25000", "false, 20000"})
+  void contactWithTheReplicasShowsThatThePartitionCameLater(
+      boolean heartbeats, long partitionMillis) {
+    FakeTrial trial = createTrial(5_000, "8s");
+    for (long tickMillis = 10_000; tickMillis < 28_000; tickMillis += 100) {
+      long millis = tickMillis;
+      trial.runAt(
+          millis,
+          () -> {
+            long contactMillis = Math.min(millis, partitionMillis);
+            trial.cluster.replicaSilenceMillis = heartbeats ? millis - contactMillis + 100 : null;
+            trial.cluster.offset = heartbeats ? 0 : millis;
+            trial.cluster.setPrimary("database-1", 1, "first");
+            trial.cluster.setReplica("database-3", 1, "database-1");
+            trial.cluster.offset = heartbeats ? 0 : contactMillis;
+            trial.cluster.setReplica("database-2", 1, "database-1");
+          });
+    }
+    trial.runAt(28_000, () -> trial.cluster.setReplica("database-2", 2, null));
 
-long expectedMillis = partitionMillis - 20_000;
-assertThat(measureIdleMillis(trial)).isBetween(expectedMillis - 300, expectedMillis + 150);
-}
+    long expectedMillis = partitionMillis - 20_000;
+    assertThat(measureIdleMillis(trial)).isBetween(expectedMillis - 300, expectedMillis + 150);
+  }
 
-private static FakeTrial createTrial(long idleMillis) {
+  private static FakeTrial createTrial(long idleMillis) {
     return createTrial(idleMillis, "3s");
   }
 

@@ -32,10 +32,10 @@ final class FakeCluster implements ClusterPort {
   boolean electing;
   String version = "1";
 
-/** The offset in each status that is set from now on; likewise {@link #replicaSilenceMillis}. */
-long offset;
+  /** The offset in each status that is set from now on; likewise {@link #replicaSilenceMillis}. */
+  long offset;
 
-@Nullable Long replicaSilenceMillis;
+  @Nullable Long replicaSilenceMillis;
   private final Map<String, NodeStatus> statuses = new TreeMap<>();
 
   FakeCluster() {
@@ -148,6 +148,8 @@ long offset;
             position,
             position,
             false,
-            false, linearLog, replicaSilenceMillis));
+            false,
+            linearLog,
+            replicaSilenceMillis));
   }
 }

@@ -195,7 +195,8 @@ class RoundsTest {
     assertThat(RoundFindings.mergeByRound(trial.agent.roundFindings))
         .extracting(round -> round.lossBounds().lower())
         .containsExactly(0L, 0L, 20L, 0L);
-assertThat(trial.agent.roundFindings).allMatch(version -> version.lossBounds().lower() == (version.number() == 3 ? 20 : 0));
+    assertThat(trial.agent.roundFindings)
+        .allMatch(version -> version.lossBounds().lower() == (version.number() == 3 ? 20 : 0));
     assertThat(trial.storedRows).extracting(rows -> rows.state().rowCount()).containsOnly(100L);
   }
 

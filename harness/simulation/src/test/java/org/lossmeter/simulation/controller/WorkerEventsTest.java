@@ -1,16 +1,15 @@
 package org.lossmeter.simulation.controller;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.EventKinds;
-import org.lossmeter.common.KnownIssue;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.RoundFindings;
 
@@ -41,13 +40,19 @@ class WorkerEventsTest {
 
   /** The primary keeps its process and answers polls until the hook kills it at 12.9 s. */
   @ParameterizedTest
-@CsvSource({"first, 12000, false", "first, 12899, false", "second, 12000, true", "'', 12000, true"})
-void reconnectJustBeforeAHooksKillLeavesNoPrimaryUnverified(String processIdentity, long reconnectMillis, boolean unverified) {
+  @CsvSource({
+    "first, 12000, false",
+    "first, 12899, false",
+    "second, 12000, true",
+    "'', 12000, true"
+  })
+  void reconnectJustBeforeAHooksKillLeavesNoPrimaryUnverified(
+      String processIdentity, long reconnectMillis, boolean unverified) {
     FakeTrial trial =
         createTrial(
             2, "fault.steps=[{name: fault, action: external, hook: kill, target: primary}]");
     recordAcks(trial, reconnectMillis, processIdentity);
-trial.runAt(12_900, () -> trial.cluster.removeNode("database-1"));
+    trial.runAt(12_900, () -> trial.cluster.removeNode("database-1"));
     trial.agent.restoreListener =
         () -> trial.ledger.awaitMajorityLoss().complete("two nodes are dead");
     trial.runToAbort();
@@ -174,11 +179,12 @@ trial.runAt(12_900, () -> trial.cluster.removeNode("database-1"));
   }
 
   private static void recordAcks(FakeTrial trial, long startMillis) {
-recordAcks(trial, startMillis, "");
-}
+    recordAcks(trial, startMillis, "");
+  }
 
-private static void recordAcks(FakeTrial trial, long startMillis, String processIdentity) {
-Map<String, String> details = Map.of(EventKinds.NEW_CONNECTION, "true", EventKinds.PROCESS_IDENTITY, processIdentity);
+  private static void recordAcks(FakeTrial trial, long startMillis, String processIdentity) {
+    Map<String, String> details =
+        Map.of(EventKinds.NEW_CONNECTION, "true", EventKinds.PROCESS_IDENTITY, processIdentity);
     Event start = new Event("worker-1", EventKinds.ACKS_STARTED, "database-1", details);
     Event stop = new Event("worker-1", EventKinds.ACKS_STOPPED, "database-1", Map.of());
     trial.runAt(startMillis, () -> trial.agent.recordEvent(start));

@@ -105,7 +105,7 @@ final class SimulatedClient {
     private final Executor requests;
     private final Executor replies;
     private boolean acknowledged;
-private String processIdentity = "";
+    private String processIdentity = "";
 
     Connection(SimulatedServer node) {
       this.node = node;
@@ -120,8 +120,8 @@ private String processIdentity = "";
       sendRequest(
           () -> {
             if (node.isPrimary()) {
-processIdentity = node.getStatus().processIdentity();
-replies.execute(
+              processIdentity = node.getStatus().processIdentity();
+              replies.execute(
                   () ->
                       process.runTask(
                           () -> connection = Objects.requireNonNullElse(connection, this)));

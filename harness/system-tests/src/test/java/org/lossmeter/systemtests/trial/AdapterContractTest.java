@@ -1,10 +1,6 @@
 package org.lossmeter.systemtests.trial;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.lossmeter.recording.observation.RoleObservation;
-import org.lossmeter.common.EventKinds;
-import org.lossmeter.recording.RecordingReader;
-import org.lossmeter.recording.Recording;
 import static org.assertj.core.api.Assumptions.assumeThatCode;
 
 import java.io.IOException;
@@ -16,6 +12,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.lossmeter.adapter.Adapters;
 import org.lossmeter.adapters.testkit.AdapterContract;
+import org.lossmeter.common.EventKinds;
+import org.lossmeter.recording.Recording;
+import org.lossmeter.recording.RecordingReader;
+import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.SettingsLoader;
 import org.lossmeter.settings.TrialSettings;
@@ -38,7 +38,7 @@ class AdapterContractTest {
   @MethodSource(TYPES)
   void asyncLosesWritesWhenALaggingReplicaIsPromoted(String type) throws IOException {
     createContract(type).checkAsyncLosesWrites(directory);
-assertProcessIdentities(directory.resolve("trial"));
+    assertProcessIdentities(directory.resolve("trial"));
   }
 
   @ParameterizedTest
@@ -48,14 +48,19 @@ assertProcessIdentities(directory.resolve("trial"));
   }
 
   /** Each new connection must name its server process as the role polls do. */
-static void assertProcessIdentities(Path trialDirectory) throws IOException {
-Recording recording = RecordingReader.read(trialDirectory.resolve("recording"));
-assertThat(recording.events()).filteredOn(event -> event.details().containsKey(EventKinds.NEW_CONNECTION))
-.extracting(event -> event.details().get(EventKinds.PROCESS_IDENTITY)).isNotEmpty()
-.isSubsetOf(recording.trial().observations().roles().stream().map(RoleObservation::processIdentity).toList());
-}
+  static void assertProcessIdentities(Path trialDirectory) throws IOException {
+    Recording recording = RecordingReader.read(trialDirectory.resolve("recording"));
+    assertThat(recording.events())
+        .filteredOn(event -> event.details().containsKey(EventKinds.NEW_CONNECTION))
+        .extracting(event -> event.details().get(EventKinds.PROCESS_IDENTITY))
+        .isNotEmpty()
+        .isSubsetOf(
+            recording.trial().observations().roles().stream()
+                .map(RoleObservation::processIdentity)
+                .toList());
+  }
 
-static void assumeInstalled(String type) {
+  static void assumeInstalled(String type) {
     assumeRunnable(List.of("database.type=" + type, "fault.type=kill-9"));
   }
 

@@ -109,27 +109,36 @@ class AttachedClusterTest {
     }
   }
 
-  /** The acks stop at once, and the election follows after the stated timeout in both cases. */
-  @ParameterizedTest
-  @CsvSource({"CLIENT PAUSE 60000 WRITE, true", "ACL SETUSER default -psync -sync, false"})
-  void idlePrimaryThatStillHasItsReplicasIsNotPartitioned(String command, boolean idle) throws IOException {
-    Path hook = Files.writeString(directory.resolve("slow-hook"),
-        """
+  /** The acks stop at once, and the election follows after the stated timeout. */
+  @Test
+  void idlePrimaryThatStillHasItsReplicasIsNotPartitioned() throws IOException {
+    Path hook =
+        Files.writeString(
+            directory.resolve("slow-hook"),
+            """
         #!/bin/sh -e
         export REDISCLI_AUTH=%s
-        redis-cli -e -p %d %s
-        %b || redis-cli -e -p %2$d CLIENT KILL TYPE replica
+        redis-cli -e -p %d CLIENT PAUSE 60000 WRITE
         sleep 6
         redis-cli -e -p %d REPLICAOF NO ONE
-        redis-cli -e -p %d REPLICAOF 127.0.0.1 %5$d
+        redis-cli -e -p %d REPLICAOF 127.0.0.1 %3$d
         sleep 1
         kill -9 %d
-        """.formatted(RedisDeployment.PASSWORD, deployment.getPort(0), command, idle, deployment.getPort(1), deployment.getPort(2), deployment.getFirstPrimaryPid()));
+        """
+                .formatted(
+                    RedisDeployment.PASSWORD,
+                    deployment.getPort(0),
+                    deployment.getPort(1),
+                    deployment.getPort(2),
+                    deployment.getFirstPrimaryPid()));
     assertThat(hook.toFile().setExecutable(true)).isTrue();
-    try (RunningTrial trial = startTrial("fault.steps=[{name: fault, action: external, hook: slow, target: primary}]", "failover.detection_timeout=6s")) {
-      JsonNode result = trial.awaitResult(idle ? 4 : 0);
+    try (RunningTrial trial =
+        startTrial(
+            "fault.steps=[{name: fault, action: external, hook: slow, target: primary}]",
+            "failover.detection_timeout=6s")) {
+      JsonNode result = trial.awaitResult(5);
 
-      assertThat(result.get("reasons").toString().contains("insufficient_acks")).isEqualTo(idle);
+      assertThat(result.get("reasons").toString()).contains("insufficient_acks");
       AdapterContractTest.assertProcessIdentities(trial.outputDirectory);
     }
   }

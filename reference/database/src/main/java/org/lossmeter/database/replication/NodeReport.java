@@ -37,7 +37,7 @@ public record NodeReport(
     LogPosition synced,
     LogPosition applied,
     LogPosition inherited) {
-public String formatProcessIdentity() {
-return node + "." + incarnation;
-}
+  public String formatProcessIdentity() {
+    return node + "." + incarnation;
+  }
 }
