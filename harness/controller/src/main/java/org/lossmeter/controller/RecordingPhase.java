@@ -143,7 +143,7 @@ final class RecordingPhase {
                     .thenCompose(
                         losses ->
                             invalidity != null || repetition.isConfirmedBy(losses)
-                                ? CompletableFuture.completedFuture(written.checksums())
+                                ? written.checksums()
                                 : writeAndStage(
                                     recordFactory,
                                     PrimaryRead.Result.ofFailure(RepeatedFinalRead.SMALLER_LOSS),
@@ -152,8 +152,8 @@ final class RecordingPhase {
   }
 
   /**
-   * Returns the final losses. They are published because the ledger or its machines can still fail
-   * before the recording is committed.
+   * Returns the final losses. They are published because this disk, the ledger or its machines can
+   * still fail before the recording is committed.
    */
   private CompletableFuture<List<RoundFindings>> publishAndStage(
       WrittenRecording written, RepeatedFinalRead repetition) {
@@ -165,7 +165,8 @@ final class RecordingPhase {
             .thenCompose(
                 selected ->
                     Futures.awaitAll(selected.stream().map(context.agents()::recordRoundFindings)));
-    return CompletableFuture.allOf(published, ports.recording().stageRecording(written.checksums()))
+    return CompletableFuture.allOf(
+            published, written.checksums().thenCompose(ports.recording()::stageRecording))
         .thenCompose(unused -> losses);
   }
 

@@ -2,11 +2,13 @@ package org.lossmeter.coordinator;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import org.lossmeter.adapter.Adapters;
+import org.lossmeter.common.BuildInfo;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.coordinator.attempt.AttemptContext;
 import org.lossmeter.coordinator.attempt.DataRetention;
@@ -22,7 +24,9 @@ import org.lossmeter.coordinator.fleet.ClaimCheck;
 import org.lossmeter.coordinator.fleet.Fleet;
 import org.lossmeter.coordinator.fleet.Preflight;
 import org.lossmeter.coordinator.fleet.StoredAttempt;
+import org.lossmeter.report.CampaignFiles;
 import org.lossmeter.report.CampaignResult;
+import org.lossmeter.result.TrialSummary;
 import org.lossmeter.settings.CampaignSettings;
 import org.lossmeter.settings.LocalConfiguration;
 
@@ -146,12 +150,23 @@ public final class CampaignRun {
       OutputLock.requireEmpty(directory, "it holds no campaign to resume");
     } else if (!identity.get().planDigest().equals(planDigest)) {
       throw new UsageException(
-          "cannot resume %s: it was started with other settings or another build of lossmeter"
-              .formatted(directory));
+          "cannot resume %s: it was started with %s".formatted(directory, describeOtherPlan()));
     }
     // An interrupted campaign's own data may fill the disk until the resumed one deletes it.
     if (identity.isEmpty()) {
       Preflight.checkLocalCapacity(plan.listRowSettings(), options.fleet(), directory);
     }
+  }
+
+  private String describeOtherPlan() throws IOException {
+    if (!Files.exists(directory.resolve(CampaignFiles.CAMPAIGN_JSON))) {
+      return "other settings or another build of lossmeter";
+    }
+    return CampaignFiles.read(directory).trials().stream()
+        .map(TrialSummary::buildVersion)
+        .filter(version -> !version.equals(BuildInfo.getVersion()))
+        .findFirst()
+        .map(version -> "lossmeter " + version + "; resume it with that build, also on its agents")
+        .orElse("other settings");
   }
 }

@@ -127,14 +127,15 @@ final class CampaignMigration {
       }
     }
     Map<String, @Nullable LossBounds> currentBounds = listLossBounds(migrated);
-    listLossBounds(published)
-        .forEach(
-            (subject, bounds) ->
-                addCorrection(
-                    corrections,
-                    subject,
-                    formatBounds(bounds),
-                    formatBounds(currentBounds.get(subject))));
+    Map<String, @Nullable LossBounds> publishedBounds = listLossBounds(published);
+    currentBounds.keySet().forEach(subject -> publishedBounds.putIfAbsent(subject, null));
+    publishedBounds.forEach(
+        (subject, bounds) ->
+            addCorrection(
+                corrections,
+                subject,
+                formatBounds(bounds),
+                formatBounds(currentBounds.get(subject))));
     return corrections;
   }
 

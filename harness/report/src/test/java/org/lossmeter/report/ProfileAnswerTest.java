@@ -118,6 +118,21 @@ class ProfileAnswerTest {
   }
 
   @Test
+  void forecastExpectsNoEvidenceFromTrialsThatANightSkipped() throws IOException {
+    campaign.addAttempts(CLEAN).planTrial("safe", ZERO_LOSS);
+
+    assertThat(campaign.build().profiles().get(0).nightsNeeded()).isEqualTo(298);
+  }
+
+  @Test
+  void forecastRequiresNewSeedsAfterARepeatedOne() throws IOException {
+    campaign.addAttempts(CLEAN).planTrial("safe", ZERO_LOSS, "seed=1001").addAttempts(CLEAN);
+
+    assertThat(campaign.build().profiles().get(0).explanation())
+        .contains("298 more clean failovers, or 149 more nights of this campaign with new seeds");
+  }
+
+  @Test
   void forecastsNothingWithoutConclusiveRound() throws IOException {
     ProfileAnswer answer =
         campaign.addAttempts(SyntheticAttempt.LEDGER_MAJORITY_LOST).build().profiles().get(0);

@@ -3,6 +3,7 @@ package org.lossmeter.report;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.common.Json;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.Expectation;
@@ -106,5 +108,18 @@ class VerificationTest {
     Verification verification = Verification.verifyCampaign(campaign.directory, published);
     assertThat(Verification.verifyWithCache(campaign.directory, published)).isEqualTo(verification);
     assertThat(verification.problems()).singleElement().asString().contains(expected);
+  }
+
+  @Test
+  void namesTheRowToWhichACorrectionMovesALoss(@TempDir Path directory) throws IOException {
+    ObjectNode published = Json.fromBytes(Json.toBytes(campaign.build()), ObjectNode.class);
+    CampaignResult migrated =
+        new SyntheticCampaign(directory, 1)
+            .planTrial("safe", Expectation.ZERO_LOSS)
+            .addAttempts(SyntheticAttempt.UNPLANNED_LOSS)
+            .build();
+
+    assertThat(new CampaignMigration(published.put("format_version", 3)).listCorrections(migrated))
+        .anyMatch(text -> text.contains("under kill-9 + unplanned fault is 13,500 to 13,500"));
   }
 }

@@ -1,6 +1,7 @@
 package org.lossmeter.controller.shell;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -166,10 +167,14 @@ final class StoredRecording implements RecordingPort {
             rowsByRead.put(stored.getKey(), decodeRows(stored.getValue()));
           }
           Recording complete = recording.withReads(rowsByRead);
-          // A recording without rows replaces one that may have more files.
-          FileUtils.deleteDirectory(stagingDirectory.toFile());
-          return new WrittenRecording(
-              complete, RecordingWriter.writeFiles(complete, stagingDirectory));
+          try {
+            // A recording without rows replaces one that may have more files.
+            FileUtils.deleteDirectory(stagingDirectory.toFile());
+            return new WrittenRecording(
+                complete, RecordingWriter.writeFiles(complete, stagingDirectory));
+          } catch (IOException | UncheckedIOException e) {
+            return new WrittenRecording(complete, CompletableFuture.failedFuture(e));
+          }
         });
   }
 

@@ -114,9 +114,14 @@ public record EvidenceForecast(AnswerRules rules, ProfileSummary profile) {
   private long countNights(CampaignRow row, long roundCount) {
     long startedCount =
         listTrials(row).stream().filter(trial -> !trial.attempts().isEmpty()).count();
+    // A later night is expected to skip as many trials as those that have ended.
+    long expectedCount =
+        listTrials(row).stream()
+            .filter(trial -> trial.pending() || !trial.attempts().isEmpty())
+            .count();
     return divideRoundingUp(
         roundCount * startedCount * TrialSummary.listCampaignIds(profile.trials()).size(),
-        Math.max(1L, row.totals().plannedTrials()) * row.totals().countConclusive());
+        Math.max(1L, expectedCount) * row.totals().countConclusive());
   }
 
   private List<TrialSummary> listTrials(CampaignRow row) {

@@ -183,7 +183,7 @@ record AnswerText(ProfileView view) {
             ? ""
             : "The evidence is incomplete; see the findings.",
         rules.awaitsPendingTrial(profile)
-            ? "An unfinished attempt may have found a loss, so a yes needs the campaign's end; continue a killed one with --resume."
+            ? "An unfinished attempt may have found a loss, so a yes needs the campaign's end; continue a killed one with --resume and the build that ran it."
             : "",
         profile.hasLegacyFormat() ? "Format 1 recordings never support a yes." : "",
         describeForecast());
@@ -201,12 +201,15 @@ record AnswerText(ProfileView view) {
     long recoveryCount = forecast.countRecoveriesNeeded();
     return nightCount == 0
         ? ""
-        : "A yes needs at most %s, which takes %s%s, or %s of this campaign."
+        : "A yes needs at most %s, which takes %s%s, or %s of this campaign%s."
             .formatted(
                 Phrases.formatPercent(view.getTargetBound()),
                 formatCount(forecast.countRoundsNeeded() - recoveryCount, "more clean failover"),
                 recoveryCount == 0 ? "" : " and " + Phrases.describeSamples(0, recoveryCount),
-                formatCount(nightCount, "more night"));
+                formatCount(nightCount, "more night"),
+                view.getProfile().rows().stream().anyMatch(row -> row.repeatedSeeds() > 0)
+                    ? " with new seeds"
+                    : "");
   }
 
   /** Returns empty unless every fault has a bound. */

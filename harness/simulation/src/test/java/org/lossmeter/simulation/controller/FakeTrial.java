@@ -78,6 +78,7 @@ final class FakeTrial implements RecordingPort, ProgressPort {
   final Outcomes sealedOutcomes = new Outcomes();
   RowScan finalState = RowScan.empty();
   Supplier<CompletableFuture<Void>> staging = Futures::createCompleted;
+  CompletableFuture<String> writtenChecksums = CompletableFuture.completedFuture("checksums");
   boolean streamsReplayed;
   boolean rowsIncluded;
   private AttemptPlan plan;
@@ -270,7 +271,7 @@ final class FakeTrial implements RecordingPort, ProgressPort {
     rowsIncluded = includeRows;
     Recording recording =
         new Recording(trial, events, sealedOutcomes, List.of(), finalState, RowScan.empty());
-    return CompletableFuture.completedFuture(new WrittenRecording(recording, "checksums"));
+    return CompletableFuture.completedFuture(new WrittenRecording(recording, writtenChecksums));
   }
 
   @Override

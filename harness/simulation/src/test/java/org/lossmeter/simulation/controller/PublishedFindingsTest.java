@@ -2,6 +2,7 @@ package org.lossmeter.simulation.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -152,6 +153,18 @@ class PublishedFindingsTest {
         };
 
     assertThat(single.runToAbort().reason()).isEqualTo(Reason.LEDGER_MAJORITY_LOST);
+    assertThat(RoundFindings.mergeByRound(single.agent.roundFindings))
+        .extracting(RoundFindings::lostWrites)
+        .containsExactly(List.of(new IdentityRange(1, 81, 100)));
+  }
+
+  @Test
+  void lossOfTheFinalReadOutlastsAFullDiskOfTheController() {
+    FakeTrial single = createTrialWithFinalLoss();
+    single.writtenChecksums =
+        CompletableFuture.failedFuture(new IOException("No space left on device"));
+
+    assertThat(single.runToAbort().detail()).contains("No space left");
     assertThat(RoundFindings.mergeByRound(single.agent.roundFindings))
         .extracting(RoundFindings::lostWrites)
         .containsExactly(List.of(new IdentityRange(1, 81, 100)));

@@ -17,7 +17,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.lossmeter.common.BuildInfo;
 import org.lossmeter.coordinator.attempt.JsonFiles;
+import org.lossmeter.coordinator.campaign.CampaignIdentity;
 import org.lossmeter.process.Commands;
 import org.lossmeter.systemtests.LossmeterProcess;
 
@@ -158,6 +160,18 @@ class LocalCampaignTest {
     fixture.startCampaign("out", "--resume", "--deadline=1s").awaitExit(5);
 
     assertThat(file).hasContent("lost writes");
+  }
+
+  @Test
+  void refusalNamesTheBuildThatCanResumeTheCampaign() throws Exception {
+    fixture.writeCampaign(1, 0, LOAD + "5s");
+    fixture.startCampaign("out", "--deadline=1s").awaitExit(5);
+    Path file = directory.resolve("out/campaign.json");
+    Files.writeString(file, Files.readString(file).replace(BuildInfo.getVersion(), "0.2.0+older"));
+    CampaignIdentity.generate("older", 1).writeTo(directory.resolve("out"));
+
+    assertThat(fixture.startCampaign("out", "--resume").awaitExit(2).readStderr())
+        .contains("lossmeter 0.2.0+older");
   }
 
   @Test
