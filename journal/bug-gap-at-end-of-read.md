@@ -9,3 +9,6 @@
 **Fix.** A gap that starts exactly at the end of a read does not belong to it.
 
 **Test.** `FailoverRulesTest.gapThatStartsAtTheEndOfTheReadLeavesItSettled`.
+
+An independent tester (a model) found the same at a read's start, with a controller that paused for 1.5 s. A settlement now outlasts a gap there, as it does during the read; the
+same primary must still be seen at the end. Test: `FailoverRulesTest.gapThatStartsWithTheReadLeavesItSettled`.

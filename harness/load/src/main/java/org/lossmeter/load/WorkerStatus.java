@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param writeLatency of the acks since the last rate change
  * @param inFlight the writes that await a reply, except those that {@code conditions} stall
  * @param setupFailure why a load connection failed, if no retry can cure it
+ * @param repliesStalled whether {@code conditions} stalled all of its connections at once within
+ *     the last 250 ms
  */
 public record WorkerStatus(
     int incarnation,
@@ -36,7 +38,8 @@ public record WorkerStatus(
     SlotCounters slots,
     long inFlight,
     RateSchedule rateSchedule,
-    @Nullable String setupFailure) {
+    @Nullable String setupFailure,
+    boolean repliesStalled) {
   public enum State {
     CONNECTING,
     READY,

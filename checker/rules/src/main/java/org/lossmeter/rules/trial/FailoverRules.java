@@ -86,7 +86,7 @@ record FailoverRules(RoundRules round, RoleHistory history, Reasons reasons) {
       return false;
     }
     Optional<RoleObservation> settled =
-        history.findSettledPrimary(fromMillis, read.startMillis(), settleMillis);
+        history.findSettlement(fromMillis, read.startMillis(), settleMillis);
     return settled.filter(primary -> primary.node().equals(read.node())).isPresent()
         && settled.equals(
             history.findSettledPrimary(

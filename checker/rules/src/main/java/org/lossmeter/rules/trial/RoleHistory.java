@@ -121,6 +121,12 @@ public final class RoleHistory {
    */
   public Optional<RoleObservation> findSettledPrimary(
       long fromMillis, long untilMillis, long settleMillis) {
+    return findSettlement(fromMillis, untilMillis, settleMillis)
+        .filter(listPrimaries(untilMillis)::contains);
+  }
+
+  /** Like {@link #findSettledPrimary}, but the node may be unobserved at {@code untilMillis}. */
+  Optional<RoleObservation> findSettlement(long fromMillis, long untilMillis, long settleMillis) {
     List<State> interval = states.listInForce(fromMillis, untilMillis);
     Optional<RoleObservation> settled = Optional.empty();
     Optional<RoleObservation> stable = Optional.empty();
@@ -137,7 +143,11 @@ public final class RoleHistory {
         settled = stable;
       }
     }
-    return settled.filter(listPrimaries(untilMillis)::contains);
+    return settled.filter(
+        primary ->
+            findObservation(primary.node(), untilMillis, role -> role.role() != NodeRole.UNOBSERVED)
+                .filter(role -> role.role() == NodeRole.PRIMARY)
+                .isPresent());
   }
 
   /**

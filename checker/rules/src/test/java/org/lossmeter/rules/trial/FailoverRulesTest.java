@@ -115,6 +115,27 @@ class FailoverRulesTest {
     assertThat(builder.reconcile().rounds().get(0).verdict()).isEqualTo(expected);
   }
 
+  /** The read starts in the millisecond in which the settle time ends. */
+  @ParameterizedTest
+  @CsvSource({"0, ZERO_LOSS", "1, INCONCLUSIVE"})
+  void gapThatStartsWithTheReadLeavesItSettled(long leadMillis, Verdict expected) {
+    RoleObservation primary = rounds.history.listPrimaries(read.startMillis()).get(0);
+    builder.roles.add(
+        RoleObservation.ofGap(read.startMillis() - leadMillis, primary.node(), false));
+    builder.roles.add(
+        new RoleObservation(
+            read.endMillis(),
+            primary.node(),
+            primary.role(),
+            primary.term(),
+            primary.processIdentity(),
+            null,
+            false));
+    builder.roles.sort(Comparator.comparingLong(RoleObservation::millis));
+
+    assertThat(builder.reconcile().rounds().get(0).verdict()).isEqualTo(expected);
+  }
+
   private String describeReasons() {
     RoundObservation altered =
         new RoundObservation(

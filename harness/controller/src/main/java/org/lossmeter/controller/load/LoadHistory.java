@@ -70,6 +70,12 @@ public final class LoadHistory {
         .reduce(SlotCounters.ZERO, SlotCounters::add);
   }
 
+  /** Returns whether the latest statuses show that no client could receive an ack. */
+  public boolean areRepliesStalled() {
+    return !statusByWorker.isEmpty()
+        && statusByWorker.values().stream().allMatch(WorkerStatus::repliesStalled);
+  }
+
   long countInFlight() {
     return sumCounter(statusByWorker, WorkerStatus::inFlight);
   }

@@ -2,10 +2,12 @@ package org.lossmeter.controller.round;
 
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,7 @@ final class ExternalEffectWatch {
   private final Map<String, NodeState> initialStates;
   private final NavigableMap<Long, LoadObservation> samples;
 
+  private final Set<Long> stalledSampleMillis = new HashSet<>();
   private final long markerMillis;
   private final ReplicaContact contact = new ReplicaContact();
 
@@ -52,6 +55,7 @@ final class ExternalEffectWatch {
     this.samples = samples;
     this.markerMillis = samples.lastKey();
     this.unchangedMillis = markerMillis;
+    recordStall(markerMillis);
   }
 
   void startSampling() {
@@ -63,7 +67,19 @@ final class ExternalEffectWatch {
   }
 
   private CompletableFuture<Boolean> probeAndRecord(LoadObservation sample) {
+    recordStall(sample.millis());
     return context.monitor().probeReachableNodes().thenApply(unused -> recordSample(sample));
+  }
+
+  private void recordStall(long sampleMillis) {
+    if (context.workers().getHistory().areRepliesStalled()) {
+      stalledSampleMillis.add(sampleMillis);
+    }
+  }
+
+  /** Returns whether no client could receive an ack when {@code step} took effect. */
+  boolean wereRepliesStalled(StepObservation step) {
+    return stalledSampleMillis.contains(samples.floorKey(findEffectMillis(step)));
   }
 
   /** Must precede the next injection, whose effect is not that of this step. */

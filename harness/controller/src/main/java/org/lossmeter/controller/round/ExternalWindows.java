@@ -22,6 +22,7 @@ final class ExternalWindows {
   private final TrialContext context;
   private final NavigableMap<Long, LoadObservation> samples = new TreeMap<>();
   private final Map<String, ToLongFunction<StepObservation>> effectMillisByStep = new HashMap<>();
+  private final Map<String, ExternalEffectWatch> watchByExternalStep = new HashMap<>();
   private @Nullable ExternalEffectWatch lastWatch;
 
   ExternalWindows(TrialContext context) {
@@ -36,6 +37,9 @@ final class ExternalWindows {
     effectMillisByStep.put(
         step.name(),
         step.describeAction().external() ? watch::findEffectMillis : unused -> marked.millis());
+    if (step.describeAction().external()) {
+      watchByExternalStep.put(step.name(), watch);
+    }
     lastWatch = watch;
     watch.startSampling();
   }
@@ -57,6 +61,18 @@ final class ExternalWindows {
                     Collectors.toMap(
                         StepObservation::name,
                         step -> findWindow(step, LoadRules.STEP_WINDOW_MILLIS))));
+  }
+
+  /** Counts the load before an external step as dropped if all of its replies were discarded. */
+  RoundObservation addStalls(RoundObservation round) {
+    Map<String, Long> droppedMillis = new HashMap<>(Objects.requireNonNull(round.droppedMillis()));
+    for (StepObservation step : round.steps()) {
+      ExternalEffectWatch watch = watchByExternalStep.get(step.name());
+      if (watch != null && watch.wereRepliesStalled(step)) {
+        droppedMillis.merge(step.name(), LoadRules.MAX_IDLE_MILLIS, Math::max);
+      }
+    }
+    return round.withDroppedMillis(droppedMillis);
   }
 
   private void stopSampling() {

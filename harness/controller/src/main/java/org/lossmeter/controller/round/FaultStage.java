@@ -255,6 +255,7 @@ final class FaultStage {
                     null))
         .thenApply(externalWindows::addWindows)
         .thenCompose(injections::addObservations)
+        .thenApply(externalWindows::addStalls)
         .thenCombine(
             harness, (observation, observed) -> observation.withHarness(observed.orElse(null)))
         .thenApply(observation -> new RoundReport(observation, false, List.of(), List.of()));

@@ -65,9 +65,18 @@ final class InjectionWatch {
                     .withDeliveryMillis(deliveryMillisByStep));
   }
 
+  /**
+   * Writes whose replies the harness discards are no load, because none can be lost. An external
+   * step takes effect later.
+   */
   private void recordDroppedLoad(FaultStep step, LoadObservation end) {
+    boolean stalled =
+        context.workers().getHistory().areRepliesStalled() && !step.describeAction().external();
     droppedMillisByStep.put(
-        step.name(), context.workers().findRecentInterval(end).computeDroppedMillis());
+        step.name(),
+        Math.max(
+            stalled ? LoadRules.MAX_IDLE_MILLIS : 0,
+            context.workers().findRecentInterval(end).computeDroppedMillis()));
   }
 
   /** A late confirmation alone shows no pause, because a shutdown or a power cut takes its time. */

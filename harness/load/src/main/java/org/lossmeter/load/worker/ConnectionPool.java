@@ -31,6 +31,8 @@ final class ConnectionPool {
   /** A reconnect after a deliberate stall that takes longer is the database's failure. */
   private static final long MAX_STALL_RECONNECT_MICROS = 1_000_000;
 
+  private static final long RECENT_STALL_MICROS = 250_000;
+
   private final WriteClient writeClient;
   private final EventLoop loop;
   private final List<String> nodes;
@@ -45,6 +47,8 @@ final class ConnectionPool {
   private final long[] stallEndMicros;
 
   private final Set<String> probedNodes = new HashSet<>();
+  private long fullStallExpiryMicros = Long.MIN_VALUE;
+  private boolean repliesStalled;
   private boolean draining;
   private @Nullable String setupFailure;
 
@@ -80,6 +84,22 @@ final class ConnectionPool {
     return nowMicros < stallEndMicros[clientIndex % connections.length];
   }
 
+  /** See {@link org.lossmeter.load.WorkerStatus#repliesStalled}. */
+  boolean areRepliesStalled() {
+    return repliesStalled;
+  }
+
+  private void observeStalls(long nowMicros) {
+    int index = 0;
+    while (index < connections.length && isStalled(index, nowMicros)) {
+      index++;
+    }
+    if (index == connections.length) {
+      fullStallExpiryMicros = nowMicros + RECENT_STALL_MICROS;
+    }
+    repliesStalled = nowMicros < fullStallExpiryMicros;
+  }
+
   /** Returns the number of writes in flight on the connections that {@code conditions} stall. */
   long countStalledWrites() {
     return Arrays.stream(connections)
@@ -94,6 +114,7 @@ final class ConnectionPool {
    */
   void maintainConnections(long nowMicros, TimeoutClock timeoutClock) {
     retryQueues.forEach(queue -> queue.expireRetries(nowMicros));
+    observeStalls(nowMicros);
     boolean missing = false;
     for (int index = 0; index < connections.length; index++) {
       ClientConnection connection = connections[index];

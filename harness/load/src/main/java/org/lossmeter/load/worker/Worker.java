@@ -333,7 +333,8 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
         slots,
         slots.sent() - recorder.getResolvedCount() - stalledInFlightCount,
         generator.getSchedule(),
-        pool.findSetupFailure());
+        pool.findSetupFailure(),
+        pool.areRepliesStalled());
   }
 
   private long readClockMicros() {

@@ -63,6 +63,24 @@ class SlotCountersTest {
   }
 
   @Test
+  void reportsOnlyARecentStallOfEveryConnection() {
+    simulated.database.connections.stream()
+        .skip(1)
+        .forEach(connection -> connection.stalled = true);
+    simulated.runTicks(100);
+    assertThat(simulated.getStatus().repliesStalled()).isFalse();
+
+    simulated.database.connections.forEach(connection -> connection.stalled = true);
+    simulated.runTicks(100);
+    simulated.database.connections.forEach(connection -> connection.stalled = false);
+    simulated.runTicks(100);
+    assertThat(simulated.getStatus().repliesStalled()).isTrue();
+
+    simulated.runTicks(200);
+    assertThat(simulated.getStatus().repliesStalled()).isFalse();
+  }
+
+  @Test
   void deliberateStallDoesNotExplainAReconnectThatKeepsFailing() {
     simulated.database.connections.forEach(connection -> connection.stalled = true);
     simulated.database.primary = "none";

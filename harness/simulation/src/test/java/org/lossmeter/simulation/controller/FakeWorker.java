@@ -31,6 +31,7 @@ final class FakeWorker implements WorkerApi {
   /** The highest rate that the cluster acknowledges, in writes/s. */
   long capacity = 1_000_000;
 
+  boolean repliesStalled;
   long lastStartMillis;
   long markerDelayMillis;
 
@@ -98,7 +99,8 @@ final class FakeWorker implements WorkerApi {
                 slots,
                 0,
                 schedule,
-                setupFailure));
+                setupFailure,
+                repliesStalled));
   }
 
   @Override

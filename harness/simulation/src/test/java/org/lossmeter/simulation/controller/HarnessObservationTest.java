@@ -74,6 +74,28 @@ class HarnessObservationTest {
     assertThat(trial.runRound().harness().delays()).isEmpty();
   }
 
+  /** The hook's kill takes effect at 12 s. */
+  @ParameterizedTest
+  @CsvSource({
+    "false, 10000, true",
+    "false, 9000, false",
+    "true, 12000, true",
+    "true, 10000, false"
+  })
+  void loadWhoseRepliesAreAllDiscardedCountsAsDropped(
+      boolean external, long stallMillis, boolean dropped) {
+    FakeTrial trial =
+        createTrial(
+            external
+                ? "{name: fault, action: external, hook: kill, target: primary}"
+                : FakeTrial.KILL);
+    trial.runAt(stallMillis - 300, () -> trial.worker.repliesStalled = true);
+    trial.runAt(stallMillis + 300, () -> trial.worker.repliesStalled = false);
+    trial.runAt(12_000, () -> trial.cluster.removeNode("database-1"));
+
+    assertThat(trial.runRound().droppedMillis().get("fault") >= 500).isEqualTo(dropped);
+  }
+
   private static FakeTrial createTrial(String... steps) {
     FakeTrial trial = new FakeTrial("fault.steps=" + List.of(steps));
     trial.electAt(13_000, "database-2", 2);

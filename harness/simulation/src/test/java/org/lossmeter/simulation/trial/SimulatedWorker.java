@@ -247,6 +247,7 @@ final class SimulatedWorker implements WorkerApi {
             0),
         client.getPendingCount(),
         schedule,
-        null);
+        null,
+        false);
   }
 }
