@@ -1,5 +1,6 @@
 package org.lossmeter.adapters.postgresql;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -72,6 +73,32 @@ record ParameterFiles(ServerProgram server, Path directory) {
     }
   }
 
+  /**
+   * Returns the {@code parameters} of {@code file} without the standby names that Patroni wrote
+   * into it. In a trial's base file, they would outlast Patroni's fallback to async replication.
+   */
+  static List<Parameter> removeGeneratedStandbyNames(String file, List<Parameter> parameters)
+      throws IOException {
+    List<String> lines = Files.readAllLines(Path.of(file), ISO_8859_1);
+    List<Parameter> remaining = new ArrayList<>(parameters);
+    if (lines.contains("# It will be overwritten by Patroni!")) {
+      for (int index = 0; index < lines.size(); index++) {
+        String location = formatLocation(file, index + 1);
+        if (lines.get(index).startsWith(ServerParameters.STANDBY_NAMES)) {
+          remaining.removeIf(
+              parameter ->
+                  parameter.name().equals(ServerParameters.STANDBY_NAMES)
+                      && parameter.location().equals(location));
+        }
+      }
+    }
+    return remaining;
+  }
+
+  private static String formatLocation(String file, int lineNumber) {
+    return Path.of(file).getFileName() + ", line " + lineNumber;
+  }
+
   private List<Parameter> readFile(String file) throws IOException {
     if (!Files.isRegularFile(Path.of(file))) {
       throw new UsageException("cannot read the configuration file " + file);
@@ -97,9 +124,7 @@ record ParameterFiles(ServerProgram server, Path directory) {
     List<String> errors = new ArrayList<>();
     for (JsonNode entry : Json.getMapper().readTree(new String(entries, UTF_8))) {
       String location =
-          Path.of(entry.path("sourcefile").asText(file)).getFileName()
-              + ", line "
-              + entry.path("sourceline").asInt();
+          formatLocation(entry.path("sourcefile").asText(file), entry.path("sourceline").asInt());
       String name = entry.path("name").asText("").toLowerCase(Locale.ROOT);
       String error = entry.path("error").asText("");
       // The view reports an invalid value like one that needs a restart, so ServerProgram checks

@@ -76,6 +76,11 @@ record UserConfiguration(
                   : patroni.content().at("/postgresql/data_dir").asText(""));
         });
     readFiles(server, serverFiles.values(), contents);
+    if (!patroniFiles.isEmpty()) {
+      for (Map.Entry<String, List<Parameter>> file : contents.entrySet()) {
+        file.setValue(ParameterFiles.removeGeneratedStandbyNames(file.getKey(), file.getValue()));
+      }
+    }
 
     Map<String, UserConfiguration> nodes = new LinkedHashMap<>();
     serverFiles.forEach(
