@@ -15,7 +15,8 @@ A worker that only misses polls looks like an outage. Later counters correct tha
 
 **Cost.** Each round records `harness`, about 50 bytes. A planned pause of the controller within a fault's steps now costs the round, as its kill already did.
 
-**Not covered.** A pause of an agent alone, for under 10 s and away from any step, stalls the link proxies of its servers unrecorded.
+The tester then got `zero_loss` by pausing only the agent, which relays the servers' links. An agent whose timer is over 1 s late now records `agent_paused`, and such a pause
+during the fault is `unplanned_database_fault` (`EvidenceRulesTest.agentMustNotPauseDuringTheFault`, `UnplannedSignalTest.pauseOfTheAgentDuringTheFaultIsUnplanned`).
 
 **Tests.** `HarnessObservationTest`, `UnplannedRulesTest.faultOfARouterAffectsItsRound`, and in `EvidenceRulesTest`: `harnessMustOfferTheLoadUntilTheEffectsEnd`,
 `clientsMustStayConnectedUntilTheEffectsEnd`, `controllerMustNotPauseBetweenSteps` and `delayMustNotMoveAStepPastAnEffectsEndOrAPromotion`.

@@ -16,5 +16,6 @@
 `FINDINGS_COVER_TRUE_LOSS` briefly exempted hidden rows that an earlier round had listed as lost (seed 2,206,647). The truth now puts them in the first round whose decided read lacked them, and the exemption is gone.
 In seed 3,002,314 the simulated reader broke the contract of `countOlderRows`: it counted rows that the cursor's primary never had, which hid two missing ones. It now follows the contract.
 In seed 3,022,993 an elected primary lacked 38 acks and served a client, whose machine failed before the ledger had that ack. `FINDINGS_LIST_ONLY_TRUE_LOSS` now takes service from the clients, so this published loss is true.
+In campaign 103,783 the truth ended a disturbed round on a frozen restart in an old term, which had served no client. It now takes the primary of the highest term.
 
 Seeds 2,000,000 to 2,011,999, 2,100,000 to 2,114,999 and 2,200,000 to about 2,220,000 guided fixes.

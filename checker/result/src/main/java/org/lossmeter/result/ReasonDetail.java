@@ -29,6 +29,9 @@ public enum ReasonDetail {
   NO_ACK_AFTER_RECOVERY(
       Reason.NO_FAILOVER, "%s acknowledged no write that was sent after the fault"),
   UNPLANNED_FAULT(Reason.UNPLANNED_DATABASE_FAULT, "%s"),
+  AGENT_PAUSED(
+      Reason.UNPLANNED_DATABASE_FAULT,
+      "the agent that relays the links of %s paused for %,d ms during the fault"),
   SERVER_UNOBSERVED(
       Reason.UNPLANNED_DATABASE_FAULT, "the version and settings of %s were not observed"),
   NO_EARLIER_ACK(Reason.NO_ACKS_BEFORE_FAULT, "no write was acknowledged before the fault"),

@@ -47,6 +47,11 @@ public final class EventKinds {
   /** Accompanies {@link #NEW_CONNECTION}: the server process that accepted it, if that is known. */
   public static final String PROCESS_IDENTITY = "process_identity";
 
+  /** The agent of the node did not run for the preceding {@link #PAUSE_MILLIS}. */
+  public static final String AGENT_PAUSED = "agent_paused";
+
+  public static final String PAUSE_MILLIS = "pause_millis";
+
   /**
    * The agent of a worker or the built-in manager did not return its events after this time, or any
    * if there is no time.

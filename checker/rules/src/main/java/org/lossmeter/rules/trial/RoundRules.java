@@ -2,8 +2,11 @@ package org.lossmeter.rules.trial;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.Event;
+import org.lossmeter.common.EventKinds;
 import org.lossmeter.recording.FaultEvidence;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Marker;
@@ -39,6 +42,7 @@ public record RoundRules(Rounds rounds, int number, RoundObservation observed) {
       ManagerFailureRule.checkRound(this, first.startMillis(), reasons);
       new StepTimingRules(observed, rounds.observations.roles(), rounds.history)
           .checkSteps(first, reasons);
+      checkAgentPauses(first.startMillis(), reasons);
       load.checkAcks(first);
       load.checkClientAccess(observed.findReferenceStep().orElseThrow());
       new FailoverRules(this, rounds.history, reasons).checkFailover();
@@ -51,6 +55,21 @@ public record RoundRules(Rounds rounds, int number, RoundObservation observed) {
     new UnplannedRules(facts, rounds.observations, number)
         .describeEvents()
         .forEach(text -> reasons.add(ReasonDetail.UNPLANNED_FAULT, text));
+  }
+
+  /** A paused agent stalls the links that it relays, which changes the fault. */
+  private void checkAgentPauses(long faultMillis, Reasons reasons) {
+    long endMillis =
+        Math.max(
+            Objects.requireNonNullElse(observed.effectsEndMillis(), observed.findEndMillis()),
+            observed.promotion() == null ? 0 : observed.promotion().millis());
+    for (Event event : rounds.agentPauses) {
+      long resumeMillis = event.readNumber(Event.MILLIS, 0);
+      long pauseMillis = event.readNumber(EventKinds.PAUSE_MILLIS, 0);
+      if (resumeMillis > faultMillis && resumeMillis - pauseMillis < endMillis) {
+        reasons.add(ReasonDetail.AGENT_PAUSED, event.node(), pauseMillis);
+      }
+    }
   }
 
   private boolean wasDescribed(String node) {

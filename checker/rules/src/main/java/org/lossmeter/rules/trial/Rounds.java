@@ -65,6 +65,7 @@ public final class Rounds {
   final Function<String, Map<Integer, Marker>> markers;
   final List<Read> reads = new ArrayList<>();
   final Disappearances disappearances;
+  final List<Event> agentPauses;
 
   /** The time until which the recording has every worker's events. */
   final long eventsEndMillis;
@@ -82,6 +83,10 @@ public final class Rounds {
     history = new RoleHistory(recorded.roles());
     observations = TrailingRound.appendRound(recorded, history);
     markers = recording.indexMarkers();
+    agentPauses =
+        recording.events().stream()
+            .filter(event -> event.kind().equals(EventKinds.AGENT_PAUSED))
+            .toList();
     eventsEndMillis =
         recording.events().stream()
             .filter(event -> event.kind().equals(EventKinds.EVENTS_MISSING))

@@ -18,6 +18,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.common.Event;
+import org.lossmeter.common.EventKinds;
 import org.lossmeter.common.Json;
 import org.lossmeter.common.fact.ActionProperties;
 import org.lossmeter.recording.Marker;
@@ -52,6 +54,7 @@ class EvidenceRulesTest {
   private final List<StepObservation> steps = new ArrayList<>();
   private final List<StepObservation> harnessSteps = new ArrayList<>();
   private final List<ServerObservation> servers = new ArrayList<>();
+  private final List<Event> events = new ArrayList<>();
   private final List<Marker> laterMarkers = new ArrayList<>();
   private long lastAckBeforeFault = 6_000;
   private boolean faultMarked = true;
@@ -432,6 +435,16 @@ class EvidenceRulesTest {
     assertThat(findReasons().containsKey(Reason.FAULT_INTERRUPTED)).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({"6000, false", "6001, true", "10999, true", "11000, false"})
+  void agentMustNotPauseDuringTheFault(long resumeMillis, boolean expected) {
+    events.add(
+        new Event("agent", EventKinds.AGENT_PAUSED, OLD, Map.of(EventKinds.PAUSE_MILLIS, "2000"))
+            .withMillis(resumeMillis));
+
+    assertThat(findReasons().containsKey(Reason.UNPLANNED_DATABASE_FAULT)).isEqualTo(expected);
+  }
+
   private void setStepWindow(String step, long millis, long ackCount) {
     stepWindows =
         Map.of(
@@ -587,7 +600,7 @@ class EvidenceRulesTest {
         Reconciler.reconcile(
             new Recording(
                 Json.fromBytes(Json.toBytes(trial), TrialRecord.class),
-                List.of(),
+                events,
                 outcomes,
                 markers,
                 RowScan.of(outcomes.getIssued()),

@@ -57,6 +57,7 @@ import org.lossmeter.settings.topology.ProcessSpec;
 public final class Deployment {
   private static final long RELEASE_TIMEOUT_SECONDS = 5;
   private static final Duration STATE_SAMPLE_INTERVAL = Duration.ofMillis(500);
+  private static final Duration MAX_TIMER_DELAY = Duration.ofSeconds(1);
 
   private final AttemptPlan plan;
   private final LongAdder rowDeliveryCount = new LongAdder();
@@ -273,8 +274,29 @@ public final class Deployment {
       processes.values().stream()
           .filter(process -> process.getRole().isUnderTest())
           .forEach(this::recordLogTexts);
+      long dueNanos = System.nanoTime() + STATE_SAMPLE_INTERVAL.toNanos();
       BlockingTasks.scheduleTask(
-          "checking the process states", STATE_SAMPLE_INTERVAL, this::checkProcessStates);
+          "checking the process states",
+          STATE_SAMPLE_INTERVAL,
+          () -> {
+            recordPause(Duration.ofNanos(System.nanoTime() - dueNanos));
+            checkProcessStates();
+          });
+    }
+  }
+
+  /**
+   * The agent relays the links of the system under test and times its effects, so both pause with
+   * it.
+   */
+  private void recordPause(Duration timerDelay) {
+    if (!stopped && timerDelay.compareTo(MAX_TIMER_DELAY) > 0) {
+      Map<String, String> details =
+          Map.of(EventKinds.PAUSE_MILLIS, Long.toString(timerDelay.toMillis()));
+      processes.values().stream()
+          .filter(process -> process.getRole().isUnderTest())
+          .findFirst()
+          .ifPresent(process -> process.recordEvent(EventKinds.AGENT_PAUSED, details));
     }
   }
 

@@ -38,6 +38,11 @@ class ShortSimulationTest {
   }
 
   @Test
+  void formerCampaignCounterexampleSatisfiesEveryInvariant() {
+    assertThatNoException().isThrownBy(() -> CampaignSimulation.runSeed(103_783));
+  }
+
+  @Test
   void campaignsSatisfyEveryInvariant() {
     assertThat(new Seeds(0, 5).runAll(CampaignSimulation::runSeed))
         .extracting(CampaignSimulation.Summary::answer)

@@ -1,5 +1,7 @@
 package org.lossmeter.simulation.trial;
 
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.lossmeter.common.Endpoint;
@@ -24,7 +26,7 @@ record TrialEnvironment(
 
   /**
    * Returns the primaries that end a round. A failed machine can keep a replaced primary frozen
-   * beyond the read, and that one is left out.
+   * beyond the read, and that one is left out even if it restarted after its successor's election.
    */
   List<? extends SimulatedServer> listPrimaries() {
     List<GroundTruth.Promotion> promotions = truth.listPromotions();
@@ -33,7 +35,11 @@ record TrialEnvironment(
     }
     SimulatedServer latest = cluster.getNode(promotions.get(promotions.size() - 1).node());
     return failures.hasDisturbedTrial() && latest.isPrimary()
-        ? List.of(latest)
+        ? List.of(
+            Collections.max(
+                cluster.listPrimaries(),
+                Comparator.comparingLong((SimulatedServer node) -> truth.getPromotion(node).term())
+                    .thenComparing(latest::equals)))
         : cluster.listPrimaries();
   }
 

@@ -48,6 +48,22 @@ class UnplannedSignalTest {
   }
 
   @Test
+  void pauseOfTheAgentDuringTheFaultIsUnplanned() throws Exception {
+    String steps =
+        "fault.steps=[{name: fault, action: signal, signal: kill, target: primary}, {name: hold, action: wait, duration: 8s}]";
+    try (RunningTrial trial = new RunningTrial(directory, steps)) {
+      ProcessHandle agent = trial.awaitLoad().get("controller").parent().orElseThrow();
+      trial.process.awaitStderr("fault step hold");
+      sendSignal("STOP", agent);
+      Thread.sleep(3_000);
+      sendSignal("CONT", agent);
+
+      assertThat(trial.awaitResult(5).get("reason_details").toString())
+          .contains("the agent that relays the links of");
+    }
+  }
+
+  @Test
   void stoppedControllerIsReplaced() throws Exception {
     try (RunningTrial trial = new RunningTrial(directory)) {
       sendSignal("STOP", trial.awaitLoad().get("controller"));
