@@ -10,6 +10,7 @@ import org.lossmeter.settings.ReplicationSettings;
 /** A property of the trial without which a variant of a schedule is never drawn. */
 enum Requirement implements Labeled {
   BUILTIN_DATABASE,
+  REAL_DATABASE,
   BUILTIN_MANAGER,
   SEVERAL_REPLICAS,
   /** Every ack follows an fsync, so a slow disk takes effect at once. */
@@ -21,6 +22,7 @@ enum Requirement implements Labeled {
       DatabaseSettings database, ReplicationSettings replication, FailoverSettings failover) {
     return switch (this) {
       case BUILTIN_DATABASE -> database.resolveType().withholdsVoteAfterRestart();
+      case REAL_DATABASE -> !BUILTIN_DATABASE.isMet(database, replication, failover);
       case BUILTIN_MANAGER -> failover.hasBuiltinManager();
       case SEVERAL_REPLICAS -> database.nodes() > 2;
       case FSYNC_BEFORE_ACK -> replication.ackPoint() == AckPoint.FSYNC;
