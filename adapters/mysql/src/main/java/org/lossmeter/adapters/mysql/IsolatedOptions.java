@@ -11,7 +11,7 @@ final class IsolatedOptions {
       "port|socket|unix_socket|(bind|admin)_address|(admin|extra)_port|networking|name_resolve|proxy_protocol_networks";
   private static final String IDENTITIES =
       "server_id|gtid_domain_id|report_(host|port|user|password)|version(_comment|_suffix)?|user|daemonize";
-  private static final String PATHS =
+  static final String PATHS =
       "(base|data|tmp|innodb_tmp|(replica|slave)_load_tmp)dir|chroot|ignore_db_dirs?|secure_(file_priv|log_path)|core_file|debug"
           + "|(character_sets|lc_messages|plugin|innodb_(data_home|doublewrite|log_group_home|temp_tablespaces))_dir|language"
           + "|innodb_(buffer_pool_filename|directories|redo_log_archive_dirs|undo_directory|(temp_)?data_file_path|parallel_doublewrite_path)"

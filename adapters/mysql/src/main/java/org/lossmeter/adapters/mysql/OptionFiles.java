@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
@@ -31,6 +32,11 @@ final class OptionFiles {
           "(?i)\\[\\s*((mysqld|mariadbd?)[-_](safe|multi)|mysqldump(slow)?|mariadb-(access|admin|backup|binlog|check|client|conv"
               + "|convert-table-format|dump|dumpslow|find-rows|hotcopy|import|install-db|plugin|secure-installation|setpermission"
               + "|show|slap|test|tzinfo-to-sql|upgrade))\\s*].*");
+
+  /** MySQL prints this for every option whose name starts with password. */
+  private static final String MASKED_ARGUMENT = "password=*****";
+
+  private static final Pattern MASKED_LINE = Pattern.compile("(password[-_][^#]*).*");
 
   private OptionFiles() {}
 
@@ -78,7 +84,17 @@ final class OptionFiles {
       String printedArguments, Path file, List<SourceLine> lines) {
     List<ServerOption> options = new ArrayList<>();
     List<SourceLine> laterLines = lines;
-    for (String argument : splitArguments(printedArguments, lines)) {
+    Iterator<String> maskedArguments =
+        lines.stream()
+            .map(line -> MASKED_LINE.matcher(line.text()))
+            .filter(Matcher::matches)
+            .map(line -> line.group(1).replaceAll("[\\s\"']", ""))
+            .iterator();
+    for (String printed : splitArguments(printedArguments, lines)) {
+      String argument =
+          printed.equals(MASKED_ARGUMENT) && maskedArguments.hasNext()
+              ? maskedArguments.next()
+              : printed;
       String[] parts = argument.split("=", 2);
       String value = parts.length == 2 ? parts[1] : null;
       Pattern source =

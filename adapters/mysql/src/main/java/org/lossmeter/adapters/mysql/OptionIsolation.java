@@ -18,8 +18,6 @@ import org.lossmeter.recording.observation.SettingChange;
  * thread-safe.
  */
 final class OptionIsolation {
-  private static final Pattern SEMI_SYNC_LIBRARY =
-      Pattern.compile("\\s*(\\w+=)?semisync_\\w+(\\.so)?\\s*");
   private static final Pattern LIBRARY_STEM = Pattern.compile("(?:.*=)?(?:mysql_|ha_)?(\\w+).*");
 
   /**
@@ -81,7 +79,9 @@ final class OptionIsolation {
 
   private boolean shouldRun(ServerOption option) {
     String name = stripPrefixes(expandName(option));
-    if (isPluginList(option) || isBinaryLog(option) || HARMLESS_NAME.matcher(name).matches()) {
+    if (PluginLists.isPluginList(option)
+        || isBinaryLog(option)
+        || HARMLESS_NAME.matcher(name).matches()) {
       return true;
     }
     if (IsolatedOptions.isIsolated(name)
@@ -161,24 +161,19 @@ final class OptionIsolation {
     if (isBinaryLog(option)) {
       return option.withValue(ServerOptions.BINARY_LOG_NAME);
     }
-    if (!isPluginList(option)) {
+    if (!PluginLists.isPluginList(option)) {
       return option;
     }
     List<String> libraries = new ArrayList<>();
-    for (String library : value.split("[;:]", -1)) {
+    for (String library : PluginLists.listEntries(option)) {
       Matcher stem = LIBRARY_STEM.matcher(library);
-      if (SEMI_SYNC_LIBRARY.matcher(library).matches()) {
+      if (PluginLists.isSemiSync(library)) {
         libraries.add(library);
       } else if (stem.matches()) {
         droppedPlugins.add(stem.group(1));
       }
     }
     return option.withValue(String.join(";", libraries));
-  }
-
-  /** Without a value, the server would take the next option for the list. */
-  private static boolean isPluginList(ServerOption option) {
-    return option.value() != null && option.getVariableName().matches("plugin_load(_add)?");
   }
 
   private static boolean isBinaryLog(ServerOption option) {

@@ -18,6 +18,8 @@ final class OptionPolicy extends ConfigurationFormat {
               + "|log_(error|bin|bin_index|basename|tc|isam|ddl_recovery|raw)|relay_log(_index)?|general_log|server_id|gtid_domain_id"
               + "|secure_file_priv|bootstrap|chroot|daemonize|help|grant_tables|networking|name_resolve|offline_mode|(replica|slave)_start"
               + "|"
+              + IsolatedOptions.PATHS
+              + "|"
               + ReplicationFilters.NAMES
               + ")");
 

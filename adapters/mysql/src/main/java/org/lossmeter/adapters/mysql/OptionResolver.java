@@ -1,5 +1,6 @@
 package org.lossmeter.adapters.mysql;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -125,8 +126,11 @@ final class OptionResolver {
     StartupSql.requireIsolated(expanded);
     isolation.isolateOptions(fileOptions).forEach(this::addUserOption);
     changes.addAll(isolation.listChanges());
-    ReplicationFilters.of(expanded, flavor, server.resolveVariables(options))
-        .requireReplicated(files.schema());
+    ServerVariables variables = server.resolveVariables(options);
+    if (flavor instanceof MysqlFlavor) {
+      PluginLists.refuseAbandonedLists(expanded, Path.of(variables.getText("plugin_dir")));
+    }
+    ReplicationFilters.of(expanded, flavor, variables).requireReplicated(files.schema());
     return expanded;
   }
 

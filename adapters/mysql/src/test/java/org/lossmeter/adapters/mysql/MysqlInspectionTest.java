@@ -102,6 +102,11 @@ class MysqlInspectionTest {
         "mariadb > binlog-ign=shop > line 2: binlog_ignore_db keeps writes",
         "mariadb > main.slave_parallel_mode=aggressive > line 2: main.slave_parallel_mode applies to a named connection",
         "mariadb > sync_binlog_file=1 > line 2: sync_binlog_file is refused",
+        "mysql > plugin-load=\"auth_socket.so;absent.so;semisync_source.so\" > line 2: plugin-load has an entry",
+        "mysql > plugin_load_add=misspelled=auth_socket.so:semisync_replica.so > line 2: plugin_load_add has an entry",
+        "mysql > plugin_load=auth_socket.so|plugin_load_add=auth_socket.so;semisync_source.so > line 3: plugin_load_add has an entry",
+        "mysql > plugin_load=component_validate_password.so;semisync_source.so > line 2: plugin_load has an entry",
+        "mysql > password_history=5|password=hunter2 > password is refused",
         "mysql > innodb_read_only > innodb_read_only is ON",
         "mysql > "
             + MYSQL_PLUGINS
@@ -193,6 +198,25 @@ class MysqlInspectionTest {
                 "aria_sync_log_dir = NEVER",
                 "hot.key_buffer_size = 1M",
                 "# ignored by the server: loose-sync_relay_logs"));
+  }
+
+  @Test
+  void loadablePluginsAndPasswordPoliciesAreDropped() throws IOException {
+    ConfigurationInspection inspection =
+        inspectFile(
+            "mysql",
+            "plugin_load_add=absent.so;semisync_source.so|password_history=5|password-require-current"
+                + "|plugin_load=auth_socket=auth_socket.so;semisync_source.so;absent.so|[client]|password=hunter2");
+
+    assertThat(inspection.nodes().values())
+        .extracting(ConfigurationObservation::lines)
+        .containsOnly(
+            List.of("plugin_load_add = semisync_source.so", "plugin_load = semisync_source.so"));
+    assertThat(inspection.nodes().values())
+        .flatExtracting(ConfigurationObservation::changes)
+        .contains(
+            SettingChange.createIsolation("password_history"),
+            SettingChange.createIsolation("password_require_current"));
   }
 
   @Test

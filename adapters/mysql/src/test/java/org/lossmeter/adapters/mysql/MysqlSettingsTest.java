@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.recording.cause.LossCause;
 import org.lossmeter.recording.observation.ServerObservation;
+import org.lossmeter.settings.Action;
 import org.lossmeter.settings.SettingsLoader;
 import org.lossmeter.settings.TrialSettings;
 
@@ -19,6 +20,7 @@ class MysqlSettingsTest {
   @ParameterizedTest
   @CsvSource({
     "database.settings.plugin-load=auth_socket, plugin-load",
+    "database.settings.language=share/english, language",
     "database.settings.init_file=script, init_file",
     "database.settings.sync_binlog=1 2, sync_binlog",
     "database.settings.master_connect_retry=soon, master_connect_retry",
@@ -39,6 +41,26 @@ class MysqlSettingsTest {
             loadSettings("database.type=mariadb", "fault.type=" + preset)
                 .fault()
                 .requiresFailover())
+        .isEqualTo(expected);
+  }
+
+  /** A disk stall alone stops the acks, so it loses writes only after a fallback. */
+  @ParameterizedTest
+  @CsvSource({"10s, true", "never, false"})
+  void variedDiskStallFollowsAnOutageIfAcksResume(String fallbackTimeout, boolean expected) {
+    TrialSettings settings =
+        loadSettings(
+            "database.type=mariadb",
+            "fault.type=disk-stall",
+            "fault.count=2",
+            "replication.fallback_timeout=" + fallbackTimeout);
+
+    assertThat(
+            settings.fault().steps().stream()
+                .anyMatch(
+                    step ->
+                        step.action() == Action.LINK_STALL
+                            && step.targets().equals(List.of("primary"))))
         .isEqualTo(expected);
   }
 
