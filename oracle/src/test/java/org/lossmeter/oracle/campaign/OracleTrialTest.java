@@ -15,6 +15,8 @@ import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.oracle.check.CheckReport;
 import org.lossmeter.oracle.check.ClusterObservation;
 import org.lossmeter.oracle.check.ClusterWatcher;
@@ -142,6 +144,22 @@ class OracleTrialTest {
     assertThat(report.violations()).isEmpty();
     assertThat(report.figures()).containsEntry("torn_accounts", 1L);
     assertThat(report.reasons()).anyMatch(reason -> reason.startsWith("anomal"));
+  }
+
+  /** The generated scenarios batch the commits of these servers. */
+  @ParameterizedTest
+  @ValueSource(strings = {"mysql", "mariadb"})
+  void countsExactlyWithOneWritePerCommit(String type) throws IOException {
+    assumeThatCode(() -> new ProcessBuilder(type + "d", "--version").start().waitFor())
+        .doesNotThrowAnyException();
+    Scenario scenario = createSmallScenario();
+    scenario.settings.putAll(
+        Map.of("database.type", type, "load.rate", 50, "load.writes_per_commit", 1));
+
+    CheckReport report = new ScenarioRunner(LAUNCHER).runScenario(scenario, directory);
+
+    assertThat(report.violations()).isEmpty();
+    assertThat(report.verdict()).as("%s", report).isEqualTo("loss");
   }
 
   /** Sized for two busy cores. */
