@@ -133,11 +133,8 @@ final class OptionFiles {
       boolean continuation =
           previousName != null
               && lines.stream()
-                  .anyMatch(
-                      line ->
-                          line.text().startsWith(previousName)
-                              && line.text().contains(pieceStart)
-                              && !line.text().matches("[^\"']*#.*"));
+                  .map(line -> line.text().replaceFirst("^([^\"'#]*)#.*", "$1").replace("\\s", " "))
+                  .anyMatch(text -> text.startsWith(previousName) && text.contains(pieceStart));
       arguments.add(continuation ? arguments.removeLast() + " --" + piece : piece);
     }
     return List.copyOf(arguments);

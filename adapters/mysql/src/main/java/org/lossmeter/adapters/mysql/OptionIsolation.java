@@ -84,8 +84,11 @@ final class OptionIsolation {
         || HARMLESS_NAME.matcher(name).matches()) {
       return true;
     }
+    // A plug-in's options also have this prefix.
+    String pluginOption = name.replaceFirst("^plugin_", "");
     if (IsolatedOptions.isIsolated(name)
-        || belongsToDroppedPlugin(name)
+        || IsolatedOptions.isIsolated(pluginOption)
+        || belongsToDroppedPlugin(pluginOption)
         || isUnknownLooseText(option)) {
       return false;
     }

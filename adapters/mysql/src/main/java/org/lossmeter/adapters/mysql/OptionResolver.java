@@ -118,7 +118,10 @@ final class OptionResolver {
 
   /** Returns every option of {@code files}, under its unabbreviated name. */
   private List<ServerOption> addFiles(ConfigurationFiles files) {
-    List<ServerOption> fileOptions = OptionFiles.readOptions(server, files);
+    List<ServerOption> fileOptions = new ArrayList<>(OptionFiles.readOptions(server, files));
+    if (flavor instanceof MysqlFlavor) {
+      fileOptions.addAll(PersistedVariables.readOptions(server, files, fileOptions));
+    }
     List<ServerOption> expanded = fileOptions.stream().map(isolation::expandName).toList();
     for (ClusterPlugin plugin : ClusterPlugin.values()) {
       refuseClusterPlugin(expanded, plugin);
@@ -128,7 +131,7 @@ final class OptionResolver {
     changes.addAll(isolation.listChanges());
     ServerVariables variables = server.resolveVariables(options);
     if (flavor instanceof MysqlFlavor) {
-      PluginLists.refuseAbandonedLists(expanded, Path.of(variables.getText("plugin_dir")));
+      PluginLists.refuseRepairedLists(expanded, Path.of(variables.getText("plugin_dir")));
     }
     ReplicationFilters.of(expanded, flavor, variables).requireReplicated(files.schema());
     return expanded;

@@ -61,11 +61,23 @@ final class PluginLists {
     return SEMI_SYNC_LIBRARY.matcher(entry).matches();
   }
 
+  /** A directory that does not exist here belongs to the user's machines, and proves nothing. */
+  private static void refuseWrongDirectory(ServerOption directoryOption, String library) {
+    Path directory = Path.of(Objects.requireNonNullElse(directoryOption.value(), ""));
+    if (directory.isAbsolute()
+        && Files.isDirectory(directory)
+        && Files.notExists(directory.resolve(library))) {
+      throw new UsageException(
+          "%s lacks %s, so the server would not load it; if your servers have it, set an empty plugin_dir in a second file"
+              .formatted(directoryOption, library));
+    }
+  }
+
   /**
    * MySQL abandons a list at the first entry that it cannot load. Throws a {@link UsageException}
-   * if dropping such an entry would make a later semi-sync entry load.
+   * if dropping such an entry, or {@code plugin_dir}, would make a semi-sync entry load.
    */
-  static void refuseAbandonedLists(List<ServerOption> options, Path pluginDirectory) {
+  static void refuseRepairedLists(List<ServerOption> options, Path pluginDirectory) {
     List<ServerOption> lists = new ArrayList<>();
     for (ServerOption list : options.stream().filter(PluginLists::isPluginList).toList()) {
       if (list.getVariableName().equals("plugin_load")) {
@@ -83,8 +95,12 @@ final class PluginLists {
                   + " has an entry that is repeated or that this mysqld lacks, so it would skip the semi-sync plug-ins after it;"
                   + " if SHOW PLUGINS lists those on your servers, set plugin_load to them alone in a second file");
         }
-        if (!abandoned && !entry.isEmpty() && !isSemiSync(entry)) {
-          Plugin plugin = Plugin.parseEntry(entry);
+        Plugin plugin = Plugin.parseEntry(entry);
+        if (isSemiSync(entry)) {
+          ServerOption.findLast(options, "plugin_dir")
+              .filter(option -> plugin.isInstalled(pluginDirectory))
+              .ifPresent(option -> refuseWrongDirectory(option, plugin.library()));
+        } else if (!abandoned && !entry.isEmpty()) {
           abandoned =
               loaded.stream().anyMatch(plugin::overlapsWith)
                   || !plugin.isInstalled(pluginDirectory);

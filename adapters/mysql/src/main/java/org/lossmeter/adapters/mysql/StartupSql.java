@@ -39,12 +39,14 @@ final class StartupSql {
               + "|(?<![\\w$])(?!(concat|concat_ws|replace|if|(current_)?user|select|where|and|or|not|in) ?\\()[\\w$]+ ?\\(");
 
   /**
-   * An assignment that only affects how one session reads or writes text, times or transactions.
+   * An assignment that only affects how one session reads or writes text, times or transactions, or
+   * sets its limits.
    */
   private static final Pattern ISOLATED_ASSIGNMENT =
       Pattern.compile(
           "(?is)(names|character set|charset) .*|@\\w+ ?:?=.*|(session |local |@@(session\\.|local\\.)?)?"
-              + "(character_set_\\w+|collation_\\w+|time_zone|lc_\\w+|sql_mode|autocommit|(wait|interactive)_timeout"
+              + "(character_set_\\w+|collation_\\w+|time_zone|lc_\\w+|sql_mode|autocommit|(\\w*wait|interactive|net_\\w+)_timeout"
+              + "|max_(execution|statement)_time|long_query_time|sql_(safe_updates|select_limit)|max_join_size|(sort|join)_buffer_size"
               + "|group_concat_max_len|optimizer_\\w+|(tx|transaction)_isolation) ?:?=.*"
               + "|session transaction isolation level [\\w ]+");
 

@@ -219,6 +219,44 @@ class MysqlInspectionTest {
             SettingChange.createIsolation("password_require_current"));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "plugin-feedback=OFF|plugin-unix-socket=OFF",
+        "report_password=a\\s--hunter2|report_user=a --hunter2 # comment"
+      })
+  void isolatedLinesAreDroppedWhole(String lines) throws IOException {
+    assertThat(inspectFile("mariadb", lines).nodes().values())
+        .extracting(ConfigurationObservation::lines)
+        .containsOnly(List.of());
+  }
+
+  @Test
+  void persistedVariablesOverrideTheFiles() throws IOException {
+    Files.writeString(
+        Files.createDirectory(directory.resolve("data")).resolve("mysqld-auto.cnf"),
+        """
+        {"Version": 2, "mysql_dynamic_variables": {"rpl_semi_sync_source_enabled":
+          {"Value": "OFF", "Metadata": {"Host": "localhost", "User": "root", "Timestamp": 1}}}}
+        """);
+    String lines =
+        MYSQL_PLUGINS + "|rpl_semi_sync_source_enabled|datadir=" + directory.resolve("data");
+
+    assertThat(inspectFile("mysql", lines).origin())
+        .isEqualTo("mysqld-auto.cnf: rpl_semi_sync_source_enabled is OFF");
+    assertThat(formatReplication(inspectFile("mysql", lines + "|persisted_globals_load=OFF")))
+        .isEqualTo("1 10s receive");
+  }
+
+  @Test
+  void pluginDirectoryWithoutTheSemiSyncLibrariesIsRefused() {
+    ServerCluster.resolveSettings(LocalConfiguration.load(null), "mysql");
+
+    assertThatThrownBy(() -> inspectFile("mysql", MYSQL_PLUGINS + "|plugin_dir=" + directory))
+        .isInstanceOf(UsageException.class)
+        .hasMessageContaining("line 4: plugin_dir lacks semisync_source.so");
+  }
+
   @Test
   void overriddenLinesAreNotListedInAnySpelling() throws IOException {
     ConfigurationInspection inspection =

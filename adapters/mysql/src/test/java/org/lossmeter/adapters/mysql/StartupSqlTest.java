@@ -15,6 +15,7 @@ class StartupSqlTest {
         "SET NAMES utf8mb4 COLLATE utf8mb4_bin; SET collation_connection = utf8mb4_bin, autocommit=0",
         "SET SESSION sql_mode = CONCAT(@@sql_mode, ',ANSI'), @@session.time_zone = '+00:00'",
         "-- SET GLOBAL sync_binlog = 0;\nALTER USER root IDENTIFIED BY 'a;b'; FLUSH PRIVILEGES;",
+        "SET SESSION max_execution_time = 1000, innodb_lock_wait_timeout = 5",
         "UPDATE performance_schema.setup_instruments SET enabled = 'YES'",
         "SET sql_mode = (SELECT REPLACE(@@sql_mode, 'ONLY_FULL_GROUP_BY', ''))"
       })
