@@ -24,6 +24,8 @@ A check of the manual's promises (by a model) found that `SELECT`, `DO`, `CREATE
 function or trigger can change any setting. They are now refused, as is a function call or table in a `SET` or in an update of the
 instrumentation, and an assignment after `SET ROLE`. A reported refusal of `sql_error_log_filename` did not repeat: it is dropped.
 
+The first lists refused the ordinary `plugin-feedback = OFF` and a session's `max_execution_time`. Both are dropped again.
+
 **Cost.** Start-up SQL that sets any global variable or writes an audit row is now refused. A second file states the option and empties `init_file`.
 
 **Tests.** `MysqlInspectionTest`, `StartupSqlTest`, `ReplicationFiltersTest`.

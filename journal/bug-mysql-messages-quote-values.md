@@ -9,4 +9,7 @@ recording and the report. The refusal of a server option quoted its invalid valu
 
 **Fix.** An applier's error is given by its number. A refusal names the option and its line, and has no cause.
 
+A second tester (a model) saw that `\s--` in a password made its tail an unknown option, whose name was printed. So did ` --` before
+a comment. `OptionFiles` now decodes the line before it decides where a value ends (`MysqlInspectionTest.isolatedLinesAreDroppedWhole`).
+
 **Tests.** `AttachedSetupTest.conflictOnOneReplicaIsRefusedBeforeAnyWrite`, `MysqlInspectionTest.refusalQuotesNoValue`.

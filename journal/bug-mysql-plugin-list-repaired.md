@@ -11,4 +11,8 @@ plug-in, a wrong plug-in name and a component's library end the list as a missin
 **Fix.** `PluginLists` refuses such an entry before a semi-sync one, without loading it. Running the trial async was rejected,
 because the user's servers may have the library.
 
-**Test.** `MysqlInspectionTest.unusableFileIsRefusedWithoutStartingAServer`.
+A `plugin_dir` without the semi-sync libraries was repaired likewise, and is refused.
+
+**Limit.** A `plugin_dir` that does not exist on this machine is still dropped, because it may be right on the user's.
+
+**Tests.** `MysqlInspectionTest`: `unusableFileIsRefusedWithoutStartingAServer`, `pluginDirectoryWithoutTheSemiSyncLibrariesIsRefused`.

@@ -4,7 +4,9 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Properties;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.AdapterContext;
@@ -14,6 +16,7 @@ import org.lossmeter.adapters.sql.ProvidedSocketFactory;
 import org.lossmeter.adapters.sql.ProvidedTlsFactory;
 import org.lossmeter.adapters.sql.SqlConnector;
 import org.lossmeter.common.Endpoint;
+import org.lossmeter.settings.AttemptPlan;
 
 /**
  * Connects through MariaDB Connector/J. With one host and no HA mode, it never replays a statement.
@@ -47,6 +50,13 @@ final class MysqlConnector implements SqlConnector {
       SET NAMES utf8mb4\
       """;
 
+  /** For all processes together; under half of the default {@code max_connect_errors}. */
+  private static final int MAX_UNANSWERED_HANDSHAKES = 36;
+
+  private static final Map<Endpoint, HandshakeLimiter> LIMITERS = new ConcurrentHashMap<>();
+
+  private final AttemptPlan plan;
+  private final boolean limitsHandshakes;
   private final String sessionSql;
   private final Function<String, Endpoint> endpoints;
   private final DatabaseLogin login;
@@ -58,6 +68,13 @@ final class MysqlConnector implements SqlConnector {
       Function<String, Endpoint> endpoints,
       String defaultUser,
       String sessionSql) {
+    plan = context.plan();
+    // Started servers skip name resolution, and so block no host. An endpoint may route the next
+    // connection to another node.
+    limitsHandshakes =
+        plan.settings().database().cluster() != null
+            && (plan.settings().database().endpoint() == null
+                || sessionSql.equals(ADMIN_SESSION_SQL));
     this.sessionSql = sessionSql;
     this.endpoints = endpoints;
     tls = ClientTls.of(context);
@@ -91,6 +108,22 @@ final class MysqlConnector implements SqlConnector {
 
   @Override
   public Connection openConnection(String node, Duration timeout) throws SQLException {
+    if (!limitsHandshakes) {
+      return connectDriver(node, endpoints.apply(node), timeout);
+    }
+    Endpoint address = plan.getProcess(node).address();
+    HandshakeLimiter limiter = LIMITERS.computeIfAbsent(address, unused -> new HandshakeLimiter());
+    limiter.startHandshake(
+        Math.max(2, MAX_UNANSWERED_HANDSHAKES / (plan.settings().load().workers() + 1)),
+        timeout,
+        () -> connectDriver(node, address, HandshakeLimiter.PROBE_TIMEOUT));
+    Connection connection = connectDriver(node, endpoints.apply(node), timeout);
+    limiter.resetCount();
+    return connection;
+  }
+
+  private Connection connectDriver(String node, Endpoint address, Duration timeout)
+      throws SQLException {
     Properties options = new Properties();
     options.setProperty("user", login.user());
     options.setProperty("password", login.password());
@@ -109,6 +142,6 @@ final class MysqlConnector implements SqlConnector {
       options.setProperty("sslMode", "trust");
     }
     return DriverManager.getConnection(
-        "jdbc:mariadb://" + endpoints.apply(node) + "/" + NodeSchema.DATABASE, options);
+        "jdbc:mariadb://" + address + "/" + NodeSchema.DATABASE, options);
   }
 }

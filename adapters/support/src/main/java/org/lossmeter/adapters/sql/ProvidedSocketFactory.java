@@ -10,12 +10,12 @@ public final class ProvidedSocketFactory extends SocketFactory {
   private static final ThreadLocal<Provider> PROVIDER = ThreadLocal.withInitial(() -> Socket::new);
 
   /** Creates unconnected sockets. */
-  interface Provider {
+  public interface Provider {
     Socket createSocket() throws IOException;
   }
 
   /** Applies for the rest of the calling thread's life. */
-  static void setThreadProvider(Provider provider) {
+  public static void setThreadProvider(Provider provider) {
     PROVIDER.set(provider);
   }
 

@@ -1,0 +1,80 @@
+package org.lossmeter.adapters.mysql;
+
+import java.io.IOException;
+import java.net.Socket;
+import java.net.SocketAddress;
+import java.sql.SQLException;
+import java.sql.SQLTimeoutException;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import org.lossmeter.adapters.sql.ProvidedSocketFactory;
+import org.lossmeter.adapters.sql.SqlDialect;
+
+/**
+ * Limits one process's handshakes with a server that accepts connections but does not answer. Once
+ * it resumes, the server counts each abandoned one, and blocks the host at {@code
+ * max_connect_errors}. At the limit, callers therefore wait for one probe connection. Thread-safe.
+ */
+final class HandshakeLimiter {
+  static final Duration PROBE_TIMEOUT = Duration.ofMinutes(2);
+
+  /** Ends a probe of an unreachable server, which counts no handshake. */
+  private static final int TCP_CONNECT_TIMEOUT_MILLIS = 500;
+
+  /** Bounds the threads of callers whose clients have already timed out. */
+  private static final Duration MAX_WAIT = Duration.ofSeconds(2);
+
+  private int unansweredCount;
+  private boolean probing;
+
+  /** {@code probe} must bypass link faults, and have the timeout {@link #PROBE_TIMEOUT}. */
+  synchronized void startHandshake(int limit, Duration timeout, SqlDialect.ConnectionSource probe)
+      throws SQLException {
+    long deadlineNanos = System.nanoTime() + Math.min(timeout.toNanos(), MAX_WAIT.toNanos());
+    while (unansweredCount >= limit) {
+      if (!probing) {
+        Thread thread = new Thread(() -> runProbe(probe), "mysql-handshake-probe");
+        thread.setDaemon(true);
+        thread.start();
+        probing = true;
+      }
+      long remainingNanos = deadlineNanos - System.nanoTime();
+      if (remainingNanos <= 0) {
+        throw new SQLTimeoutException("the server has answered none of " + limit + " handshakes");
+      }
+      try {
+        TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new SQLException("interrupted before the handshake", e);
+      }
+    }
+    unansweredCount++;
+  }
+
+  synchronized void resetCount() {
+    unansweredCount = 0;
+    notifyAll();
+  }
+
+  private void runProbe(SqlDialect.ConnectionSource probe) {
+    ProvidedSocketFactory.setThreadProvider(
+        () ->
+            new Socket() {
+              @Override
+              public void connect(SocketAddress address, int timeoutMillis) throws IOException {
+                super.connect(address, TCP_CONNECT_TIMEOUT_MILLIS);
+              }
+            });
+    try {
+      probe.openConnection().close();
+    } catch (SQLException ignored) {
+      // The callers' own connections report the failure.
+    } finally {
+      synchronized (this) {
+        probing = false;
+        resetCount();
+      }
+    }
+  }
+}

@@ -1,0 +1,12 @@
+# `SET PERSIST` was ignored
+
+**Found by** an independent tester (a model), as a lead.
+
+**Symptom.** A `mysqld-auto.cnf` in the file's data directory switched semi-sync off, and the trial was planned with it on.
+
+**Cause.** `--print-defaults` omits that file.
+
+**Fix.** It is read from the data directory on this machine, or beside a listed file, and overrides the files unless
+`persisted_globals_load` is off. A file that MySQL 9.6 wrote, with a semi-sync timeout of 700 ms, gave `loss`.
+
+**Test.** `MysqlInspectionTest.persistedVariablesOverrideTheFiles`.
