@@ -119,8 +119,9 @@ record MysqlDialect(Flavor flavor, AttemptPlan plan) implements SqlDialect {
 
   static String queryStartTime(SqlSession session, Flavor flavor) throws SQLException {
     // The server derives both operands from the statement's start time, so the result is stable.
+    // A load session keeps max_join_size, and MariaDB's table has no index.
     return session.queryText(
-        "SELECT UNIX_TIMESTAMP() - variable_value FROM "
+        "/*M! SET STATEMENT sql_big_selects = 1 FOR */ SELECT UNIX_TIMESTAMP() - variable_value FROM "
             + flavor.getStatusTable()
             + " WHERE variable_name = 'Uptime'");
   }
