@@ -108,6 +108,7 @@ class AttachedMysqlTest {
       throws IOException {
     cluster.startCluster(directory, type);
     Flavor flavor = type.equals("mysql") ? new MysqlFlavor() : new MariadbFlavor();
+    MysqlStatements.runWithRetries(() -> cluster.attachCluster(getLogin()));
     ClusterObserver admin = cluster.attachCluster(getLogin());
     assertThat(admin.describeServer(NODE_1).version()).matches("\\d+\\.\\d+\\..*");
     assertThat(admin.describeServer(NODE_1).settings())
@@ -179,7 +180,7 @@ class AttachedMysqlTest {
           "UPDATE mysql.user SET Repl_slave_priv = 'Y' WHERE user = 'limited'",
           "FLUSH LOCAL PRIVILEGES");
     }
-    cluster.attachCluster(login);
+    MysqlStatements.runWithRetries(() -> cluster.attachCluster(login));
   }
 
   private void checkMysqlVariants() throws IOException {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.ConnectException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
@@ -26,7 +27,8 @@ class MysqlConnectorTest {
   void pausedNodeGetsTooFewHandshakesToBlockTheHost(@TempDir Path directory) throws IOException {
     MysqlConnector connector;
     try (ServerSocketChannel pausedNode = ServerSocketChannel.open()) {
-      pausedNode.bind(new InetSocketAddress("127.0.0.1", 0), 2 * MAX_CONNECT_ERRORS);
+      pausedNode.bind(
+          new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 2 * MAX_CONNECT_ERRORS);
       connector = createConnector(directory, pausedNode.socket().getLocalPort());
 
       for (int index = 0; index < MAX_CONNECT_ERRORS; index++) {

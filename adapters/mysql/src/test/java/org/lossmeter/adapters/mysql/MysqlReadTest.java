@@ -43,7 +43,7 @@ class MysqlReadTest {
         "max_join_size = 1",
         "completion_type = 'RELEASE'",
         "sql_mode = 'ANSI,NO_BACKSLASH_ESCAPES'");
-    cluster.attachCluster(login);
+    MysqlStatements.runWithRetries(() -> cluster.attachCluster(login));
     AdapterContext context = cluster.createAttachedContext(login);
     List<String> expected = new ArrayList<>();
     try (LoadSession load = new LoadSession(context)) {
