@@ -84,20 +84,26 @@ public record DatabaseAccess(
   }
 
   /**
-   * A node may have intact files if it does not start on a full disk, or after more external
-   * signals than {@code signalCount}. The latter fails the restore before it replaces the files, so
-   * that the controller's retry checks them.
+   * A node may have intact files if it does not start on a full disk, only once, or after more
+   * external signals than {@code signalCount}. The last two fail the restore before it replaces the
+   * files, so that the controller's retry checks them.
    */
   private void addObservation(
       ManagedProcess process, long signalCount, RestoreObservation observation) {
-    boolean unreadable = observation.kind() == RestoreObservation.Kind.UNREADABLE;
-    if (unreadable && process.countExternalSignals() > signalCount) {
-      throw new IllegalStateException(
-          "another process signalled " + process.getName() + " during its restore");
+    if (observation.kind() == RestoreObservation.Kind.UNREADABLE) {
+      if (process.countExternalSignals() > signalCount) {
+        throw new IllegalStateException(
+            "another process signalled " + process.getName() + " during its restore");
+      }
+      if (process.wasDiskFull()) {
+        return;
+      }
+      if (!process.recordUnreadable()) {
+        throw new IllegalStateException(
+            process.getName() + " did not start: " + observation.detail());
+      }
     }
-    if (!unreadable || !process.wasDiskFull()) {
-      restoreObservations.add(observation);
-    }
+    restoreObservations.add(observation);
   }
 
   private void checkRoles(String node, String primary) throws IOException {

@@ -21,9 +21,33 @@ final class InducedExits {
   private int lastRestoreExit = NO_INCARNATION;
   private boolean lastRestoreExitWasReady;
 
+  /** Whether a wipe or a repeated failure explains the failed starts since the last restore. */
+  private boolean damageKnown;
+
+  private boolean startFailed;
+
   /** {@code nextIncarnation} may refuse to start on the wiped disk. */
   synchronized void recordWipe(int nextIncarnation) {
     incarnationAfterWipe = nextIncarnation;
+    damageKnown = true;
+  }
+
+  /**
+   * Returns whether a failed start in a restore shows damaged files. A single one does not, because
+   * a server also exits by itself after SIGTERM or the kill of a child.
+   */
+  synchronized boolean recordFailedStart() {
+    damageKnown |= startFailed;
+    startFailed = true;
+    return damageKnown;
+  }
+
+  /** Returns whether a start failed on intact files before the restore succeeded. */
+  synchronized boolean recordRestoreSuccess() {
+    boolean unexplained = startFailed && !damageKnown;
+    startFailed = false;
+    damageKnown = false;
+    return unexplained;
   }
 
   /** Until {@link #endRestore}, the restore handles the exits from {@code nextIncarnation} on. */

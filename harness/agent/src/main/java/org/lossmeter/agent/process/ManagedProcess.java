@@ -225,18 +225,25 @@ public final class ManagedProcess {
   public void runRestore(IORunnable restore) throws IOException {
     synchronized (restoreLock) {
       inducedExits.beginRestore(getIncarnationNumber() + 1);
+      boolean startFailed = false;
       try {
         restore.run();
+        startFailed = inducedExits.recordRestoreSuccess();
       } finally {
         if (findRunning().isEmpty()) {
           awaitExit().exceptionally(timeout -> null).join();
         }
-        if (inducedExits.endRestore(getIncarnationNumber())) {
+        if (inducedExits.endRestore(getIncarnationNumber()) || startFailed) {
           unplannedExits.incrementAndGet();
           changeListener.run();
         }
       }
     }
+  }
+
+  /** Returns whether a restore's failure to read the node shows damage, or needs another start. */
+  public boolean recordUnreadable() {
+    return findRunning().isPresent() || inducedExits.recordFailedStart();
   }
 
   public ProcessFiles getFiles() {

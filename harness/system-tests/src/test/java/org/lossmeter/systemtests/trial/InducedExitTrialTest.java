@@ -11,6 +11,8 @@ import java.util.Optional;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Exits that a built-in node performs itself because of a step or the restore. */
 @Tag("extended")
@@ -47,30 +49,74 @@ class InducedExitTrialTest {
   @Test
   void killOfANodeThatTheRestoreStartsIsNoDamage() throws Exception {
     try (RunningTrial trial = new RunningTrial(directory, "fault.varied=false", "fault.count=2")) {
+      ProcessHandle agent = trial.awaitLoad().get("database-1").parent().orElseThrow();
+
+      assertThat(awaitNewDatabaseNode(agent).destroyForcibly()).isTrue();
+
+      assertUnplannedWithoutDamage(trial.awaitResult(5));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failedStartIsDamageOnlyIfItRepeats(boolean repeats) throws Exception {
+    try (RunningTrial trial = new RunningTrial(directory, "fault.varied=false", "fault.count=2")) {
       ProcessHandle primary = trial.awaitLoad().get("database-1");
       ProcessHandle agent = primary.parent().orElseThrow();
-      List<ProcessHandle> firstChildren = agent.children().toList();
-      Optional<ProcessHandle> restarted = Optional.empty();
-      // processes.json is rewritten too rarely to show a node before it is ready.
-      while (restarted.isEmpty() && agent.isAlive()) {
-        Thread.sleep(5);
-        restarted =
-            agent
-                .children()
-                .filter(child -> !firstChildren.contains(child) && isDatabaseNode(child))
-                .findFirst();
+      Path termFile =
+          trial
+              .readJson("processes.json")
+              .get("processes")
+              .valueStream()
+              .filter(entry -> entry.get("name").asText().equals("database-1"))
+              .map(entry -> Path.of(entry.get("data_directory").asText(), "term"))
+              .findFirst()
+              .orElseThrow();
+      awaitExit(primary);
+      byte[] term = Files.readAllBytes(termFile);
+      Files.writeString(termFile, "x".repeat(term.length));
+      awaitExit(awaitNewDatabaseNode(agent));
+
+      if (repeats) {
+        assertThat(trial.awaitResult(5).get("anomalies").findValuesAsText("kind"))
+            .containsExactly("damaged_node");
+      } else {
+        Files.write(termFile, term);
+        assertUnplannedWithoutDamage(trial.awaitResult(5));
       }
-      assertThat(restarted.orElseThrow().destroyForcibly()).isTrue();
-
-      JsonNode result = trial.awaitResult(5);
-
-      assertThat(result.get("reasons"))
-          .extracting(JsonNode::asText)
-          .containsExactly("unplanned_database_fault");
-      assertThat(result.at("/rounds/0/verdict").asText()).isEqualTo("zero_loss");
-      assertThat(result.at("/trial/observations/rounds/0/restore").findValuesAsText("kind"))
-          .doesNotContain("unreadable", "rebuilt");
     }
+  }
+
+  private static void assertUnplannedWithoutDamage(JsonNode result) {
+    assertThat(result.get("reasons"))
+        .extracting(JsonNode::asText)
+        .containsExactly("unplanned_database_fault");
+    assertThat(result.at("/rounds/0/verdict").asText()).isEqualTo("zero_loss");
+    assertThat(result.at("/trial/observations/rounds/0/restore").findValuesAsText("kind"))
+        .doesNotContain("unreadable", "rebuilt");
+  }
+
+  /** {@code onExit} polls another parent's child too rarely. */
+  private static void awaitExit(ProcessHandle process) throws InterruptedException {
+    while (process.isAlive()) {
+      Thread.sleep(5);
+    }
+  }
+
+  /** processes.json is rewritten too rarely to show a node before it is ready. */
+  private static ProcessHandle awaitNewDatabaseNode(ProcessHandle agent)
+      throws InterruptedException {
+    List<ProcessHandle> firstChildren = agent.children().toList();
+    Optional<ProcessHandle> node = Optional.empty();
+    while (node.isEmpty() && agent.isAlive()) {
+      Thread.sleep(5);
+      node =
+          agent
+              .children()
+              .filter(child -> !firstChildren.contains(child) && isDatabaseNode(child))
+              .findFirst();
+    }
+    return node.orElseThrow();
   }
 
   private static boolean isDatabaseNode(ProcessHandle process) {
