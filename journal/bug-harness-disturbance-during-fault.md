@@ -8,7 +8,7 @@
 | The routers were stopped during a partition | Their unplanned faults were recorded and ignored, and their clients' slots count as offered | A stop or exit of a router is `unplanned_database_fault` |
 | The controller paused between two steps, so a stall expired before the kill, or a restart followed the promotion | Each step was judged alone | A gap between the first injection and a later injection or heal is `fault_interrupted` |
 
-A shorter pause, a slow worker's marker and a slow agent delay a step too. The controller records each delay of over 500 ms, apart from triggers and the
+A shorter pause, a slow worker's marker and a slow agent delay a step or a heal too. The controller records each delay of over 500 ms, apart from triggers and the
 action's own time. It makes the round `fault_interrupted` only if a promotion or the end of an effect fell into it, so that a busy machine rarely costs a round.
 
 A worker that only misses polls looks like an outage. Later counters correct that before the outage is measured.

@@ -8,7 +8,7 @@ The final read went to the old primary, and 1,727 writes that it lacked were rep
 **Cause.** The controller read the only writable node that it could reach, even a former primary whose successor was merely out of reach.
 
 **Fix.** Before the final read and each round's read, the controller polls the agent of every silent successor. If a failed or silent machine, a stopped process
-or a harness step on its links explains the silence, it waits up to `failover.deadline` for the successor. Then the read fails as `no_primary`, exactly as if the
+or a harness step on its links, or a step that a failed machine left unfinished (seed 3,158,498), explains the silence, it waits up to `failover.deadline` for the successor. Then the read fails as `no_primary`, exactly as if the
 old primary had been demoted: a lost machine excuses that, and anything else leaves the round unresolved. No finding is published, and no restore
 overwrites the successor. After a step's kill, a crash on a working machine or an unexplained silence, the former primary is read, and the successor's acks are lost.
 

@@ -126,3 +126,9 @@ Seeds 1 to 100,000 pass, but their failures had guided the fixes. Six of the nex
 In 135663 the manager's machine is lost in round 2, so the old primary is never demoted, and that node is read. The round is
 published as `not_settled` with bounds of 0 to 0, although the successor lacked 1,028 acks. The attempt is invalid and the machine's
 loss excuses that round. Round 1's loss still makes the answer "no". Whether the failure "prevented the read" here is undecided.
+
+## Fresh seeds of 0.3.0
+
+About 150,000 trial seeds between 3,000,000 and 3,200,000, and 6,300 campaign seeds from 100,000, ran on successive builds, at up to 19 trials or 3 campaigns per CPU second. Six failed.
+Two were defects of the controller: [3,158,498](bug-lost-successor-machine.md) and [campaign 100,295](bug-clock-offsets-after-move.md). Three were [errors of the simulation](bug-simulation-exemptions.md),
+and in 3,060,386 the truth had not yet seen a promotion when the same event executed a write.

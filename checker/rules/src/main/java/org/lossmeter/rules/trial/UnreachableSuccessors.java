@@ -26,6 +26,29 @@ public record UnreachableSuccessors(
     return listCandidates().stream().filter(node -> isUnreachable(node, faults)).toList();
   }
 
+  /** A power cut first freezes its target, and then needs the agents of the target's peers. */
+  private static boolean isLeftUnfinished(
+      StepObservation step, String node, List<UnplannedFault> faults) {
+    boolean unfinished =
+        step.hasImpact(ActionProperties.Impact.EXIT)
+            ? step.status() != StepObservation.Status.APPLIED
+            : step.endMillis() == null;
+    return unfinished
+        && step.injectsFault()
+        && !step.resolveProperties().external()
+        && step.hasProcess(node)
+        && faults.stream()
+            .filter(
+                fault ->
+                    HarnessFailureRules.isMachineFailure(fault)
+                        || fault.kind() == UnplannedFault.Kind.AGENT_UNREACHABLE)
+            .anyMatch(
+                fault ->
+                    fault.overlaps(
+                        step.startMillis(),
+                        Objects.requireNonNullElse(step.endMillis(), Long.MAX_VALUE)));
+  }
+
   /** The acks of a successor that crashed on a working machine are really gone. */
   private boolean isUnreachable(String node, List<UnplannedFault> faults) {
     long replyMillis = history.findEarliestSilence(node);
@@ -50,6 +73,7 @@ public record UnreachableSuccessors(
           .anyMatch(fault -> fault.overlaps(replyMillis, lastPollMillis + 1));
     }
     return !causes.isEmpty()
+        || steps.stream().anyMatch(step -> isLeftUnfinished(step, node, faults))
         || harnessSteps.stream()
             .filter(
                 step ->

@@ -68,6 +68,35 @@ class UnreachableSuccessorsTest {
     assertThat(partitioned.listNodes(List.of()).contains("b")).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "AGENT_LOST, UNCONFIRMED, true",
+    "AGENT_UNREACHABLE, UNCONFIRMED, true",
+    "EXITED, UNCONFIRMED, false",
+    "AGENT_LOST, APPLIED, false"
+  })
+  void stepThatAFailedMachineLeftUnfinishedExplainsTheSilence(
+      UnplannedFault.Kind kind, StepObservation.Status status, boolean expected) {
+    StepObservation step =
+        new StepObservation(
+            "step",
+            "power-cut",
+            List.of("b"),
+            List.of(),
+            1_500,
+            2_500L,
+            status,
+            "",
+            List.of(StepEffect.ofProcess("b", 1)));
+    UnplannedFault fault = new UnplannedFault(kind, "manager", "", 1_000L, 3_000L);
+
+    assertThat(
+            new UnreachableSuccessors(HISTORY, List.of(step), List.of())
+                .listNodes(List.of(fault))
+                .contains("b"))
+        .isEqualTo(expected);
+  }
+
   private static StepObservation createStep(String action, String node, long endMillis) {
     return new StepObservation(
         "step",

@@ -2,6 +2,7 @@ package org.lossmeter.controller.fault;
 
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +57,7 @@ final class StepDelays {
       accumulatedMillis = 0;
     }
     addDelay(run, readyMillis);
-    if (run.injectsFault() && !run.getStep().describeAction().external()) {
+    if (isHeal(run) || (run.injectsFault() && !run.getStep().describeAction().external())) {
       CompletableFuture<Void> response = new CompletableFuture<>();
       response.thenRun(() -> addDelay(run, run.getStartMillis()));
       confirmation.whenComplete((confirmed, failure) -> response.complete(null));
@@ -81,11 +82,17 @@ final class StepDelays {
   /** A late confirmation alone shows no delay, because a restart or a power cut takes its time. */
   private void probeTargets(StepRun run, CompletableFuture<Void> response) {
     if (!response.isDone()) {
-      Futures.awaitAll(
-              context.agents().getHosts(run.getBoundStep().targets()).stream()
-                  .map(AgentPort::readUptime))
+      List<AgentPort> agents =
+          isHeal(run)
+              ? context.agents().listRequiredAgents()
+              : context.agents().getHosts(run.getBoundStep().targets());
+      Futures.awaitAll(agents.stream().map(AgentPort::readUptime))
           .whenComplete((unused, failure) -> response.complete(null));
     }
+  }
+
+  private static boolean isHeal(StepRun run) {
+    return run.getStep().action() == Action.HEAL;
   }
 
   private void addDelay(StepRun run, long sinceMillis) {

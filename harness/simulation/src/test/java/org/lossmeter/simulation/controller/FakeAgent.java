@@ -58,6 +58,7 @@ final class FakeAgent implements AgentPort {
   Consumer<String> stepListener = name -> {};
 
   long stepReplyDelayMillis;
+  long revertReplyDelayMillis;
 
   /** Runs after each SIGKILL. */
   Runnable killListener = () -> {};
@@ -160,7 +161,12 @@ final class FakeAgent implements AgentPort {
                         bound ->
                             revertedMillis.putIfAbsent(
                                 bound.step().name(), simulator.getNowMillis())))
-        .thenRun(revertListener);
+        .thenRun(revertListener)
+        .thenCompose(
+            unused ->
+                revertReplyDelayMillis == 0
+                    ? Futures.createCompleted()
+                    : simulator.awaitDelay(revertReplyDelayMillis * Simulator.MILLISECOND));
   }
 
   @Override

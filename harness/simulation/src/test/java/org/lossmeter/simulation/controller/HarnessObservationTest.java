@@ -65,6 +65,20 @@ class HarnessObservationTest {
   }
 
   @Test
+  void recordsAHealThatASlowAgentDelays() {
+    FakeTrial trial =
+        createTrial(
+            STALL, FakeTrial.KILL, "{action: wait, duration: 2s}", "{name: heal, action: heal}");
+    trial.agent.revertReplyDelayMillis = 2_000;
+    trial.runAt(11_950, () -> trial.agent.eventDelayMillis = 2_000);
+
+    assertThat(trial.runRound().harness().delays())
+        .extractingByKey("heal")
+        .satisfies(
+            delay -> assertThat(delay.millis() - delay.dueMillis()).isCloseTo(2_000, within(50L)));
+  }
+
+  @Test
   void waitForATriggerIsNoDelay() {
     FakeTrial trial =
         createTrial(
