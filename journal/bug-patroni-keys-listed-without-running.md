@@ -10,6 +10,8 @@ A node's `use_slots`, which Patroni ignores, and an overridden `use_pg_rewind` w
 **Fix.** Every node gets the first node's section. Another stated value of `synchronous_*` or `fsync` is refused, because the files
 do not show which node started the user's cluster. Set-up compares the listed keys of the section with `patroni.dynamic.json`.
 
+The first version also refused a stated default that the first node omits, which an independent tester (a model) found.
+
 **Not compared.** Patroni's tags and node-local keys, the directives of a Sentinel's own process, Redis's `maxclients`, and the
 parameters that pgJDBC sets or `pg_settings` omits. They are passed on as written. A Sentinel confirms each group option by its reply
 to `SENTINEL SET`.

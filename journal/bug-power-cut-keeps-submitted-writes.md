@@ -28,6 +28,15 @@ presumably promoted the replica that was behind: a restarted one has no replicat
 **Wrong guesses.** With flushes on both filesystems, an append and fsync took 5.8 ms instead of 2.4 ms, and MySQL trials were
 inconclusive. Without the outer flush it takes 2.1 ms. Replicas were first stalled in turn, which let the first fall behind.
 
+**Two regressions**, found by an independent tester (a model) of this fix.
+
+- A replica that was no target caught up during the stall, so a cut of the primary and its fastest replica got a false `zero_loss`.
+  If a replica survives, disks are now stalled only when replicas confirm on receipt and the primary is a target, and its links to the
+  survivors stall first. Test: `PowerCutOrderTest`.
+- SIGKILL of the agent's process group during the stall also killed the shell that thaws the image. That shell now has its own
+  session. A kill of the whole cgroup would still reach it, which was not run. Test:
+  `ServerDirectoryTest.mountHolderLeadsItsOwnProcessGroup`.
+
 **Cost.** A node needs two loop devices, and its fsyncs no longer flush the host's disk. A power cut of a replica takes 100 ms
 longer. The kernel logs I/O errors of the loop device. Kept data needs two mounts.
 

@@ -154,9 +154,6 @@ final class NodeConfiguration {
     required.forEach(
         (parameter, value) ->
             changes.add(SettingChange.createRequired(parameter, user.getValue(parameter), value)));
-    for (String fileName : user.unreadableFileNames()) {
-      changes.add(SettingChange.createRequired(fileName, "unreadable", "empty"));
-    }
     for (Parameter parameter : user.serverParameters()) {
       if (required.containsKey(parameter.name())) {
         continue;

@@ -13,10 +13,8 @@ import org.lossmeter.common.UsageException;
  * The files that one of the user's servers reads, in order.
  *
  * @param altered the files of ALTER SYSTEM, which a server reads after all others
- * @param unreadableNames the unlisted files in a server's directory that is closed to this user.
- *     They are omitted, as on a machine without that directory.
  */
-record ServerFiles(List<String> base, List<String> altered, List<String> unreadableNames) {
+record ServerFiles(List<String> base, List<String> altered) {
   private static final String ALTERED_FILE = "postgresql.auto.conf";
 
   /** Adds the files that a server reads besides the {@code listed} ones. */
@@ -30,11 +28,10 @@ record ServerFiles(List<String> base, List<String> altered, List<String> unreada
         altered.add(sibling.toString());
       }
     }
-    List<String> unreadableNames = new ArrayList<>();
     if (base.isEmpty() && patroni != null) {
-      findBaseFile(patroni, unreadableNames).ifPresent(base::add);
+      findBaseFile(patroni).ifPresent(base::add);
     }
-    return new ServerFiles(base, altered, unreadableNames);
+    return new ServerFiles(base, altered);
   }
 
   /**
@@ -42,22 +39,18 @@ record ServerFiles(List<String> base, List<String> altered, List<String> unreada
    * given.
    */
   ServerFiles addDataDirectory(String directory) {
-    if (!altered.isEmpty()) {
-      return this;
-    }
-    List<String> names = new ArrayList<>(unreadableNames);
-    return new ServerFiles(
-        base, findInDirectory(directory, ALTERED_FILE, names).stream().toList(), names);
+    return altered.isEmpty()
+        ? new ServerFiles(base, findInDirectory(directory, ALTERED_FILE).stream().toList())
+        : this;
   }
 
-  private static Optional<String> findBaseFile(PatroniFile patroni, List<String> unreadableNames) {
+  private static Optional<String> findBaseFile(PatroniFile patroni) {
     String file = patroni.baseFile();
     if (file == null) {
       JsonNode section = patroni.content().path("postgresql");
       return findInDirectory(
           section.path("config_dir").asText(section.path("data_dir").asText("")),
-          "postgresql.base.conf",
-          unreadableNames);
+          "postgresql.base.conf");
     }
     if (!Path.of(file).isAbsolute() || !Files.exists(Path.of(file))) {
       throw new UsageException(
@@ -67,16 +60,16 @@ record ServerFiles(List<String> base, List<String> altered, List<String> unreada
     return Optional.of(file);
   }
 
-  /** Adds {@code name} to {@code unreadableNames} if the file may exist but cannot be read. */
-  private static Optional<String> findInDirectory(
-      String directory, String name, List<String> unreadableNames) {
+  private static Optional<String> findInDirectory(String directory, String name) {
     Path file = Path.of(directory, name);
     if (!file.isAbsolute() || !Files.isDirectory(Path.of(directory)) || Files.notExists(file)) {
       return Optional.empty();
     }
     if (!Files.isReadable(file)) {
-      unreadableNames.add(name);
-      return Optional.empty();
+      throw new UsageException(
+          "cannot read the "
+              + name
+              + " in the server's directory; list a copy as a server file of the configuration, or an empty file of that name if it sets nothing");
     }
     return Optional.of(file.toString());
   }

@@ -34,7 +34,6 @@ record UserConfiguration(
     List<Parameter> serverParameters,
     Map<String, Parameter> parameters,
     List<Parameter> alteredParameters,
-    List<String> unreadableFileNames,
     @Nullable PatroniFile patroni) {
 
   /** An option of a connection string or URI. A quoted value is consumed whole. */
@@ -213,7 +212,6 @@ record UserConfiguration(
         List.copyOf(selectLastValues(List.of(base, altered, overrides)).values()),
         selectLastValues(List.of(base, patroniParameters, altered, overrides)),
         altered,
-        files.unreadableNames(),
         patroni);
   }
 

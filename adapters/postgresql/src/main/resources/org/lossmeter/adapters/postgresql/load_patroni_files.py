@@ -21,6 +21,14 @@ from patroni.version import __version__
 
 DYNAMIC_SECTION = "/bootstrap/dcs"
 DURABILITY_KEY = re.compile(DYNAMIC_SECTION + r"(/postgresql/parameters)?/(synchronous_\w+|fsync)")
+DURABILITY_DEFAULTS = {
+    "fsync": True,
+    "synchronous_commit": True,
+    "synchronous_mode": False,
+    "synchronous_mode_strict": False,
+    "synchronous_node_count": 1,
+    "synchronous_standby_names": "",
+}
 
 
 def add_locations(locations, file, prefix, node):
@@ -48,12 +56,12 @@ def load_files(files):
     return content, locations
 
 
-def get_normalized_value(content, pointer):
-    """Returns the value at pointer in one spelling, or None if there is none."""
+def get_normalized_value(content, pointer, default=None):
+    """Returns the value at pointer in one spelling, or default if there is none."""
     for key in pointer.split("/")[1:]:
         content = content.get(key) if isinstance(content, dict) else None
     if content is None:
-        return None
+        return default
     switch = parse_bool(content)
     return str(content).lower() if switch is None else switch
 
@@ -63,7 +71,8 @@ def adopt_dynamic_section(content, locations, first_files):
     first_content, first_locations = load_files(first_files)
     for pointer in [key for key in locations if key.startswith(DYNAMIC_SECTION)]:
         location = locations.pop(pointer)
-        allowed_values = (None, get_normalized_value(first_content, pointer))
+        default = DURABILITY_DEFAULTS.get(os.path.basename(pointer))
+        allowed_values = (None, get_normalized_value(first_content, pointer, default))
         if DURABILITY_KEY.fullmatch(pointer) and get_normalized_value(content, pointer) not in allowed_values:
             sys.exit(
                 f"{location}: {os.path.basename(pointer)} differs from the first node's bootstrap.dcs, "

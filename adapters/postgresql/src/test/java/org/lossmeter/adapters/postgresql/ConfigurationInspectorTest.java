@@ -373,7 +373,7 @@ class ConfigurationInspectorTest {
         directory.resolve("a.yml"), "bootstrap: {dcs: {synchronous_mode: 'on', retry_timeout: 9}}");
     Files.writeString(
         directory.resolve("b.yml"),
-        "bootstrap: {dcs: {synchronous_mode: true, retry_timeout: 8, postgresql: {parameters: {work_mem: 8MB}}}}");
+        "bootstrap: {dcs: {synchronous_mode: true, synchronous_mode_strict: false, synchronous_node_count: 1, retry_timeout: 8, postgresql: {parameters: {work_mem: 8MB, fsync: on}}}}");
     assertThat(inspectConfiguration(files, "patroni").nodes().get("database-2").lines())
         .containsExactly(
             "bootstrap.dcs.synchronous_mode: \"on\"", "bootstrap.dcs.retry_timeout: 9");
@@ -435,16 +435,17 @@ class ConfigurationInspectorTest {
 
   /** A cycle of links denies even root, as a data directory with mode 0700 denies other users. */
   @Test
-  void reportsAnUnreadableFileOfTheDataDirectory() throws IOException {
+  void refusesAnUnreadableFileOfTheDataDirectory() throws IOException {
     Path dataDirectory = Files.createDirectory(directory.resolve("data"));
     Path file = dataDirectory.resolve("postgresql.auto.conf");
     Files.createSymbolicLink(file, file);
 
-    ConfigurationInspection inspection =
-        inspectFile("postgresql.conf", "data_directory = '" + dataDirectory + "'");
+    assertThatThrownBy(() -> inspectFile("a.conf", "data_directory = '" + dataDirectory + "'"))
+        .hasMessageContainingAll("cannot read the postgresql.auto.conf", "or an empty file");
 
-    assertThat(inspection.nodes().get("database-1").changes())
-        .contains(SettingChange.createRequired("postgresql.auto.conf", "unreadable", "empty"));
+    Files.writeString(directory.resolve("postgresql.auto.conf"), "");
+    assertThat(inspectConfiguration("server: [a.conf, postgresql.auto.conf]", "builtin").nodes())
+        .hasSize(4);
   }
 
   private ConfigurationInspection inspectFile(String file, String content, String... overrides)

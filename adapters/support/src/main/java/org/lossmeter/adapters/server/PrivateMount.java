@@ -12,7 +12,8 @@ import org.lossmeter.common.IoFutures;
 
 /**
  * A mount in a namespace of its own. A child process holds the namespace until its standard input
- * ends, so the kernel unmounts it even if the agent is killed.
+ * ends, so the kernel unmounts it even if the agent is killed. It has its own session, so that it
+ * survives a kill of the agent's process group.
  */
 final class PrivateMount {
   private static final String READY_LINE = "mounted";
@@ -63,6 +64,7 @@ final class PrivateMount {
     Process holder =
         ServerPrograms.startProgram(
             List.of(
+                "setsid",
                 "unshare",
                 "--mount",
                 "--propagation=private",

@@ -123,6 +123,16 @@ class ServerDirectoryTest {
     await().until(() -> ServerPrograms.runProgram(listDevices).isEmpty());
   }
 
+  /** Only the holder can thaw the image after a kill of the agent's process group. */
+  @Test
+  void mountHolderLeadsItsOwnProcessGroup() throws IOException {
+    ServerDirectory directory = attachDirectory("server", createImage("server.ext4"));
+    String holderPid = directory.resolveLocalPath("").getName(1).toString();
+
+    assertThat(Files.readString(Path.of("/proc", holderPid, "status")))
+        .containsPattern("NSpgid:\t" + holderPid + "\\s");
+  }
+
   @Test
   void refusesToShutDownAnotherFilesystem() throws IOException {
     ServerDirectory otherDirectory = attachDirectory("other", createImage("other.ext4"));

@@ -19,9 +19,12 @@ import org.lossmeter.controller.TrialContext;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.load.BurstRun;
 import org.lossmeter.recording.observation.StepEffect;
+import org.lossmeter.settings.AckPoint;
 import org.lossmeter.settings.FaultStep;
+import org.lossmeter.settings.ReplicationMode;
 import org.lossmeter.settings.Role;
 import org.lossmeter.settings.Signal;
+import org.lossmeter.settings.TrialSettings;
 import org.lossmeter.settings.action.DiskActions;
 import org.lossmeter.settings.action.ProcessActions;
 import org.lossmeter.settings.action.StepDriver;
@@ -167,8 +170,23 @@ final class StepOperations implements StepDriver {
   @Override
   public CompletableFuture<Void> suspendTargets() {
     FaultStep stop = FaultStep.of(new ProcessActions.SendSignal(Signal.STOP, true));
-    List<String> replicas = listReplicasToStall();
-    if (replicas.isEmpty()) {
+    TrialSettings settings = context.plan().settings();
+    if (!settings.database().resolveType().needsStallBeforePowerCut()) {
+      return applyPart(stop);
+    }
+    // A stalled primary would stop acknowledging, and its replicas would catch up before the cut.
+    List<String> survivors = listReplicas();
+    List<String> replicas = survivors.stream().filter(bound.targets()::contains).toList();
+    survivors.removeAll(replicas);
+    List<String> primaries = new ArrayList<>(selectTargets(role -> role == Role.DATABASE));
+    primaries.removeAll(replicas);
+    // A surviving replica would catch up during the stall, unless it is cut off from the primary.
+    // That adds to its lag, so it is done only if a stalled replica can still confirm a write.
+    boolean confirmsBeforeSync =
+        settings.replication().mode() != ReplicationMode.ASYNC
+            && settings.replication().ackPoint() == AckPoint.RECEIVE;
+    if (replicas.isEmpty()
+        || (!survivors.isEmpty() && (primaries.isEmpty() || !confirmsBeforeSync))) {
       return applyPart(stop);
     }
     // SIGSTOP does not stop the other threads of a process whose main thread waits for its disk.
@@ -176,17 +194,21 @@ final class StepOperations implements StepDriver {
     others.removeAll(replicas);
     // An agent stalls the targets of one part in turn, which would let the first fall behind.
     FaultStep stall = FaultStep.of(new DiskActions.Stall());
-    return Futures.awaitAll(replicas.stream().map(replica -> applyPart(stall, List.of(replica))))
-        .thenCompose(unused -> awaitDelay(FINAL_SYNC_DURATION))
-        .thenCompose(unused -> applyPart(stop, others));
+    return Futures.runSequence(
+        () ->
+            survivors.isEmpty()
+                ? Futures.createCompleted()
+                : injector.silenceLinks(primaries, survivors),
+        () ->
+            Futures.awaitAll(replicas.stream().map(replica -> applyPart(stall, List.of(replica)))),
+        () -> awaitDelay(FINAL_SYNC_DURATION),
+        () -> applyPart(stop, others));
   }
 
-  /** A stalled primary would stop acknowledging, and its replicas would catch up before the cut. */
-  private List<String> listReplicasToStall() {
-    if (!context.plan().settings().database().resolveType().needsStallBeforePowerCut()) {
-      return List.of();
-    }
-    List<String> replicas = new ArrayList<>(selectTargets(role -> role == Role.DATABASE));
+  /** Includes the nodes whose role is unknown. */
+  private List<String> listReplicas() {
+    List<String> replicas = new ArrayList<>();
+    context.plan().getProcesses(Role.DATABASE).forEach(node -> replicas.add(node.name()));
     context.monitor().listStatuses().stream()
         .filter(NodeStatus::primary)
         .forEach(primary -> replicas.remove(primary.node()));

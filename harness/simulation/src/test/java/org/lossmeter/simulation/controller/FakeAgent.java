@@ -87,7 +87,7 @@ final class FakeAgent implements AgentPort {
   private final AttemptPlan plan;
   private final Simulator simulator;
   private final FakeCluster cluster;
-  private final List<BoundStep> steps = new ArrayList<>();
+  final List<BoundStep> steps = new ArrayList<>();
 
   FakeAgent(AttemptPlan plan, Simulator simulator, FakeCluster cluster) {
     this.plan = plan;
