@@ -14,5 +14,7 @@
 
 - Round 1 of that trial had 4.2 s. The machine was overloaded, so gaps of that length also preceded the fault, and were left out
   as designed. The manual had stated that rule only for low rates, and now gives its condition.
+- A worker dates an ack when it reads it. On starved cores the longest gap therefore still differed from the wire's by up to 222 ms.
+  The oracle's `two_outages` was within 3 ms.
 - `disk_bytes` already omits the holes of sparse files, and [bug-event-times.md](bug-event-times.md) corrects the clocks' drift.
 - Latency is defined as the slowest worker's, and `discarded_bytes` as unknown on real servers.

@@ -10,3 +10,6 @@
 **Cost.** A heal between namespaces first lists the nodes' sockets.
 
 **Tests.** `LinkRulesTest.storeMembersAsTargetsNeedOneConnectionOfEachPeer` and `PacketFilterTest`.
+
+An independent tester (a model) saw `flapping-link` under three Sentinels miss a step in 5 of 6 rounds, before these fixes and
+those of [bug-varied-presets-under-patroni.md](bug-varied-presets-under-patroni.md). With them, none of five rounds did.

@@ -11,3 +11,6 @@ lacked. A campaign's attempt may list no write twice. A version that exists for 
 invalid trial are not checked, because it has no final dump.
 
 **Tests.** `EvidenceChecksTest.comparesRunningFindingsWithTheTrueLoss`, and `OracleTrialTest` for the copying.
+
+On version 0.2.0, three rounds with a wiped primary and a failback now give four violations, such as a published lower bound of
+6,497 for 3,111 lost writes. In `oracle/run promises` on the fixed build, 37 trials published a loss, without a violation.

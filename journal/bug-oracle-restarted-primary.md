@@ -13,3 +13,6 @@ The oracle had two defects.
 
 **Tests.** `EvidenceChecksTest.matchesAReadWithTheRestartThatAcknowledgedItsWrites` and
 `requiresOfAPrimaryThatReturnsTheAcksFromBeforeItsPromotion`.
+
+With both fixes, eight further rounds had no violation, and both counted 19,606. Only the unit test reproduces the low total, which
+needs a restart within 250 ms. So lossmeter's 22,482 was most probably right.

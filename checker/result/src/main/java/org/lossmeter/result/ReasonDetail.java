@@ -17,6 +17,9 @@ public enum ReasonDetail {
   STEPS_UNFINISHED(Reason.FAULT_INTERRUPTED, "the fault did not reach its last step"),
   STEPS_UNOBSERVED(
       Reason.FAULT_INTERRUPTED, "the controller paused between the first injection and step '%s'"),
+  SLOW_START(
+      Reason.FAULT_INTERRUPTED,
+      "%s started so slowly after step '%s' that another node was promoted first"),
   STEP_DELAYED(
       Reason.FAULT_INTERRUPTED,
       "the harness delayed step '%s' by %,d ms, past a promotion or the end of an effect"),

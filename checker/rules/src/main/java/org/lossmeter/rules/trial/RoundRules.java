@@ -40,8 +40,10 @@ public record RoundRules(Rounds rounds, int number, RoundObservation observed) {
       load.checkAcksWithoutFault();
     } else {
       ManagerFailureRule.checkRound(this, first.startMillis(), reasons);
-      new StepTimingRules(observed, rounds.observations.roles(), rounds.history)
-          .checkSteps(first, reasons);
+      StepTimingRules timing =
+          new StepTimingRules(observed, rounds.observations.roles(), rounds.history);
+      timing.checkSteps(first, reasons);
+      timing.checkImmediateRestart(rounds.recording.trial().settings(), reasons);
       checkAgentPauses(first.startMillis(), reasons);
       load.checkAcks(first);
       load.checkClientAccess(observed.findReferenceStep().orElseThrow());

@@ -1,5 +1,6 @@
 package org.lossmeter.rules.trial;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import org.lossmeter.common.fact.ActionProperties.Impact;
 import org.lossmeter.recording.observation.HarnessObservation;
@@ -14,6 +15,9 @@ import org.lossmeter.result.Reasons;
 record StepTimingRules(RoundObservation round, List<RoleObservation> roles, RoleHistory history) {
   /** Under the length of any gap, and over the time by which a gap can precede its pause. */
   private static final long GAP_MARGIN_MILLIS = 500;
+
+  /** A built-in node needs longer to start only on an overloaded machine. */
+  private static final long MAX_START_MILLIS = 2_000;
 
   void checkSteps(StepObservation first, Reasons reasons) {
     List<StepObservation> later =
@@ -32,6 +36,41 @@ record StepTimingRules(RoundObservation round, List<RoleObservation> roles, Role
         reasons.add(ReasonDetail.STEP_DELAYED, step.name(), delay.millis() - delay.dueMillis());
       }
     }
+  }
+
+  /**
+   * Under {@code restart_as_primary}, a primary that restarts at once keeps its role. A slow start
+   * replaces that with a harmless failover. A real server's start time is its own behavior.
+   */
+  void checkImmediateRestart(JsonNode settings, Reasons reasons) {
+    StepObservation reference = round.findReferenceStep().orElse(null);
+    if (reference == null
+        || !settings.at("/failover/restart_as_primary").asBoolean()
+        || !settings.at("/database/type").asText().equals("builtin")) {
+      return;
+    }
+    String primary =
+        history.findLastPrimary(reference.startMillis()).map(RoleObservation::node).orElse("");
+    round.steps().stream()
+        .skip(round.steps().indexOf(reference))
+        .takeWhile(step -> !step.action().equals("wait"))
+        .filter(step -> step.action().equals("restart") && step.countEffects(primary) > 0)
+        .findFirst()
+        .filter(restart -> hasSlowStart(primary, reference.startMillis(), restart.startMillis()))
+        .ifPresent(restart -> reasons.add(ReasonDetail.SLOW_START, primary, restart.name()));
+  }
+
+  private boolean hasSlowStart(String node, long faultMillis, long restartMillis) {
+    long promotionMillis =
+        history.listPromotions(faultMillis, round.findEndMillis()).stream()
+            .mapToLong(RoleObservation::millis)
+            .min()
+            .orElse(restartMillis);
+    return promotionMillis - restartMillis > MAX_START_MILLIS
+        && roles.stream()
+            .filter(role -> role.node().equals(node))
+            .filter(role -> role.millis() > restartMillis && role.millis() <= promotionMillis)
+            .noneMatch(role -> role.role() == NodeRole.PRIMARY || role.role() == NodeRole.REPLICA);
   }
 
   /** A heal is a step without an impact in which an effect ends at once. */

@@ -66,6 +66,8 @@ class EvidenceRulesTest {
 
   private boolean intermediateAck;
   private boolean requiresFailover = true;
+  private boolean restartAsPrimary;
+  private String databaseType = "";
   private @Nullable LoadInterval externalWindow = createExternalWindow(500);
   private Map<String, LoadInterval> stepWindows = Map.of("fault", createExternalWindow(0));
 
@@ -445,6 +447,35 @@ class EvidenceRulesTest {
     assertThat(findReasons().containsKey(Reason.UNPLANNED_DATABASE_FAULT)).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "builtin, true, false, 6200, 9500, true",
+    "builtin, true, false, 6200, 8000, false",
+    "builtin, true, false, 7000, 9500, false",
+    "builtin, true, true, 6200, 9500, false",
+    "builtin, false, false, 6200, 9500, false",
+    "postgresql, true, false, 6200, 9500, false"
+  })
+  void slowStartMustNotCostAPrimaryItsRole(
+      String type,
+      boolean resumes,
+      boolean waits,
+      long restartMillis,
+      long replyMillis,
+      boolean expected) {
+    databaseType = type;
+    restartAsPrimary = resumes;
+    if (waits) {
+      steps.add(createStep("hold", "wait", 6_100, List.of()));
+    }
+    steps.add(
+        createStep("last", "restart", restartMillis, List.of(), StepEffect.ofProcess(OLD, 1)));
+    observeRole(replyMillis, OLD, NodeRole.REPLICA, 1);
+    roles.sort(Comparator.comparingLong(RoleObservation::millis));
+
+    assertThat(findReasons().containsKey(Reason.FAULT_INTERRUPTED)).isEqualTo(expected);
+  }
+
   private void setStepWindow(String step, long millis, long ackCount) {
     stepWindows =
         Map.of(
@@ -555,7 +586,9 @@ class EvidenceRulesTest {
             .valueToTree(
                 Map.of(
                     "failover",
-                    Map.of("settle_time", "4s"),
+                    Map.of("settle_time", "4s", "restart_as_primary", restartAsPrimary),
+                    "database",
+                    Map.of("type", databaseType),
                     "fault",
                     Map.of("requires_failover", requiresFailover)));
     TrialRecord trial =
