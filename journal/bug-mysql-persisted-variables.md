@@ -9,4 +9,8 @@
 **Fix.** It is read from the data directory on this machine, or beside a listed file, and overrides the files unless
 `persisted_globals_load` is off. A file that MySQL 9.6 wrote, with a semi-sync timeout of 700 ms, gave `loss`.
 
-**Test.** `MysqlInspectionTest.persistedVariablesOverrideTheFiles`.
+A second tester (a model) got a false `zero_loss` as a user who could not enter the data directory. That is now refused, until a copy
+is listed or lies beside a listed file. An unlisted file that overrides an option in which the nodes differ is refused too.
+
+**Tests.** `MysqlInspectionTest`: `persistedVariablesOverrideTheFiles`, `unreadablePersistedVariablesNeedAListedCopy`,
+`unlistedPersistedVariablesDoNotHideADifferenceBetweenNodes`.

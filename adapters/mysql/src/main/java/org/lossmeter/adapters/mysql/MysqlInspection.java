@@ -46,6 +46,7 @@ final class MysqlInspection {
       variables.put(node, options.apply(node).variables());
       observations.put(node, options.apply(node).describeConfiguration());
     }
+    PersistedVariables.refuseHiddenDifferences(optionsByFiles);
     SemiSyncRules rules = SemiSyncRules.of(settings, variables, nodes.get(0));
     String origin =
         rules.listDecidingVariables().stream()

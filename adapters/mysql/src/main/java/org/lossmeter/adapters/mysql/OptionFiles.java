@@ -44,6 +44,9 @@ final class OptionFiles {
     List<SourceLine> allLines = new ArrayList<>();
     List<ServerOption> options = new ArrayList<>();
     for (String name : files.server()) {
+      if (server.flavor() instanceof MysqlFlavor && PersistedVariables.isPersistedFile(name)) {
+        continue;
+      }
       Path file = Path.of(name);
       List<SourceLine> lines = expandIncludes(file, SourceLine.readLines(file, 0));
       allLines.addAll(lines);

@@ -4,7 +4,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.lossmeter.common.Json;
@@ -17,17 +19,13 @@ final class PersistedVariables {
 
   private PersistedVariables() {}
 
-  /** Looks in the data directory on this machine, and then beside the listed files. */
+  static boolean isPersistedFile(String path) {
+    return Path.of(path).endsWith(FILE_NAME);
+  }
+
   static List<ServerOption> readOptions(
       ServerProgram server, ConfigurationFiles files, List<ServerOption> fileOptions) {
-    Optional<Path> file =
-        Stream.concat(
-                ServerOption.findLast(fileOptions, "datadir").map(ServerOption::value).stream()
-                    .map(directory -> Path.of(directory, FILE_NAME))
-                    .filter(Path::isAbsolute),
-                files.server().stream().map(name -> Path.of(name).resolveSibling(FILE_NAME)))
-            .filter(Files::exists)
-            .findFirst();
+    Optional<Path> file = findCopy(files).or(() -> findInDataDirectory(fileOptions));
     String switchName = "persisted_globals_load";
     if (file.isEmpty()
         || !server
@@ -39,8 +37,55 @@ final class PersistedVariables {
       return streamOptions(Json.getMapper().readTree(file.get().toFile())).toList();
     } catch (IOException e) {
       // The cause may quote a secret.
-      throw new UsageException(file.get() + " overrides the server files, but is no readable JSON");
+      throw new UsageException(
+          "cannot read "
+              + file.get()
+              + " as JSON; list a copy as a server file of the configuration, or an empty file of that name if it sets nothing");
     }
+  }
+
+  /** An unlisted file may belong to one node only, so it must not make different nodes equal. */
+  static void refuseHiddenDifferences(Map<ConfigurationFiles, ServerOptions> optionsByFiles) {
+    Map<ServerOption, Optional<String>> overriddenLines = new HashMap<>();
+    optionsByFiles.forEach(
+        (files, options) -> {
+          if (files.server().stream().anyMatch(PersistedVariables::isPersistedFile)) {
+            return;
+          }
+          List<ServerOption> fileOptions =
+              options.userOptions().stream()
+                  .filter(option -> !isPersistedFile(option.origin()))
+                  .toList();
+          for (ServerOption option : options.userOptions()) {
+            Optional<String> line =
+                ServerOption.findLast(fileOptions, option.getVariableName())
+                    .map(ServerOption::formatLine);
+            if (isPersistedFile(option.origin())
+                && !overriddenLines.computeIfAbsent(option, unused -> line).equals(line)) {
+              throw new UsageException(
+                  "%s overrides %s, in which the nodes' files differ; list each node's own copy as a server file of that node"
+                      .formatted(FILE_NAME, option.getVariableName()));
+            }
+          }
+        });
+  }
+
+  /** Returns the last listed file, or else the last one beside a listed file. */
+  private static Optional<Path> findCopy(ConfigurationFiles files) {
+    return Stream.concat(
+            files.server().stream()
+                .map(name -> Path.of(name).resolveSibling(FILE_NAME))
+                .filter(Files::exists),
+            files.server().stream().filter(PersistedVariables::isPersistedFile).map(Path::of))
+        .reduce((earlier, later) -> later);
+  }
+
+  /** Also returns a file that may exist in a directory which this user cannot enter. */
+  private static Optional<Path> findInDataDirectory(List<ServerOption> fileOptions) {
+    return ServerOption.findLast(fileOptions, "datadir")
+        .map(ServerOption::value)
+        .map(directory -> Path.of(directory, FILE_NAME))
+        .filter(file -> file.isAbsolute() && !Files.notExists(file));
   }
 
   /** The sections differ by version. The server ignores an unknown variable, like a loose one. */

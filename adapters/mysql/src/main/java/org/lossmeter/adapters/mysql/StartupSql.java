@@ -75,9 +75,14 @@ final class StartupSql {
     String[] statements = code.replaceAll("\\s+", " ").split(";", -1);
     for (int index = 0; index < statements.length; index++) {
       if (!isIsolated(statements[index].strip())) {
+        String remedy =
+            PersistedVariables.isPersistedFile(option.origin())
+                ? "list a copy of %s without it as a server file".formatted(option.origin())
+                : "put any equivalent options and an empty %s in a second file"
+                    .formatted(option.name());
         throw new UsageException(
-            "%s changes replication or runs other code in statement %s, but a trial runs no SQL from the files; put any equivalent options and an empty %s in a second file"
-                .formatted(option, index + 1, option.name()));
+            "%s changes replication or runs other code in statement %s, but a trial runs no SQL from the files; %s"
+                .formatted(option, index + 1, remedy));
       }
     }
   }

@@ -248,6 +248,39 @@ class MysqlInspectionTest {
         .isEqualTo("1 10s receive");
   }
 
+  /** A cycle of links denies even root, as a data directory with mode 0700 denies other users. */
+  @Test
+  void unreadablePersistedVariablesNeedAListedCopy() throws IOException {
+    ServerCluster.resolveSettings(LocalConfiguration.load(null), "mysql");
+    Path data = Files.createDirectory(directory.resolve("data"));
+    Files.createSymbolicLink(data.resolve("mysqld-auto.cnf"), data.resolve("mysqld-auto.cnf"));
+    assertThatThrownBy(() -> inspectFile("mysql", "datadir=" + data))
+        .hasMessageContainingAll("cannot read", "mysqld-auto.cnf", "or an empty file");
+
+    String files = "server: [my.cnf, mysqld-auto.cnf]";
+    Path copy = directory.resolve("mysqld-auto.cnf");
+    Files.writeString(copy, "{\"mysql_server\": {\"init_connect\": {\"Value\": \"DO audit()\"}}}");
+    assertThatThrownBy(() -> resolveMysqlFiles(files))
+        .hasMessageContaining("a copy of mysqld-auto.cnf without");
+
+    Files.writeString(copy, "");
+    assertThat(resolveMysqlFiles(files).database().configuration()).isEqualTo("team");
+  }
+
+  @Test
+  void unlistedPersistedVariablesDoNotHideADifferenceBetweenNodes() throws IOException {
+    ServerCluster.resolveSettings(LocalConfiguration.load(null), "mysql");
+    writeConfiguration("log_bin");
+    Files.writeString(directory.resolve("weak.cnf"), "[mysqld]\nsync_binlog=0\n");
+    Files.writeString(
+        directory.resolve("mysqld-auto.cnf"),
+        "{\"mysql_server\": {\"sync_binlog\": {\"Value\": \"1\"}}}");
+
+    assertThatThrownBy(
+            () -> resolveMysqlFiles("server: my.cnf, nodes: {database-3: {server: weak.cnf}}"))
+        .hasMessageContaining("sync_binlog, in which the nodes' files differ");
+  }
+
   @Test
   void pluginDirectoryWithoutTheSemiSyncLibrariesIsRefused() {
     ServerCluster.resolveSettings(LocalConfiguration.load(null), "mysql");
@@ -399,6 +432,14 @@ class MysqlInspectionTest {
     return LocalConfiguration.load(
         Files.writeString(
             directory.resolve("local.yaml"), "configurations: {team: {server: my.cnf}}"));
+  }
+
+  private TrialSettings resolveMysqlFiles(String fields) throws IOException {
+    Path local =
+        Files.writeString(
+            directory.resolve("local.yaml"), "configurations: {team: {%s}}".formatted(fields));
+    return ServerCluster.resolveSettings(
+        LocalConfiguration.load(local), "mysql", "database.configuration=team");
   }
 
   private static String formatReplication(ConfigurationInspection inspection) {
