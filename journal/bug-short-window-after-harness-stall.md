@@ -11,6 +11,7 @@ A window that was marked again, because a pause had made it too long, was also n
 short, like the first.
 
 A second fix moved the simulation's start of the steady load to the restore's confirmation. That only weakened `ZERO_LOSS_NEEDS_LOAD`, and was reverted.
+The restored invariant found seed 3,194,743, in which a worker stopped as the restore ended. Counters that arrive over 250 ms late now give the window its full length too (`ShortSimulationTest`).
 
 Tests: `RoundsTest.harnessStallDuringARestoreGivesTheNextLoadWindowItsFullLength` and
 `LoadObservationTest.campaignRepeatsARenewedWindowWhoseLoadFellShort`.

@@ -129,6 +129,6 @@ loss excuses that round. Round 1's loss still makes the answer "no". Whether the
 
 ## Fresh seeds of 0.3.0
 
-About 150,000 trial seeds between 3,000,000 and 3,200,000, and 6,300 campaign seeds from 100,000, ran on successive builds, at up to 19 trials or 3 campaigns per CPU second. Six failed.
-Two were defects of the controller: [3,158,498](bug-lost-successor-machine.md) and [campaign 100,295](bug-clock-offsets-after-move.md). Three were [errors of the simulation](bug-simulation-exemptions.md),
+About 190,000 trial seeds between 3,000,000 and 3,230,000, and 6,300 campaign seeds from 100,000, ran on successive builds, at up to 19 trials or 3 campaigns per CPU second. Seven failed.
+Three were defects of the controller: [3,194,743](bug-short-window-after-harness-stall.md), [3,158,498](bug-lost-successor-machine.md) and [campaign 100,295](bug-clock-offsets-after-move.md). Three were [errors of the simulation](bug-simulation-exemptions.md),
 and in 3,060,386 the truth had not yet seen a promotion when the same event executed a write.

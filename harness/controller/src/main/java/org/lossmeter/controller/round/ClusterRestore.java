@@ -90,8 +90,10 @@ final class ClusterRestore {
   private boolean hasInterruptedLoad(LoadObservation start, LoadObservation end) {
     long droppedCount =
         end.countDropped() - start.countDropped() - context.plan().settings().load().workers();
-    return (double) droppedCount * (end.millis() - start.millis())
-        > (double) MAX_STALL_MILLIS * (end.scheduled() - start.scheduled());
+    // A worker that stalls at the end of the restore shows only in its late reply.
+    return context.clock().getMillis() - end.millis() > MAX_STALL_MILLIS
+        || (double) droppedCount * (end.millis() - start.millis())
+            > (double) MAX_STALL_MILLIS * (end.scheduled() - start.scheduled());
   }
 
   /**
