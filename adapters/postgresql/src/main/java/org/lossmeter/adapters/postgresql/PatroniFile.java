@@ -254,7 +254,8 @@ record PatroniFile(
     return APPLIED_KEY.matcher(pointer).matches()
         && !replaced
         && !isOverridden(pointer)
-        && !(pointer.startsWith(DYNAMIC_SECTION) && isDynamicSectionDiscarded());
+        && (!pointer.startsWith(DYNAMIC_SECTION)
+            || dynamic.at(pointer.substring(DYNAMIC_SECTION.length())).equals(value));
   }
 
   /** A node's own server section overrides the dynamic one, except that it cannot set use_slots. */

@@ -1,5 +1,6 @@
 package org.lossmeter.adapters.postgresql;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assumptions.assumeThatCode;
 import static org.lossmeter.adapters.testkit.ServerCluster.NODE_3;
@@ -72,5 +73,10 @@ class ParameterCheckTest {
             () -> file.confirmDynamicSection(settings, running.put("failsafe_mode", false)))
         .isInstanceOf(PermanentSetupException.class)
         .hasMessageEndingWith("failsafe_mode is true, but Patroni runs 'false'");
+
+    // A value that Patroni's own loader replaces is not listed, and so not compared.
+    ((ObjectNode) file.dynamic()).put("failsafe_mode", false);
+    file.confirmDynamicSection(settings, running);
+    assertThat(file.describeConfiguration(settings, List.of()).lines()).isEmpty();
   }
 }
