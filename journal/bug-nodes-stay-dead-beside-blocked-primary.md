@@ -7,7 +7,10 @@ safe round was `no_failover`.
 
 **Cause.** A fault that accepts a recovery restarted its dead nodes only if there was no primary.
 
-**Fix.** Under another tool than the built-in manager, they also return if the settled primary acknowledges nothing within
-`failover.deadline`.
+**Fix.** Under Patroni, they also return if the settled primary acknowledges nothing within `failover.deadline`, or once the
+clients have reconnected if no other node answers.
 
-**Test.** `NodeReturnTest.nodesReturnToAnotherToolsPrimaryOnlyIfItAcknowledgesNothing`. The divergence was not provoked again on real servers.
+The first version did so under every other tool than the built-in manager. An independent tester (a model) showed that a Redis primary
+then restarts writable, and loses about 700 writes before Sentinel demotes it.
+
+**Test.** `NodeReturnTest.nodesReturnToABlockedPrimaryOnlyAsReplicas`. The divergence was not provoked again on real servers.

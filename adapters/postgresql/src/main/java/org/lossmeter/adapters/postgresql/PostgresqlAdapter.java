@@ -69,6 +69,11 @@ public final class PostgresqlAdapter implements DatabaseAdapter {
   }
 
   @Override
+  public boolean restartsAsReplica(TrialSettings settings) {
+    return PatroniTool.isSelected(settings);
+  }
+
+  @Override
   public boolean hasTransactions() {
     return true;
   }

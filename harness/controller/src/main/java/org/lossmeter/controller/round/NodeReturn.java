@@ -10,6 +10,7 @@ import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.RoundDraw;
+import org.lossmeter.settings.TrialSettings;
 import org.lossmeter.settings.action.ProcessActions;
 
 /**
@@ -33,12 +34,14 @@ record NodeReturn(TrialContext context, RoundPlan plan) {
   }
 
   /**
-   * Returns whether the nodes also return to a settled primary that acknowledges no write. Unlike
-   * the built-in manager, another tool may promote a node that no running replica can follow.
+   * Returns whether the nodes also return to a settled primary that acknowledges no write. A tool
+   * may promote a node that no running replica can follow. A deposed primary that restarted
+   * writable would lose writes that the fault did not.
    */
   boolean isDueWithoutAck() {
-    return !context.plan().settings().fault().requiresFailover()
-        && !context.getFailoverSettings().hasBuiltinManager();
+    TrialSettings settings = context.plan().settings();
+    return !settings.fault().requiresFailover()
+        && settings.database().resolveType().restartsAsReplica(settings);
   }
 
   /** Returns {@code round} with the step, once the restarted nodes have recovered. */

@@ -114,6 +114,8 @@ final class FakeTrial implements RecordingPort, ProgressPort {
             .flatMap(
                 role ->
                     IntStream.rangeClosed(1, settings.countProcesses(role))
+                        // One process stands for all those of a failover tool.
+                        .filter(number -> number == 1 || role != Role.FAILOVER_MANAGER)
                         .mapToObj(
                             number ->
                                 new ProcessPlan(

@@ -55,13 +55,15 @@ class NodeReturnTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void nodesReturnToAnotherToolsPrimaryOnlyIfItAcknowledgesNothing(boolean blocked) {
+  @CsvSource({"patroni, false, false", "patroni, true, true", "external, true, false"})
+  void nodesReturnToABlockedPrimaryOnlyAsReplicas(
+      String manager, boolean blocked, boolean expected) {
     FakeTrial trial =
         new FakeTrial(
             "fault.requires_failover=false",
-            "failover.manager=external",
-            "failover.detection_timeout=3s");
+            "database.type=postgresql",
+            "failover.manager=" + manager,
+            "failover.detection_timeout=20s");
     long capacity = trial.worker.capacity;
     trial.agent.killListener = () -> trial.agent.exitedProcesses.add("database-1");
     trial.runAt(12_000, () -> trial.worker.capacity = blocked ? 0 : capacity);
@@ -72,8 +74,9 @@ class NodeReturnTest {
           trial.worker.capacity = capacity;
         };
 
-    assertThat(trial.runRound().countAcksAfterPromotion("database-2")).isPositive();
-    assertThat(trial.agent.appliedMillis.containsKey("restart-dead-nodes")).isEqualTo(blocked);
+    assertThat(trial.runRound().countAcksAfterPromotion("database-2") > 0)
+        .isEqualTo(expected || !blocked);
+    assertThat(trial.agent.appliedMillis.containsKey("restart-dead-nodes")).isEqualTo(expected);
   }
 
   @Test

@@ -46,6 +46,11 @@ public interface DatabaseType {
     return false;
   }
 
+  /** Returns true if the failover tool never lets a deposed primary restart writable. */
+  default boolean restartsAsReplica(TrialSettings settings) {
+    return false;
+  }
+
   /** Returns true if writes are transactions, of which a connection runs one at a time. */
   default boolean hasTransactions() {
     return false;
