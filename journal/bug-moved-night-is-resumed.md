@@ -13,8 +13,8 @@ another `--output`:
 | Link | Meaning | Result |
 |---|---|---|
 | Missing | The disk is lost | Rebuild |
-| Count 2 | The directory was moved | New campaign |
-| Count 1 | It was deleted, or moved to another file system | New campaign once its deadline has passed, else rebuild |
+| Count 2, with an [unchanged ctime](bug-hard-link-backup-looks-moved.md) | The directory was moved | New campaign |
+| Otherwise | It was deleted, or moved to another file system | New campaign once its deadline has passed, else rebuild |
 
 The agents keep the unfinished campaign, and the new one names the path at which `--resume` rebuilds it.
 

@@ -1,9 +1,12 @@
 package org.lossmeter.coordinator.campaign;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.apache.commons.io.FileUtils;
+import org.lossmeter.common.DurableFiles;
 
 /**
  * A hard link to an unfinished campaign's {@code identity.json}, beside its output directory. Once
@@ -15,6 +18,8 @@ record IdentityLink(Path outputDirectory, CampaignIdentity identity) {
     deleteLink();
     try {
       Files.createLink(resolveLink(), outputDirectory.resolve(CampaignIdentity.FILE_NAME));
+      DurableFiles.replace(
+          resolveChangeTimeFile(), readChangeTime().getBytes(StandardCharsets.UTF_8));
       return true;
     } catch (IOException unsupported) {
       return false;
@@ -22,14 +27,34 @@ record IdentityLink(Path outputDirectory, CampaignIdentity identity) {
   }
 
   void deleteLink() {
-    if (Files.isRegularFile(resolveLink())) {
-      FileUtils.deleteQuietly(resolveLink().toFile());
+    for (Path file : List.of(resolveChangeTimeFile(), resolveLink())) {
+      if (Files.isRegularFile(file)) {
+        FileUtils.deleteQuietly(file.toFile());
+      }
     }
   }
 
-  /** Returns 0 without the link, and 1 if its file system no longer holds the campaign. */
-  int countLinks() throws IOException {
-    return Files.exists(resolveLink()) ? (int) Files.getAttribute(resolveLink(), "unix:nlink") : 0;
+  boolean hasLink() {
+    return Files.exists(resolveLink());
+  }
+
+  /**
+   * Returns whether the original {@code identity.json} provably still exists. The link count also
+   * includes backups, but adding or deleting a link changes the inode's ctime, unlike moving its
+   * directory.
+   */
+  boolean hasOriginalFile() throws IOException {
+    return (int) Files.getAttribute(resolveLink(), "unix:nlink") > 1
+        && Files.exists(resolveChangeTimeFile())
+        && Files.readString(resolveChangeTimeFile()).equals(readChangeTime());
+  }
+
+  private String readChangeTime() throws IOException {
+    return Files.getAttribute(resolveLink(), "unix:ctime").toString();
+  }
+
+  private Path resolveChangeTimeFile() {
+    return Path.of(resolveLink() + ".ctime");
   }
 
   private Path resolveLink() {

@@ -118,12 +118,11 @@ public final class UnfinishedCampaigns {
       if (CampaignIdentity.readFrom(directory).equals(Optional.of(identity))) {
         return !OutputLock.isLocked(directory);
       }
-      int linkCount = new IdentityLink(directory, identity).countLinks();
+      IdentityLink link = new IdentityLink(directory, identity);
       Long deadlineMillis = marker.deadlineMillis();
-      return linkCount > 1
-          || (linkCount == 1
-              && deadlineMillis != null
-              && deadlineMillis <= System.currentTimeMillis());
+      return link.hasLink()
+          && (link.hasOriginalFile()
+              || (deadlineMillis != null && deadlineMillis <= System.currentTimeMillis()));
     } catch (IOException | UsageException unreadable) {
       return false;
     }

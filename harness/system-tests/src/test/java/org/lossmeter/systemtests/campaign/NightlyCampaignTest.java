@@ -52,6 +52,7 @@ class NightlyCampaignTest extends SimulatedCampaignFixture {
     "moved,false,true",
     "deleted,true,true",
     "deleted,false,false",
+    "deleted after a hard-link backup,false,false",
     "disk lost,true,false"
   })
   void archivedNightIsNotTakenForOneThatLostItsDisk(
@@ -67,6 +68,11 @@ class NightlyCampaignTest extends SimulatedCampaignFixture {
     switch (event) {
       case "moved" -> Files.move(directory.resolve("nights/tuesday"), directory.resolve("archive"));
       case "deleted" -> deleteDirectory("nights/tuesday");
+      case "deleted after a hard-link backup" -> {
+        Files.createLink(
+            directory.resolve("backup.json"), directory.resolve("nights/tuesday/identity.json"));
+        deleteDirectory("nights/tuesday");
+      }
       default -> deleteDirectory("nights");
     }
 
