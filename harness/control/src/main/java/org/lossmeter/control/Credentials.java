@@ -16,6 +16,7 @@ import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.DurableFiles;
+import org.lossmeter.common.HomeDirectory;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.process.Certificates;
 import org.lossmeter.rpc.Handshake;
@@ -41,7 +42,7 @@ public record Credentials(
    */
   public static Credentials load(@Nullable Path directory) throws IOException {
     if (directory == null) {
-      return loadToken(Path.of(System.getProperty("user.home"), ".lossmeter"));
+      return loadToken(HomeDirectory.findPath().resolve(".lossmeter"));
     }
     Path file = directory.resolve(KEY_STORE_FILE);
     if (Files.notExists(file, LinkOption.NOFOLLOW_LINKS)

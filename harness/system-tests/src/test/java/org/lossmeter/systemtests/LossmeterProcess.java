@@ -30,6 +30,12 @@ public final class LossmeterProcess implements AutoCloseable {
   }
 
   public LossmeterProcess(Path workingDirectory, List<String> arguments) throws IOException {
+    this(workingDirectory, arguments, List.of());
+  }
+
+  /** {@code environment} holds further variables as {@code NAME=VALUE}. */
+  public LossmeterProcess(Path workingDirectory, List<String> arguments, List<String> environment)
+      throws IOException {
     stdoutFile = Files.createTempFile(workingDirectory, "stdout", ".log");
     stderrFile = Files.createTempFile(workingDirectory, "stderr", ".log");
     // A background job inherits an ignored SIGINT, for which a JVM installs no handler.
@@ -38,8 +44,9 @@ public final class LossmeterProcess implements AutoCloseable {
             List.of(
                 "env",
                 "--default-signal=INT",
-                "XDG_STATE_HOME=" + workingDirectory.resolve("state").toAbsolutePath(),
-                "setsid"));
+                "XDG_STATE_HOME=" + workingDirectory.resolve("state").toAbsolutePath()));
+    command.addAll(environment);
+    command.add("setsid");
     command.addAll(buildLauncher());
     command.addAll(arguments);
     process =

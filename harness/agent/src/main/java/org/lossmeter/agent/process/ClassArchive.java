@@ -24,6 +24,7 @@ import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.BuildInfo;
 import org.lossmeter.common.DurableFiles;
+import org.lossmeter.common.HomeDirectory;
 import org.lossmeter.common.Sha256;
 import org.lossmeter.process.BlockingTasks;
 import org.slf4j.Logger;
@@ -39,8 +40,7 @@ public final class ClassArchive {
   private static final int CACHED_BUILD_COUNT = 16;
   private static final Path CACHE_DIRECTORY =
       Path.of(
-          System.getenv()
-              .getOrDefault("XDG_CACHE_HOME", System.getProperty("user.home") + "/.cache"),
+          System.getenv().getOrDefault("XDG_CACHE_HOME", HomeDirectory.findPath() + "/.cache"),
           "lossmeter");
   private static final Path BUILD_DIRECTORY = CACHE_DIRECTORY.resolve(computeBuildKey());
   private static final Path ARCHIVE_FILE = BUILD_DIRECTORY.resolve("classes.jsa");

@@ -222,14 +222,9 @@ public final class AttemptRunner {
 
   /** An attempt can find and commit a loss while it has a controller and a ledger majority. */
   private boolean mayHaveRunUnobserved(Map<Endpoint, AttemptStatus> statuses) {
-    List<Endpoint> stoppedAgents =
-        statuses.entrySet().stream()
-            .filter(entry -> !entry.getValue().active())
-            .map(Map.Entry::getKey)
-            .toList();
     return !context.fleet().isLocal()
         && !isStopped(statuses, /* beforeFault= */ false)
-        && !info.hasLedgerMajorityIn(stoppedAgents);
+        && !info.hasStoppedLedgerMajority(statuses);
   }
 
   private void writeSecret(String fileName, String content) throws IOException {

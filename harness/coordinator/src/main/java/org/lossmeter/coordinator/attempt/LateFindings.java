@@ -17,6 +17,15 @@ import org.lossmeter.result.TrialResult;
 public final class LateFindings {
   private LateFindings() {}
 
+  /** Returns whether no coordinator saw the attempt end, and it may still commit a recording. */
+  public static boolean mayStillCommit(
+      Path attemptDirectory, StoredAttempt stored, AttemptAgents agents) {
+    return stored.active()
+        && stored.committedDigest() == null
+        && new AttemptDirectory(attemptDirectory).isUnobserved()
+        && !AttemptInfo.of(stored.plan()).hasStoppedLedgerMajority(agents.pollStatuses().values());
+  }
+
   /**
    * Adds the findings on {@code agents}, and the reason for an abort that no coordinator saw, to
    * the recording in {@code attemptDirectory}. Returns the new result if that recording lacked any.
@@ -33,8 +42,12 @@ public final class LateFindings {
     new PublishedFindings(attemptDirectory)
         .copyNewVersions(agents.pollStatuses().values(), agents::listRoundFindings);
     Invalidity reason = recorded;
-    if (stored.abort() != null && directory.readAbort().isEmpty() && !recorded.beforeFault()) {
-      reason = stored.abort();
+    if (stored.abort() != null && !recorded.beforeFault()) {
+      if (directory.readAbort().isEmpty()) {
+        reason = stored.abort();
+      } else if (directory.isUnobserved()) {
+        reason = directory.recordAbort(stored.abort());
+      }
     }
     if (PublishedFindings.addFindings(attemptDirectory, reason).equals(recorded)) {
       return Optional.empty();

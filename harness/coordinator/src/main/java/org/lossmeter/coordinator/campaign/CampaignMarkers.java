@@ -16,6 +16,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Endpoint;
+import org.lossmeter.common.HomeDirectory;
 import org.lossmeter.control.CampaignMarker;
 import org.lossmeter.control.CampaignMarkerStore;
 import org.lossmeter.coordinator.attempt.AttemptInfo;
@@ -140,6 +141,10 @@ final class CampaignMarkers {
 
   /** An account without a writable home directory can still run campaigns. */
   private void storeLocalCopy(CampaignMarker marker) {
+    if (!stateDirectory.isAbsolute()) {
+      context.logLine(
+          "Without a home directory, --resume from another working directory may accept an older backup. Set XDG_STATE_HOME to a writable directory.");
+    }
     try {
       new CampaignMarkerStore(stateDirectory).mergeMarker(marker);
     } catch (IOException e) {
@@ -151,9 +156,7 @@ final class CampaignMarkers {
 
   private static Path findStateDirectory() {
     Path configured = Path.of(System.getenv().getOrDefault("XDG_STATE_HOME", ""));
-    return (configured.isAbsolute()
-            ? configured
-            : Path.of(System.getProperty("user.home"), ".local", "state"))
+    return (configured.isAbsolute() ? configured : HomeDirectory.findPath().resolve(".local/state"))
         .resolve("lossmeter");
   }
 }

@@ -54,6 +54,7 @@ final class CampaignRecovery {
   private final CampaignMarkers markers;
   private final UnobservedAttempts unobserved;
   private final Set<String> refetchedAttemptIds = new HashSet<>();
+  private final Set<AttemptKey> readoptedKeys = new HashSet<>();
 
   CampaignRecovery(
       CampaignContext context, TrialQueue queue, RunningAttempts running, CampaignMarkers markers) {
@@ -86,12 +87,12 @@ final class CampaignRecovery {
     ResumeCheck.requireShownFindings(context.directory(), stored.keySet());
     Map<Path, AttemptInfo> infos =
         ResumeCheck.readAttempts(context.directory(), context.identity());
+    infos.forEach(
+        (directory, info) -> ResumeCheck.requireAgents(directory, info, context.getFleet()));
     Optional<CampaignMarker> marker = markers.loadMarker();
     if (marker.isPresent()) {
       restoreOpenAttempts(marker.get(), published, infos);
     }
-    infos.forEach(
-        (directory, info) -> ResumeCheck.requireAgents(directory, info, context.getFleet()));
     Files.createDirectories(context.directory().resolve(AttemptKey.TRIALS_DIRECTORY_NAME));
     DurableFiles.sync(context.directory());
     for (AttemptInfo info : infos.values()) {
@@ -127,11 +128,12 @@ final class CampaignRecovery {
   boolean adoptLateAttempts() throws IOException {
     markers.loadMarker();
     Map<Endpoint, List<AttemptListing>> listings = StoredAttempt.fetchListings(context.getFleet());
-    adoptUncollected(selectOwnAttempts(StoredAttempt.mergeListings(listings)));
+    Set<AttemptKey> unfinished =
+        adoptUncollected(selectOwnAttempts(StoredAttempt.mergeListings(listings)));
     if (running.countAttempts() > 0) {
       return true;
     }
-    unobserved.removeCollected(listings.keySet());
+    unobserved.removeCollected(listings.keySet(), unfinished);
     return false;
   }
 
@@ -188,6 +190,7 @@ final class CampaignRecovery {
       Path directory = AttemptKey.of(info).resolveDirectory(context.directory());
       if (!publishedIds.contains(attempt.attemptId())
           && infos.putIfAbsent(directory, info) == null) {
+        new AttemptDirectory(directory).markUnobserved();
         info.writeTo(directory);
       }
     }
@@ -239,13 +242,22 @@ final class CampaignRecovery {
     return SummaryCache.addResult(context.directory(), directory, result);
   }
 
-  private void adoptUncollected(Map<AttemptKey, StoredAttempt> listed) throws IOException {
-    List<AttemptKey> stale =
-        listed.entrySet().stream()
-            .filter(
-                entry -> entry.getValue().active() && isCollected(entry.getKey(), entry.getValue()))
-            .map(Map.Entry::getKey)
-            .toList();
+  /** Returns the attempts that have an invalid result here, but may still commit a recording. */
+  private Set<AttemptKey> adoptUncollected(Map<AttemptKey, StoredAttempt> listed)
+      throws IOException {
+    List<AttemptKey> stale = new ArrayList<>();
+    Set<AttemptKey> unfinished = new HashSet<>();
+    listed.forEach(
+        (key, attempt) -> {
+          if (attempt.active() && isCollected(key, attempt)) {
+            Path directory = key.resolveDirectory(context.directory());
+            if (LateFindings.mayStillCommit(directory, attempt, createAgents(attempt))) {
+              unfinished.add(key);
+            } else {
+              stale.add(key);
+            }
+          }
+        });
     stale.forEach(
         key -> createAgents(Objects.requireNonNull(listed.get(key))).stopAttempt(isKept(key)));
     // An attempt may have added a finding or its recording until it was stopped.
@@ -255,7 +267,10 @@ final class CampaignRecovery {
     }
     for (Map.Entry<AttemptKey, StoredAttempt> entry : stored.entrySet()) {
       AttemptKey key = entry.getKey();
-      if (isCollected(key, entry.getValue())) {
+      // An attempt that outlives this adoption too stays pending, so that the run can end.
+      if (unfinished.contains(key) && readoptedKeys.add(key)) {
+        running.adoptAttempt(entry.getValue());
+      } else if (isCollected(key, entry.getValue())) {
         collectLateFindings(key, entry.getValue());
       } else if (queue.findResult(key) == null || refetchedAttemptIds.add(key.attemptId())) {
         AttemptInfo info = AttemptInfo.of(entry.getValue().plan());
@@ -264,6 +279,7 @@ final class CampaignRecovery {
         running.adoptAttempt(entry.getValue());
       }
     }
+    return unfinished;
   }
 
   private void collectLateFindings(AttemptKey key, StoredAttempt attempt) throws IOException {

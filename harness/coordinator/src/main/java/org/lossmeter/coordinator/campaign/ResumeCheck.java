@@ -115,14 +115,19 @@ final class ResumeCheck {
     return infos;
   }
 
-  /** Checks that this run asks the agents on which an unfinished attempt may have a recording. */
+  /**
+   * Checks that this run asks the agents on which an unfinished attempt may have a recording. An
+   * unobserved attempt keeps its trial pending instead.
+   */
   static void requireAgents(Path attemptDirectory, AttemptInfo info, Fleet fleet) {
     if (TrialFiles.hasOutcome(attemptDirectory)) {
       return;
     }
     boolean ranLocally = AttemptKey.hasLocalAgent(info);
     if (ranLocally != fleet.isLocal()
-        || !(ranLocally || info.hasLedgerMajorityIn(fleet.listAgents()))) {
+        || !(ranLocally
+            || new AttemptDirectory(attemptDirectory).isUnobserved()
+            || info.hasLedgerMajorityIn(fleet.listAgents()))) {
       throw new UsageException(
           "cannot resume: the unfinished attempt %s ran %s, and a rerun could hide a loss; %s"
               .formatted(

@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.lossmeter.common.Endpoint;
@@ -42,11 +43,15 @@ final class UnobservedAttempts {
     }
   }
 
-  /** Call it once everything that {@code listedAgents} hold has been collected. */
-  void removeCollected(Collection<Endpoint> listedAgents) throws IOException {
+  /**
+   * Call it once everything that {@code listedAgents} hold has been collected. The {@code
+   * unfinished} attempts still run, and stay pending.
+   */
+  void removeCollected(Collection<Endpoint> listedAgents, Set<AttemptKey> unfinished)
+      throws IOException {
     for (Path directory : List.copyOf(infos.keySet())) {
       AttemptInfo info = Objects.requireNonNull(infos.get(directory));
-      if (info.hasLedgerMajorityIn(listedAgents)
+      if ((info.hasLedgerMajorityIn(listedAgents) && !unfinished.contains(AttemptKey.of(info)))
           || new AttemptDirectory(directory).hasCommittedRecording()) {
         new AttemptDirectory(directory).markObserved();
         infos.remove(directory);

@@ -3,7 +3,10 @@ package org.lossmeter.systemtests.campaign;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -143,6 +146,46 @@ class CampaignRebuildTest extends SimulatedCampaignFixture {
     startNight("out").awaitExit(3);
     assertThat(fixture.readVerdicts("out"))
         .containsExactly(List.of(Verdict.LOSS, Verdict.ZERO_LOSS));
+  }
+
+  @Test
+  void attemptOnAgentsThatLeftTheInventoryIsPendingAndBlocksNoLaterNight() throws Exception {
+    fixture.writeCampaign(1, 0, LOAD);
+    LossmeterProcess monday = startNight("disk/monday");
+    SimulatedController controller = awaitNextController();
+    monday.killProcess();
+    deleteDirectory("disk");
+    List<Endpoint> remaining = new ArrayList<>(fleet.listAgents());
+    remaining.removeAll(controller.getPlan().getAgents());
+    Files.write(
+        directory.resolve("fleet/inventory.yaml"), Json.toBytes(Map.of("hosts", remaining)));
+
+    LossmeterProcess tuesday = fixture.startCampaign("disk/tuesday", "--resume", "--deadline=1s");
+    assertThat(tuesday.awaitExit(5).readStderr()).contains(controller.getPlan().attemptId());
+    assertThat(fixture.readVerifiedResult("disk/tuesday").trials().get(0).pending()).isTrue();
+
+    LossmeterProcess wednesday = startNight("disk/wednesday");
+    awaitNextController().finishAttempt(0);
+    wednesday.awaitExit(0);
+  }
+
+  @Test
+  void userWithoutAPasswdEntryStoresFindingsUnderHome() throws Exception {
+    fixture.writeCampaign(1, 0, LOAD);
+    Path home = Files.createDirectory(directory.resolve("home"));
+    List<String> arguments = new ArrayList<>(List.of("campaign", "campaign.yaml", "--output=out"));
+    arguments.addAll(fleet.listOptions());
+    // Java 17 sets user.home to "?" for such a user.
+    List<String> environment =
+        List.of("JDK_JAVA_OPTIONS=-Duser.home=?", "XDG_STATE_HOME=", "HOME=" + home);
+
+    try (LossmeterProcess campaign = new LossmeterProcess(directory, arguments, environment)) {
+      awaitNextController().finishAttempt(7);
+      campaign.awaitExit(3);
+    }
+
+    assertThat(home.resolve(".local/state/lossmeter")).isNotEmptyDirectory();
+    assertThat(directory.resolve("?")).doesNotExist();
   }
 
   @Test

@@ -210,6 +210,29 @@ class UnfinishedCampaignTest extends SimulatedCampaignFixture {
   }
 
   @Test
+  void resumeAdoptsAPendingAttemptThatStillRuns() throws Exception {
+    SimulatedController controller = interruptPartitionedCoordinator();
+
+    LossmeterProcess resumed = fixture.startCampaign("out", "--resume", "--deadline=1s");
+    resumed.awaitStderr("Finishing the current round");
+    controller.finishAttempt(7);
+
+    resumed.awaitExit(3);
+    assertThat(fixture.readVerdicts("out")).containsExactly(List.of(Verdict.LOSS));
+  }
+
+  @Test
+  void abortOfAPendingAttemptReplacesItsInterruption() throws Exception {
+    interruptPartitionedCoordinator().abortAttempt();
+    fleet.stopAttempts();
+
+    fixture.startCampaign("out", "--resume", "--deadline=1s").awaitExit(5);
+
+    assertThat(fixture.readVerifiedResult("out").trials().get(0).attempts().get(0).reasons())
+        .containsExactly(Reason.LEDGER_MAJORITY_LOST);
+  }
+
+  @Test
   void attemptThatAPartitionedCoordinatorCouldNotStopIsPending() throws Exception {
     fixture.writeCampaign(1, 0, LOAD);
     LossmeterProcess campaign = startNight("out");
@@ -262,6 +285,22 @@ class UnfinishedCampaignTest extends SimulatedCampaignFixture {
     }
 
     assertRefused("out", "progress.json shows");
+  }
+
+  /** Returns the controller of an attempt that the request to stop did not reach. */
+  private SimulatedController interruptPartitionedCoordinator() throws Exception {
+    fixture.writeCampaign(1, 0, LOAD);
+    LossmeterProcess campaign = startNight("out");
+    SimulatedController controller = awaitNextController();
+    campaign.waitUntil(() -> fixture.readStatus("out").contains(": load"));
+    fleet.listAgents().forEach(fleet::disconnectAgent);
+    campaign.getHandle().destroy();
+    campaign.awaitExit(5);
+    controller.beginFault();
+    for (Endpoint agent : fleet.listAgents()) {
+      fleet.reconnectAgent(agent);
+    }
+    return controller;
   }
 
   private void assertRefused(String output, String expectedCause) throws IOException {
