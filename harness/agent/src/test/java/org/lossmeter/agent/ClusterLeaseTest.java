@@ -83,6 +83,17 @@ class ClusterLeaseTest extends AgentFixture {
   }
 
   @Test
+  void listsLeaseHoldersUntilTheirRemoval() {
+    Endpoint first = new Endpoint("127.0.0.1", 1);
+    Endpoint second = new Endpoint("127.0.0.1", 2);
+    api.addLeaseHolders(GENERATION, List.of(first, second)).join();
+
+    api.removeLeaseHolders(GENERATION, List.of(first)).join();
+
+    assertThat(api.listLeaseHolders().join()).containsExactly(second);
+  }
+
+  @Test
   void cleansUpWithoutItsCoordinatorBeforeTheLeaseExpires() throws IOException {
     setLeaseAge(ClusterLeaseLimits.MAX_RUN_AGE);
 

@@ -74,6 +74,13 @@ public interface AgentApi {
   /** Returns the time since the last approval, or since this agent's start. */
   CompletableFuture<Duration> getLeaseApprovalAge();
 
+  /** Stores in memory which agents may hold a lease, for a coordinator with another inventory. */
+  CompletableFuture<Void> addLeaseHolders(long generation, List<Endpoint> holders);
+
+  CompletableFuture<Void> removeLeaseHolders(long generation, List<Endpoint> holders);
+
+  CompletableFuture<List<Endpoint>> listLeaseHolders();
+
   /** Returns the attempts that got a lease on an attached cluster and are not cleaned up yet. */
   CompletableFuture<List<String>> listClusterLeases();
 

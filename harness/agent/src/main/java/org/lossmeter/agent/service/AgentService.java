@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.lossmeter.adapter.Adapters;
 import org.lossmeter.adapter.ConfigurationInspection;
 import org.lossmeter.agent.AgentOptions;
@@ -55,6 +56,7 @@ public final class AgentService implements AgentApi {
   private final Path generationFile;
   private final CampaignMarkerStore campaignMarkers;
   private final ClaimTracker claims = new ClaimTracker();
+  private final Set<Endpoint> leaseHolders = ConcurrentHashMap.newKeySet();
   private volatile long highestGeneration;
 
   public AgentService(AgentOptions options, AttemptRegistry attempts) throws IOException {
@@ -184,6 +186,29 @@ public final class AgentService implements AgentApi {
   @Override
   public CompletableFuture<Duration> getLeaseApprovalAge() {
     return callAsync(claims::getApprovalAge);
+  }
+
+  @Override
+  public CompletableFuture<Void> addLeaseHolders(long generation, List<Endpoint> holders) {
+    return runAsync(
+        () -> {
+          checkGeneration(generation);
+          leaseHolders.addAll(holders);
+        });
+  }
+
+  @Override
+  public CompletableFuture<Void> removeLeaseHolders(long generation, List<Endpoint> holders) {
+    return runAsync(
+        () -> {
+          checkGeneration(generation);
+          holders.forEach(leaseHolders::remove);
+        });
+  }
+
+  @Override
+  public CompletableFuture<List<Endpoint>> listLeaseHolders() {
+    return callAsync(() -> List.copyOf(leaseHolders));
   }
 
   @Override

@@ -6,6 +6,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.control.AttemptProgress;
+import org.lossmeter.control.ClusterLeaseLimits;
 import org.lossmeter.coordinator.placement.Placer;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.observation.UnplannedFault;
@@ -60,6 +61,12 @@ public final class AttemptSupervisor {
     if (poll.listActiveAgents().isEmpty() && !poll.statuses().isEmpty()) {
       return Optional.of(stopped);
     }
+    if (isControllerPinned() && isControllerStopped(poll, elapsed)) {
+      return Optional.of(
+          InvalidityRules.describeLostAgents(
+              "the controller's agent %s was lost, and may have run hooks on the existing cluster"
+                  .formatted(AttemptPlans.getControllerAgent(plan))));
+    }
     Duration timeout = deadline.computeTimeout();
     return elapsed.compareTo(timeout) > 0
         ? Optional.of(poll.explainMissedDeadline(timeout, faults))
@@ -78,7 +85,8 @@ public final class AttemptSupervisor {
     } else if (controllerMissingSince == null) {
       controllerMissingSince = elapsed;
     } else if (elapsed.minus(controllerMissingSince).compareTo(CONTROLLER_TIMEOUT) > 0
-        && poll.lostAgents().contains(oldAgent)) {
+        && poll.lostAgents().contains(oldAgent)
+        && !isControllerPinned()) {
       Endpoint newAgent =
           Placer.chooseControllerAgent(AttemptPlans.recoverPlacement(plan), activeAgents)
               .orElseThrow();
@@ -91,6 +99,25 @@ public final class AttemptSupervisor {
 
   boolean isControllerMissing() {
     return controllerMissingSince != null;
+  }
+
+  /**
+   * A lost agent may still run a fault hook on an attached cluster, and runs the {@code
+   * cleanup_hook} after stopping its controller. A successor would attribute their effects to the
+   * planned fault.
+   */
+  private boolean isControllerPinned() {
+    return plan.settings().database().cluster() != null;
+  }
+
+  /** The controller of an unreachable agent can finish until its cluster lease expires. */
+  private boolean isControllerStopped(AttemptPoll poll, Duration elapsed) {
+    Endpoint agent = AttemptPlans.getControllerAgent(plan);
+    Duration timeout =
+        poll.statuses().containsKey(agent) ? CONTROLLER_TIMEOUT : ClusterLeaseLimits.MAX_RUN_AGE;
+    return controllerMissingSince != null
+        && elapsed.minus(controllerMissingSince).compareTo(timeout) > 0
+        && poll.lostAgents().contains(agent);
   }
 
   private static Optional<Invalidity> describeFatalFailure(

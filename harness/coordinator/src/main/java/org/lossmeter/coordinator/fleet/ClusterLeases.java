@@ -46,6 +46,9 @@ public final class ClusterLeases {
   /** One grant each, so that a stop that always fails delays the next attempt only once. */
   private final Set<Map.Entry<Endpoint, String>> cleanupGrants = ConcurrentHashMap.newKeySet();
 
+  /** The inventory, and the lease holders of earlier inventories that its agents have named. */
+  private final Set<Endpoint> knownAgents = ConcurrentHashMap.newKeySet();
+
   private final Set<Endpoint> reportedAgents = ConcurrentHashMap.newKeySet();
   private volatile boolean clusterUsed;
 
@@ -61,15 +64,21 @@ public final class ClusterLeases {
     this.generation = generation;
     this.nanoClock = nanoClock;
     this.log = log;
-    agents.forEach(agent -> leaseStartNanos.put(agent, nanoClock.getAsLong()));
+    agents.forEach(this::addKnownAgent);
   }
 
   /** Gives a prepared attempt its lease on each of {@code holders}. */
   public void grantLeases(String attemptId, Collection<Endpoint> holders) throws IOException {
     sendGrants(attemptId, holders).requireAll("set-up");
+    List<Endpoint> leasedAgents = holders.stream().filter(agents::contains).toList();
+    // An unreachable agent must not fail an attempt that does not use it.
+    caller.callAgents(
+        agents,
+        RENEWAL_TIMEOUT,
+        (agent, api) -> api.addLeaseHolders(generation.getAsLong(), leasedAgents));
     caller
         .callAgents(
-            holders.stream().filter(agents::contains).toList(),
+            leasedAgents,
             OPERATION_TIMEOUT,
             (agent, api) -> api.setLeaseApprovers(generation.getAsLong(), attemptId, agents))
         .requireAll("set-up");
@@ -92,6 +101,7 @@ public final class ClusterLeases {
     if (!leaseStartNanos.isEmpty()) {
       removeExpiredLeases();
     }
+    synchronizeLeaseHolders();
     reportedAgents.retainAll(leaseStartNanos.keySet());
     leaseStartNanos.forEach(
         (agent, start) -> {
@@ -110,6 +120,31 @@ public final class ClusterLeases {
   public void finishRun() {
     if (clusterUsed) {
       finishAttempts();
+      synchronizeLeaseHolders();
+    }
+  }
+
+  private void addKnownAgent(Endpoint agent) {
+    if (knownAgents.add(agent)) {
+      leaseStartNanos.put(agent, nanoClock.getAsLong());
+    }
+  }
+
+  /** Adds the holders that have left the inventory, and removes released ones from the agents. */
+  private void synchronizeLeaseHolders() {
+    Map<Endpoint, List<Endpoint>> replies =
+        caller
+            .callAgents(agents, OPERATION_TIMEOUT, (agent, api) -> api.listLeaseHolders())
+            .values();
+    List<Endpoint> holders = replies.values().stream().flatMap(List::stream).distinct().toList();
+    holders.forEach(this::addKnownAgent);
+    List<Endpoint> released =
+        holders.stream().filter(holder -> !leaseStartNanos.containsKey(holder)).toList();
+    if (!released.isEmpty()) {
+      caller.callAgents(
+          replies.keySet(),
+          RENEWAL_TIMEOUT,
+          (agent, api) -> api.removeLeaseHolders(generation.getAsLong(), released));
     }
   }
 

@@ -124,6 +124,34 @@ class AttemptPollTest {
         .isEqualTo(expectedCause);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, 240", "true, 15"})
+  void endsAttemptOnAnAttachedClusterInsteadOfMovingItsController(
+      boolean stopConfirmed, int timeoutSeconds) {
+    AttemptPlan plan =
+        createPlan("database.cluster=staging", "fault.type=none", "load.duration=10m");
+    Endpoint controllerAgent = AttemptPlans.getControllerAgent(plan);
+    statuses.clear();
+    plan.getAgents().forEach(agent -> statuses.put(agent, createStatus(false, List.of())));
+    statuses.remove(controllerAgent);
+    if (stopConfirmed) {
+      statuses.put(
+          controllerAgent,
+          new AttemptStatus(false, null, List.of(), null, Set.of(), 0, 0, false, List.of(), 0));
+    }
+    AttemptPoll poll = new AttemptPoll(plan, Phase.LOAD, statuses, Set.of(controllerAgent));
+    AttemptSupervisor supervisor = new AttemptSupervisor(plan);
+
+    for (int second = 0; second <= timeoutSeconds; second++) {
+      assertThat(supervisor.findEnd(poll, null, Duration.ofSeconds(second), ERROR)).isEmpty();
+      assertThat(supervisor.moveLostController(poll, Duration.ofSeconds(second))).isFalse();
+    }
+
+    assertThat(supervisor.findEnd(poll, null, Duration.ofSeconds(timeoutSeconds + 1), ERROR))
+        .map(Invalidity::cause)
+        .contains(Invalidity.Cause.AGENT_LOST);
+  }
+
   private Optional<Invalidity> findEnd(
       AttemptSupervisor supervisor, int round, @Nullable Invalidity abort, Duration elapsed) {
     AttemptProgress progress =
@@ -171,8 +199,9 @@ class AttemptPollTest {
     return new AttemptStatus(true, null, List.of(), null, Set.of(), 0, 0, faultBegan, failures, 0);
   }
 
-  private static AttemptPlan createPlan() {
-    AttemptPlan loopback = LoopbackPlans.createPlan(SettingsLoader.load(null, List.of(), 2));
+  private static AttemptPlan createPlan(String... overrides) {
+    AttemptPlan loopback =
+        LoopbackPlans.createPlan(SettingsLoader.load(null, List.of(overrides), 2));
     List<ProcessPlan> processes =
         loopback.processes().stream()
             .map(

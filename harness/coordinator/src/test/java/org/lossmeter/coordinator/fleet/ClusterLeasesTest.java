@@ -25,21 +25,21 @@ import org.lossmeter.process.Uptime;
 class ClusterLeasesTest {
   private static final Endpoint AGENT = new Endpoint("agent", 1);
 
-  /** Stays reachable, and holds no lease. */
+  /** Holds no lease. */
   private static final Endpoint IDLE_AGENT = new Endpoint("idle", 1);
 
   private static final List<Endpoint> AGENTS = List.of(AGENT);
 
   private final Set<String> leasedAttemptIds = new HashSet<>();
+  private final Set<Object> storedHolders = new HashSet<>();
   private final List<String> calls = new ArrayList<>();
   private final List<String> log = new ArrayList<>();
   private Duration now = Duration.ZERO;
   private Duration approvalTime = Duration.ZERO;
   private boolean reachable = true;
+  private boolean idleAgentReachable = true;
   private boolean stopFails;
-  private final ClusterLeases leases =
-      new ClusterLeases(
-          List.of(AGENT, IDLE_AGENT), this::callAgents, () -> 1, () -> now.toNanos(), log::add);
+  private final ClusterLeases leases = createLeases(AGENT, IDLE_AGENT);
 
   @Test
   void agentWithoutALeaseDelaysNoAttempt() {
@@ -76,6 +76,42 @@ class ClusterLeasesTest {
     now = RELEASE_AGE;
 
     assertThat(leases.tryAcquireCluster()).isTrue();
+  }
+
+  /** The agents may renew a lease among themselves for as long as none has a coordinator. */
+  @Test
+  void noLeaseExpiresWhileNoAgentReplies() {
+    reachable = false;
+    idleAgentReachable = false;
+    now = RELEASE_AGE.multipliedBy(10);
+    assertThat(leases.tryAcquireCluster()).isFalse();
+
+    idleAgentReachable = true;
+
+    assertThat(leases.tryAcquireCluster()).isTrue();
+  }
+
+  @Test
+  void waitsOnceForAHolderThatWasRemovedFromTheInventory() throws IOException {
+    leases.grantLeases("first", AGENTS);
+    reachable = false;
+    leases.finishRun();
+
+    ClusterLeases successor = createLeases(IDLE_AGENT);
+    assertThat(successor.tryAcquireCluster()).isFalse();
+    now = RELEASE_AGE.minusNanos(1);
+    assertThat(successor.tryAcquireCluster()).isFalse();
+    now = RELEASE_AGE;
+    assertThat(successor.tryAcquireCluster()).isTrue();
+    assertThat(createLeases(IDLE_AGENT).tryAcquireCluster()).isTrue();
+  }
+
+  @Test
+  void agentThatWasRemovedAfterItsCleanupDelaysNoAttempt() throws IOException {
+    leases.grantLeases("first", AGENTS);
+    leases.finishRun();
+
+    assertThat(createLeases(IDLE_AGENT).tryAcquireCluster()).isTrue();
   }
 
   @Test
@@ -132,6 +168,11 @@ class ClusterLeasesTest {
     assertThatThrownBy(() -> leases.grantLeases("first", AGENTS)).hasMessageContaining("set-up");
   }
 
+  private ClusterLeases createLeases(Endpoint... inventory) {
+    return new ClusterLeases(
+        List.of(inventory), this::callAgents, () -> 1, () -> now.toNanos(), log::add);
+  }
+
   private <T> Replies<T> callAgents(
       Collection<Endpoint> agents,
       Duration timeout,
@@ -156,10 +197,25 @@ class ClusterLeasesTest {
             (proxy, method, arguments) ->
                 agent.equals(AGENT)
                     ? handleCall(method.getName(), arguments)
-                    : CompletableFuture.completedFuture(
-                        method.getName().equals("listClusterLeases")
-                            ? List.of()
-                            : now.minus(approvalTime)));
+                    : handleIdleAgentCall(method.getName(), arguments));
+  }
+
+  private CompletableFuture<?> handleIdleAgentCall(String method, Object[] arguments) {
+    if (!idleAgentReachable) {
+      return CompletableFuture.failedFuture(new IOException("no reply"));
+    }
+    if (method.equals("addLeaseHolders")) {
+      storedHolders.addAll((List<?>) arguments[1]);
+    } else if (method.equals("removeLeaseHolders")) {
+      storedHolders.removeAll((List<?>) arguments[1]);
+    }
+    return CompletableFuture.completedFuture(
+        switch (method) {
+          case "listClusterLeases" -> List.of();
+          case "listLeaseHolders" -> List.copyOf(storedHolders);
+          case "getLeaseApprovalAge" -> now.minus(approvalTime);
+          default -> null;
+        });
   }
 
   private CompletableFuture<?> handleCall(String method, Object[] arguments) {
@@ -174,6 +230,7 @@ class ClusterLeasesTest {
     }
     return CompletableFuture.completedFuture(
         switch (method) {
+          case "listLeaseHolders" -> List.of();
           case "readUptime" -> new Uptime("boot", now.toMillis());
           case "listClusterLeases" -> List.copyOf(leasedAttemptIds);
           case "getLeaseApprovalAge" -> now.minus(approvalTime);
