@@ -17,5 +17,5 @@ coordinator that reaches only a minority could never continue.
 its agents cannot rule out that a new coordinator uses the cluster through that agent. So does an attempt whose agent restarted. For the same
 reason, an unreachable agent still delays one attempt by up to 400 s.
 
-**Test.** `AttachedInventoryTest.agentRenewsTheLeaseAfterTheCoordinatorsDeath`, `ClusterLeaseTest` and `ClusterLeasesTest`, whose
-inventory gained a second agent that stays reachable.
+**Test.** `AttachedInventoryTest.agentRenewsTheLeaseAfterTheCoordinatorsDeath`, `ClusterLeaseTest` and `ClusterLeasesTest`. The first
+fails without the renewal. `noLeaseExpiresWhileNoAgentReplies` covers a coordinator that reaches no agent.

@@ -17,6 +17,6 @@
   is not resumed on a rebooted machine.
   The agents' API has three new operations.
 - **Limits.** An agent that returns after the run, with an expired lease, logs a warning and cleans up before the next run's
-  first attempt. No other agent does so in its place, unless the controller moved there. A hook or worker that was paused
+  first attempt. No other agent does so in its place. A hook or worker that was paused
   with its machine continues for about a second, until the agent kills it. The lease assumes that the uptime advances in a pause.
 - **Test.** `ClusterLeaseTest`, `ClusterLeasesTest` and `AttachedInventoryTest.renewsTheLeaseAndRunsADeferredCleanupHookOnce`.
