@@ -11,6 +11,9 @@ simulated async trials were `zero_loss`.
 If the primary left over 500 ms of that time's load unacknowledged, the round is `insufficient_acks`. The confirmation's own delay was rejected as evidence: a
 shutdown or a real server's power cut takes seconds. The simulation now excuses only a pause of up to 500 ms, the idle time that the rules tolerate elsewhere.
 
+That rule first covered only the step `fault` and steps that may cause an election. Fresh seed 3,355,248 paused the primary before a first step that
+only delays a link, and got `zero_loss` with 144 acks for 185 scheduled writes. The rule now covers every first step, and CI runs that seed.
+
 **Cost.** One further request for each slow step. A round is also inconclusive if the agent stalls just after it has applied the step.
 
 **Tests.** `DirectedSimulationTest.stepThatAPausedMachineDelaysHitsAnIdlePrimary` and `EvidenceRulesTest.primaryMustAcknowledgeTheLoadUntilADelayedStepArrives`.

@@ -83,7 +83,12 @@ public record LoadRules(RoundRules round, TrialFacts facts, Reasons reasons) {
     }
     List<StepObservation> injections =
         round.observed().steps().stream().filter(StepObservation::injectsFault).toList();
-    injections.stream().filter(this::needsLoad).forEach(step -> checkDelivery(step, window));
+    injections.stream()
+        .filter(
+            step ->
+                needsLoad(step)
+                    || (step.equals(firstStep) && step.status() == StepObservation.Status.APPLIED))
+        .forEach(step -> checkDelivery(step, window));
     for (int index = 1; index < injections.size(); index++) {
       new LaterStepLoad(this, injections.subList(0, index), injections.get(index))
           .findIdlePrimary()
