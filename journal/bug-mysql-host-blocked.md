@@ -1,4 +1,4 @@
-# Reconnects to a paused MySQL server got the load's host blocked
+# Reconnects to a paused MySQL server got the load's host blocked (narrowed, still open)
 
 **Found by** an independent tester (a model), as a lead.
 
@@ -7,9 +7,11 @@ cache was flushed, and the trial was inconclusive. This needs name resolution, w
 
 **Cause.** The kernel accepted every reconnect and cancel. The server counted each abandoned handshake toward `max_connect_errors`.
 
-**Fix.** The processes share a limit of 36 unanswered handshakes per node. Each then waits for one probe connection, which ends as soon
+**Fix.** The processes share a limit of 36 unanswered handshakes per node. Each then waits for probe connections, which end as soon
 as the node answers or is unreachable. The same trial left 36 errors and was `zero_loss`.
 
-**Limit.** A probe is abandoned after two minutes, so a pause of about 40 minutes still reaches the default of 100 with two workers.
+**What remains** (`long-pause-blocks-host`). Each process starts a probe per second, because a single one
+[hid a second primary](bug-handshake-probe-hides-primary.md). Probes are abandoned after two minutes and at the trial's end, so by calculation a pause
+that outlasts either can still reach the default of 100. Only a new connection distinguishes a paused server from one that has returned.
 
 **Test.** `MysqlConnectorTest`.

@@ -13,7 +13,8 @@ import org.lossmeter.adapters.sql.SqlDialect;
 /**
  * Limits one process's handshakes with a server that accepts connections but does not answer. Once
  * it resumes, the server counts each abandoned one, and blocks the host at {@code
- * max_connect_errors}. At the limit, callers therefore wait for one probe connection. Thread-safe.
+ * max_connect_errors}. At the limit, callers therefore wait for probe connections, which stay open
+ * until the server answers. Thread-safe.
  */
 final class HandshakeLimiter {
   static final Duration PROBE_TIMEOUT = Duration.ofMinutes(2);
@@ -24,26 +25,30 @@ final class HandshakeLimiter {
   /** Bounds the threads of callers whose clients have already timed out. */
   private static final Duration MAX_WAIT = Duration.ofSeconds(2);
 
+  /** A server that returns may answer only new connections, as after its host's reset. */
+  private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
+
   private int unansweredCount;
-  private boolean probing;
+  private long nextProbeNanos = System.nanoTime();
 
   /** {@code probe} must bypass link faults, and have the timeout {@link #PROBE_TIMEOUT}. */
   synchronized void startHandshake(int limit, Duration timeout, SqlDialect.ConnectionSource probe)
       throws SQLException {
     long deadlineNanos = System.nanoTime() + Math.min(timeout.toNanos(), MAX_WAIT.toNanos());
     while (unansweredCount >= limit) {
-      if (!probing) {
+      long nowNanos = System.nanoTime();
+      if (nowNanos - nextProbeNanos >= 0) {
         Thread thread = new Thread(() -> runProbe(probe), "mysql-handshake-probe");
         thread.setDaemon(true);
         thread.start();
-        probing = true;
+        nextProbeNanos = nowNanos + PROBE_INTERVAL.toNanos();
       }
-      long remainingNanos = deadlineNanos - System.nanoTime();
+      long remainingNanos = deadlineNanos - nowNanos;
       if (remainingNanos <= 0) {
         throw new SQLTimeoutException("the server has answered none of " + limit + " handshakes");
       }
       try {
-        TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
+        TimeUnit.NANOSECONDS.timedWait(this, Math.min(remainingNanos, nextProbeNanos - nowNanos));
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
         throw new SQLException("interrupted before the handshake", e);
@@ -72,7 +77,7 @@ final class HandshakeLimiter {
       // The callers' own connections report the failure.
     } finally {
       synchronized (this) {
-        probing = false;
+        nextProbeNanos = System.nanoTime();
         resetCount();
       }
     }

@@ -17,11 +17,15 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.lossmeter.adapter.AdapterContext;
+import org.lossmeter.common.KnownIssue;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.SettingsLoader;
 
 class MysqlConnectorTest {
   private static final int MAX_CONNECT_ERRORS = 100;
+
+  /** The share of one process, with two workers. */
+  private static final int HANDSHAKE_LIMIT = 12;
 
   @Test
   void pausedNodeGetsTooFewHandshakesToBlockTheHost(@TempDir Path directory) throws IOException {
@@ -36,14 +40,7 @@ class MysqlConnectorTest {
             .isInstanceOf(SQLException.class);
       }
 
-      pausedNode.configureBlocking(false);
-      int handshakeCount = 0;
-      for (SocketChannel client = pausedNode.accept();
-          client != null;
-          client = pausedNode.accept()) {
-        client.close();
-        handshakeCount++;
-      }
+      int handshakeCount = closeQueuedConnections(pausedNode);
       // The controller and two workers can share a host.
       assertThat(handshakeCount).isBetween(1, MAX_CONNECT_ERRORS / 3);
     }
@@ -52,6 +49,47 @@ class MysqlConnectorTest {
         () ->
             assertThatThrownBy(() -> connector.openConnection("database-1", Duration.ofSeconds(1)))
                 .hasRootCauseInstanceOf(ConnectException.class));
+  }
+
+  /** After a host's reset, earlier connections get neither a greeting nor a close. */
+  @Test
+  void hungProbeDoesNotPreventNewConnections(@TempDir Path directory) throws IOException {
+    assertThat(countHandshakesBeyondLimit(directory)).isGreaterThan(1);
+  }
+
+  /** The server counts each probe that times out, or whose process exits, before it resumes. */
+  @Test
+  void handshakeCountDoesNotGrowWithThePause(@TempDir Path directory) throws IOException {
+    int handshakeCount = countHandshakesBeyondLimit(directory);
+
+    KnownIssue.expectFailure(
+        "long-pause-blocks-host", () -> assertThat(handshakeCount).isLessThanOrEqualTo(1));
+  }
+
+  /** Counts the probes of a silent node during three status requests. */
+  private static int countHandshakesBeyondLimit(Path directory) throws IOException {
+    try (ServerSocketChannel silentNode = ServerSocketChannel.open()) {
+      silentNode.bind(
+          new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 2 * MAX_CONNECT_ERRORS);
+      MysqlConnector connector = createConnector(directory, silentNode.socket().getLocalPort());
+      for (int index = 0; index < HANDSHAKE_LIMIT + 3; index++) {
+        Duration timeout = Duration.ofMillis(index < HANDSHAKE_LIMIT ? 10 : 1_000);
+        assertThatThrownBy(() -> connector.openConnection("database-1", timeout))
+            .isInstanceOf(SQLException.class);
+      }
+      return closeQueuedConnections(silentNode) - HANDSHAKE_LIMIT;
+    }
+  }
+
+  /** Returns the number of closed connections. */
+  private static int closeQueuedConnections(ServerSocketChannel node) throws IOException {
+    node.configureBlocking(false);
+    int connectionCount = 0;
+    for (SocketChannel client = node.accept(); client != null; client = node.accept()) {
+      client.close();
+      connectionCount++;
+    }
+    return connectionCount;
   }
 
   private static MysqlConnector createConnector(Path directory, int port) throws IOException {
