@@ -32,12 +32,15 @@ final class ReplicaContact {
     if (primaries.size() != 1 || positions.isEmpty()) {
       return;
     }
-    Long silenceMillis = primaries.get(0).replicaSilenceMillis();
-    if (silenceMillis != null) {
-      lastMillis = Math.max(lastMillis, millis - silenceMillis);
-    }
     Position written = primaries.get(0).received();
     millisByPosition.put(written, millis);
+    // A heartbeat shows only the direction to the primary, so it does not count after a write that
+    // no replica has received.
+    Long silenceMillis = primaries.get(0).replicaSilenceMillis();
+    Map.Entry<Position, Long> delivered = millisByPosition.floorEntry(Collections.max(positions));
+    if (silenceMillis != null && delivered != null) {
+      lastMillis = Math.max(lastMillis, Math.min(millis - silenceMillis, delivered.getValue()));
+    }
     // A replica can be ahead, because it was asked later or has transactions of its own.
     Position common = Collections.min(List.of(written, Collections.min(positions)));
     Map.Entry<Position, Long> earlier = millisByPosition.lowerEntry(common);

@@ -106,6 +106,43 @@ class ExternalWindowTest {
     assertThat(measureIdleMillis(trial)).isBetween(expectedMillis - 300, expectedMillis + 150);
   }
 
+  @Test
+  void heartbeatsDoNotPostponeAPartitionThatDropsOnlyTheLog() {
+    assertThat(measureIdleMillis(createOneWayPartition(true)))
+        .isLessThanOrEqualTo(LoadRules.MAX_IDLE_MILLIS);
+  }
+
+  /** The statuses equal those of a blocked load beside an application's writes. */
+  @Test
+  void positionsDoNotPostponeAPartitionThatDropsOnlyConfirmations() {
+    long idleMillis = measureIdleMillis(createOneWayPartition(false));
+
+    KnownIssue.expectFailure(
+        "partition-of-confirmations",
+        () -> assertThat(idleMillis).isLessThanOrEqualTo(LoadRules.MAX_IDLE_MILLIS));
+  }
+
+  /** The partition ends the acks at 20 s, and the stated detection timeout is accurate. */
+  private static FakeTrial createOneWayPartition(boolean dropsLog) {
+    FakeTrial trial = createTrial(5_000, "8s");
+    for (long tickMillis = 10_000; tickMillis < 28_000; tickMillis += 100) {
+      long millis = tickMillis;
+      trial.runAt(
+          millis,
+          () -> {
+            long contactMillis = Math.min(millis, 20_000);
+            trial.cluster.replicaSilenceMillis = (dropsLog ? 0 : millis - contactMillis) + 100;
+            trial.cluster.offset = millis;
+            trial.cluster.setPrimary("database-1", 1, "first");
+            trial.cluster.offset = dropsLog ? contactMillis : millis;
+            trial.cluster.setReplica("database-2", 1, "database-1");
+            trial.cluster.setReplica("database-3", 1, "database-1");
+          });
+    }
+    trial.runAt(28_000, () -> trial.cluster.setReplica("database-2", 2, null));
+    return trial;
+  }
+
   private static FakeTrial createTrial(long idleMillis) {
     return createTrial(idleMillis, "3s");
   }
