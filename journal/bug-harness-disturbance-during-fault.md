@@ -11,7 +11,7 @@
 A shorter pause, a slow worker's marker and a slow agent delay a step or a heal too. The controller records each delay of over 500 ms, apart from triggers and the
 action's own time. It makes the round `fault_interrupted` only if a promotion or the end of an effect fell into it, so that a busy machine rarely costs a round.
 
-A heal that a slow agent confirms late is recorded, but judged only through the injections after it.
+A heal that a slow agent confirms late has [its own entry](bug-late-heal.md).
 
 A worker that only misses polls looks like an outage. Later counters correct that before the outage is measured.
 

@@ -73,12 +73,12 @@ record StepTimingRules(RoundObservation round, List<RoleObservation> roles, Role
             .noneMatch(role -> role.role() == NodeRole.PRIMARY || role.role() == NodeRole.REPLICA);
   }
 
-  /** A heal is a step without an impact in which an effect ends at once. */
+  /** An effect ends in a heal. A slow agent can prolong it, so its duration alone is no test. */
   private boolean isHeal(StepObservation step) {
     Long endMillis = step.endMillis();
     return !step.wasSkipped()
         && endMillis != null
-        && endMillis - step.startMillis() <= GAP_MARGIN_MILLIS
+        && (step.action().equals("heal") || endMillis - step.startMillis() <= GAP_MARGIN_MILLIS)
         && hasEffectEnded(step, step.startMillis() - 1, endMillis);
   }
 
@@ -92,7 +92,8 @@ record StepTimingRules(RoundObservation round, List<RoleObservation> roles, Role
   /** A controller that was paused records the end of an effect only just after it has resumed. */
   private boolean mayHaveChangedOrder(StepObservation step, HarnessObservation.Delay delay) {
     long untilMillis = delay.millis() + RoleHistory.MAX_ACK_DELAY_MILLIS;
-    return hasEffectEnded(step, delay.dueMillis(), untilMillis)
+    return step.action().equals("heal")
+        || hasEffectEnded(step, delay.dueMillis(), untilMillis)
         || !history.listPromotions(delay.dueMillis(), untilMillis).isEmpty();
   }
 

@@ -420,6 +420,34 @@ class EvidenceRulesTest {
     assertThat(findReasons().containsKey(Reason.FAULT_INTERRUPTED)).isEqualTo(expected);
   }
 
+  /** The heal starts at 6,200 ms and ends a stall at 7,000 ms. Its own duration is no delay. */
+  @ParameterizedTest
+  @CsvSource({"7000, true", "6701, true", "0, false"})
+  void agentMustNotDelayTheLastHeal(long responseMillis, boolean expected) {
+    addEarlierStep("link-stall", List.of(OTHER), "signal");
+    steps.add(
+        new StepObservation(
+            "last",
+            "heal",
+            List.of(),
+            List.of(),
+            6_200,
+            7_000L,
+            StepObservation.Status.APPLIED,
+            "",
+            List.of()));
+    harness =
+        new HarnessObservation(
+            1,
+            1,
+            0,
+            responseMillis == 0
+                ? Map.of()
+                : Map.of("last", new HarnessObservation.Delay(6_200, responseMillis)));
+
+    assertThat(findReasons().containsKey(Reason.FAULT_INTERRUPTED)).isEqualTo(expected);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "restart, 6200, true",
