@@ -107,7 +107,10 @@ public final class YamlFile {
     }
   }
 
-  /** Omits the parser's quotation of the line and of an alias, which may be a hook's password. */
+  /**
+   * Omits the parser's quotation of a line, alias, tag or escape sequence, which may be a hook's
+   * password.
+   */
   private static String describeError(YAMLException error) {
     if (!(error instanceof MarkedYAMLException marked)) {
       return String.valueOf(error.getMessage());
@@ -119,6 +122,7 @@ public final class YamlFile {
     return context
         + marked
             .getProblem()
+            .replaceFirst("(?s)(, but found)?: .*|(?<=tag handle) .*", "")
             .replaceFirst("(?<=undefined alias) .*", " (quote text that starts with *)")
         + formatPosition(marked.getProblemMark());
   }
