@@ -77,9 +77,10 @@ final class ExternalEffectWatch {
     }
   }
 
-  /** Returns whether no client could receive an ack when {@code step} took effect. */
+  /** Returns whether no client could receive an ack when {@code step} took effect, or later. */
   boolean wereRepliesStalled(StepObservation step) {
-    return stalledSampleMillis.contains(samples.floorKey(findEffectMillis(step)));
+    long effectSampleMillis = Objects.requireNonNull(samples.floorKey(findEffectMillis(step)));
+    return stalledSampleMillis.stream().anyMatch(millis -> millis >= effectSampleMillis);
   }
 
   /** Must precede the next injection, whose effect is not that of this step. */

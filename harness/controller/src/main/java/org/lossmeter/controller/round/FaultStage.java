@@ -296,7 +296,13 @@ final class FaultStage {
       context.timers().superviseTask(context.log().decideValue(windowKey, counters));
       injectionListener.accept(marked.millis());
       outages.recordSample(marked);
-      context.workers().setSampleListener(outages::recordSample);
+      context
+          .workers()
+          .setSampleListener(
+              sample -> {
+                outages.recordSample(sample);
+                injections.recordStall();
+              });
     }
     injections.recordMarker(marked);
     if (round.draw().steps().stream().anyMatch(drawn -> drawn.describeAction().external())) {

@@ -28,6 +28,7 @@ final class InjectionWatch {
   private final Map<String, Long> droppedMillisByStep = new HashMap<>();
   private final Map<String, Long> deliveryMillisByStep = new HashMap<>();
   private final List<CompletableFuture<Void>> samples = new ArrayList<>();
+  private final List<String> injectedSteps = new ArrayList<>();
   private LoadObservation marked = LoadObservation.ZERO;
 
   InjectionWatch(TrialContext context) {
@@ -66,17 +67,24 @@ final class InjectionWatch {
   }
 
   /**
-   * Writes whose replies the harness discards are no load, because none can be lost. An external
-   * step takes effect later.
+   * Writes whose replies the harness discards are no load, because none can be lost. That holds
+   * until the fault ends, because a deposed primary can still acknowledge.
    */
+  void recordStall() {
+    if (context.workers().getHistory().areRepliesStalled()) {
+      injectedSteps.forEach(
+          name -> droppedMillisByStep.merge(name, LoadRules.MAX_IDLE_MILLIS, Math::max));
+    }
+  }
+
   private void recordDroppedLoad(FaultStep step, LoadObservation end) {
-    boolean stalled =
-        context.workers().getHistory().areRepliesStalled() && !step.describeAction().external();
     droppedMillisByStep.put(
-        step.name(),
-        Math.max(
-            stalled ? LoadRules.MAX_IDLE_MILLIS : 0,
-            context.workers().findRecentInterval(end).computeDroppedMillis()));
+        step.name(), context.workers().findRecentInterval(end).computeDroppedMillis());
+    // An external step takes effect later.
+    if (!step.describeAction().external()) {
+      injectedSteps.add(step.name());
+      recordStall();
+    }
   }
 
   /** A late confirmation alone shows no pause, because a shutdown or a power cut takes its time. */

@@ -93,6 +93,8 @@ class HarnessObservationTest {
   @CsvSource({
     "false, 10000, true",
     "false, 9000, false",
+    "false, 12000, false",
+    "true, 12800, true",
     "true, 12000, true",
     "true, 10000, false"
   })
@@ -108,6 +110,20 @@ class HarnessObservationTest {
     trial.runAt(12_000, () -> trial.cluster.removeNode("database-1"));
 
     assertThat(trial.runRound().droppedMillis().get("fault") >= 500).isEqualTo(dropped);
+  }
+
+  /** Unlike a killed primary, a partitioned one can still acknowledge. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void repliesDiscardedDuringAPartitionCountAsDropped(boolean stalled) {
+    FakeTrial trial =
+        createTrial(
+            "{name: fault, action: link-stall, target: primary, peers: replicas}",
+            "{action: wait, duration: 5s}");
+    trial.runAt(11_700, () -> trial.worker.repliesStalled = stalled);
+    trial.runAt(12_300, () -> trial.worker.repliesStalled = false);
+
+    assertThat(trial.runRound().droppedMillis().get("fault") >= 500).isEqualTo(stalled);
   }
 
   private static FakeTrial createTrial(String... steps) {
