@@ -62,7 +62,7 @@ record ServerFiles(List<String> base, List<String> altered) {
 
   private static Optional<String> findInDirectory(String directory, String name) {
     Path file = Path.of(directory, name);
-    if (!file.isAbsolute() || !Files.isDirectory(Path.of(directory)) || Files.notExists(file)) {
+    if (!file.isAbsolute() || Files.isRegularFile(Path.of(directory)) || Files.notExists(file)) {
       return Optional.empty();
     }
     if (!Files.isReadable(file)) {

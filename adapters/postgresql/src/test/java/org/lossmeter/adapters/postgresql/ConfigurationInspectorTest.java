@@ -434,10 +434,12 @@ class ConfigurationInspectorTest {
   }
 
   /** A cycle of links denies even root, as a data directory with mode 0700 denies other users. */
-  @Test
-  void refusesAnUnreadableFileOfTheDataDirectory() throws IOException {
-    Path dataDirectory = Files.createDirectory(directory.resolve("data"));
-    Path file = dataDirectory.resolve("postgresql.auto.conf");
+  @ParameterizedTest
+  @ValueSource(strings = {"pgsql", "pgsql/data/postgresql.auto.conf"})
+  void refusesAnUnreadableFileOfTheDataDirectory(String deniedPath) throws IOException {
+    Path dataDirectory = directory.resolve("pgsql/data");
+    Path file = directory.resolve(deniedPath);
+    Files.createDirectories(file.getParent());
     Files.createSymbolicLink(file, file);
 
     assertThatThrownBy(() -> inspectFile("a.conf", "data_directory = '" + dataDirectory + "'"))
