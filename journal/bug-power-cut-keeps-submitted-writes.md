@@ -37,6 +37,11 @@ inconclusive. Without the outer flush it takes 2.1 ms. Replicas were first stall
   session. A kill of the whole cgroup would still reach it, which was not run. Test:
   `ServerDirectoryTest.mountHolderLeadsItsOwnProcessGroup`.
 
+**Open** as `power-cut-delays-survivor`. A third tester (a model) showed that this stall of the links can itself lose writes: a MySQL survivor that was
+ahead fell behind and was promoted, which lost 4 writes where SIGKILL lost none. Stalling the disks alone hides lag, and stalling nothing hides a running
+fsync; either can give a false `zero_loss`. A fix needs a disk that holds back the last flush without a delay before the cut.
+`PowerCutOrderTest.powerCutAddsNoLagToASurvivingReplica` expects the failure.
+
 **Cost.** A node needs two loop devices, and its fsyncs no longer flush the host's disk. A power cut of a replica takes 100 ms
 longer. The kernel logs I/O errors of the loop device. Kept data needs two mounts.
 

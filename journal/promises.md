@@ -53,7 +53,7 @@ the project's own tests cover. **Broken** names a known issue of the README.
 | C28 | A replaced controller skips finished stages; a round whose steps it interrupts is never `zero_loss`. | Controller killed at the seal, final read and recording, or stopped for 35 s. Controller killed in the phase `recording`: 115 lost writes as on the tap. `duration_from` with a link stall, a pause, no promotion and a killed controller. Killed the controller during steps and at the seal, final read and recording | 11a4a526, 01941ead, 414560f1, 811da74a | held |
 | C29 | The twelve `all` presets and eight `extended` presets act as tabulated; only the marked ones accept a recovery. | 14 presets; a lag and a kill on real servers; power cuts on Redis and PostgreSQL. Varied rounds: 13 presets on the built-in database, 2 on Sentinel, 3 on Patroni. Presets with a fallback timeout of 1 h or 2 h are refused | 11a4a526, 6139edd5, 811da74a | fixed |
 | C30 | With several rounds, five in six draw an applicable variation from the seed, and no round damages more than one disk. | Varied rounds: 13 presets on the built-in database, 2 on Sentinel, 3 on Patroni | 6139edd5 | held |
-| C31 | Steps run in order with the listed actions, selectors, ranges, `one_of`, triggers, `unless` and `duration_from`. | `duration_from`; overlapping pauses; effects without a duration. `duration_from` with a link stall, a pause, no promotion and a killed controller. A controller pause changed the order of a step and an effect's end without a reason | 11a4a526, 414560f1, 811da74a | fixed |
+| C31 | Steps run in order with the listed actions, selectors, ranges, `one_of`, triggers, `unless` and `duration_from`. | `duration_from`; overlapping pauses; effects without a duration. `duration_from` with a link stall, a pause, no promotion and a killed controller. A controller pause changed the order of a step and an effect's end without a reason | 11a4a526, 414560f1, 811da74a | broken: `power-cut-delays-survivor` |
 | C32 | A step that the database or machine cannot apply is refused before any trial starts. | Disk steps on a Sentinel; `wait_count` on the built-in database; two changes of one setting | 11a4a526 | fixed |
 | C33 | A process killed by `harness_faults` restarts unless `auto_restart: false`; the controller always restarts. | A worker killed by `harness_faults` | 11a4a526 | held |
 | C34 | `seed` determines the draws and the load; `fault.replay_round` runs only that round's draw. | fault.replay_round 3 gave round 3's draw and targets (the load's draws were not compared) | 811da74a | held |

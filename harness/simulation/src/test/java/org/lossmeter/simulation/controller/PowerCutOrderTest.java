@@ -2,8 +2,11 @@ package org.lossmeter.simulation.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.common.KnownIssue;
 import org.lossmeter.settings.Action;
 
 class PowerCutOrderTest {
@@ -37,5 +40,22 @@ class PowerCutOrderTest {
                 .map(text -> text.replace("database-", ""))
                 .toList())
         .hasToString(expectedParts);
+  }
+
+  @Test
+  void powerCutAddsNoLagToASurvivingReplica() {
+    FakeTrial trial =
+        new FakeTrial(
+            "database.type=postgresql",
+            "replication.ack_point=receive",
+            "fault.steps=[{name: fault, action: power-cut, targets: [database-1, database-2]}]");
+
+    trial.runToRecording();
+
+    List<Action> actions = trial.agent.steps.stream().map(part -> part.step().action()).toList();
+    List<Action> beforeStop = actions.subList(0, actions.indexOf(Action.SIGNAL));
+    KnownIssue.expectFailure(
+        "power-cut-delays-survivor",
+        () -> assertThat(beforeStop).doesNotContain(Action.LINK_STALL));
   }
 }
