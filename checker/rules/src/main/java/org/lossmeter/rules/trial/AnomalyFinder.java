@@ -17,6 +17,8 @@ import org.lossmeter.result.WriteClass;
 
 /** Compares the reads with each other and with the ledger. */
 public final class AnomalyFinder {
+  private static final int FIRST_FORMAT_WITH_UNCOVERED_EXEMPTION = 4;
+
   final List<Anomaly> anomalies;
   private final Rounds rounds;
   private final Map<Kind, IdentitySet> identities = new EnumMap<>(Kind.class);
@@ -97,13 +99,17 @@ public final class AnomalyFinder {
 
   /**
    * A commit that waits for a replica is logged, but neither visible nor answered. Format 1 read
-   * after a replicated barrier write, when no commit could still be waiting.
+   * after a replicated barrier write, when no commit could still be waiting. An uncovered write may
+   * be such a commit, and already counts as absent. Earlier formats keep their published anomalies.
    */
   private static IdentitySet findLogOnly(Recording recording, Classification classes) {
     IdentitySet waiting =
         recording.trial().hasFormat1()
             ? new IdentitySet()
             : classes.getIdentities(Outcome.UNANSWERED);
+    if (recording.trial().formatVersion() >= FIRST_FORMAT_WITH_UNCOVERED_EXEMPTION) {
+      waiting = waiting.union(classes.getIdentities(Outcome.UNCOVERED));
+    }
     return recording
         .log()
         .valid()

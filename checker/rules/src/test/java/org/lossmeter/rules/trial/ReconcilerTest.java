@@ -20,6 +20,7 @@ import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.Outcome;
+import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RowScan;
 import org.lossmeter.recording.TrialRecord;
@@ -111,6 +112,20 @@ class ReconcilerTest {
     assertThat(result.counts().unansweredLogOnly()).isEqualTo(4);
     assertThat(result.lossBounds()).isEqualTo(new LossBounds(0, 0));
     assertThat(result.anomalies()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3,1", "4,0"})
+  void uncoveredCommitThatIsOnlyLoggedRaisesTheUpperBound(int formatVersion, int anomalyCount) {
+    RecordingBuilder builder = new RecordingBuilder().addAbsent(1, 1, 4, Outcome.UNCOVERED);
+    builder.log.add(1, 1, 4);
+    builder.formatVersion = formatVersion;
+
+    TrialResult result = builder.reconcile();
+
+    assertThat(result.reasons()).contains(Reason.UNCOVERED_ABSENT);
+    assertThat(result.lossBounds()).isEqualTo(new LossBounds(0, 4));
+    assertThat(result.anomalies()).hasSize(anomalyCount);
   }
 
   @Test

@@ -9,6 +9,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.lossmeter.common.Event;
+import org.lossmeter.common.EventKinds;
 import org.lossmeter.controller.TrialContext;
 import org.lossmeter.controller.agents.AgentGroup;
 import org.lossmeter.controller.async.Futures;
@@ -42,6 +44,8 @@ final class FindingsPublisher {
   /** The time of the last request, up to which the rules need the events. */
   private long eventsEndMillis;
 
+  private boolean eventsMissing;
+
   /**
    * {@code rounds} returns the rounds so far, with only those reads that the ledger has decided.
    */
@@ -63,6 +67,11 @@ final class FindingsPublisher {
   /** See {@link RoundObservation#primariesVerified}. */
   boolean hasVerifiedPrimaries(int number) {
     return verifiedRounds.contains(number);
+  }
+
+  /** Returns whether the last revision was computed without some of the events that it needs. */
+  boolean hasMissingEvents() {
+    return eventsMissing;
   }
 
   /**
@@ -103,11 +112,11 @@ final class FindingsPublisher {
     CompletableFuture<Void> decisions =
         CompletableFuture.allOf(
             context.monitor().saveObservations(), revisionLog.appendValue(revision));
+    List<Event> events = context.events().listWorkerEvents(eventsEndMillis);
+    eventsMissing =
+        events.stream().anyMatch(event -> event.kind().equals(EventKinds.EVENTS_MISSING));
     return recording
-        .computeFindings(
-            rounds.get(),
-            harnessFaults.listStepsSoFar(),
-            context.events().listWorkerEvents(eventsEndMillis))
+        .computeFindings(rounds.get(), harnessFaults.listStepsSoFar(), events)
         .thenCombine(decisions, (findings, unused) -> transferChanges(findings, revision));
   }
 

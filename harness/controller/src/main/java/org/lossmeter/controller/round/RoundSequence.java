@@ -150,14 +150,18 @@ public final class RoundSequence {
       // A predecessor may have decided a read without publishing its findings.
       publishInBackground();
     }
-    return rounds.thenCompose(end -> correctUnreadRound(end).thenApply(unused -> end));
+    return rounds.thenCompose(end -> correctFindings(end).thenApply(unused -> end));
   }
 
-  /** The steps and roles after an intermediate read can decide whether it counts. */
-  private CompletableFuture<?> correctUnreadRound(End end) {
-    return end.unreadRound() == null || end.unreadRound().reads().isEmpty()
-        ? Futures.createCompleted()
-        : publishFindings();
+  /**
+   * The steps and roles after an intermediate read can decide whether it counts, and an agent may
+   * now deliver the events that the last revision lacked.
+   */
+  private CompletableFuture<?> correctFindings(End end) {
+    boolean hasIntermediateRead = end.unreadRound() != null && !end.unreadRound().reads().isEmpty();
+    return hasIntermediateRead || findings.hasMissingEvents()
+        ? publishFindings()
+        : Futures.createCompleted();
   }
 
   private void publishInBackground() {

@@ -31,7 +31,7 @@ class ShortSimulationTest {
       longs = {
         4_711, 4_716, 56_685, 68_983, 69_373, 86_482, 91_118, 7_308_720, 124_540, 128_490, 132_805,
         135_663, 153_341, 894_762, 1_032_673, 7_314_048, 2_300_833, 2_206_647, 3_002_314, 3_022_993,
-        3_060_386, 3_158_498, 3_194_743, 3_355_248
+        3_060_386, 3_158_498, 3_194_743, 3_355_248, 3_386_723, 3_399_263, 3_416_958
       })
   void formerCounterexampleSatisfiesEveryInvariant(long seed) {
     assertThatNoException().isThrownBy(() -> TrialSimulation.runSeed(seed));
