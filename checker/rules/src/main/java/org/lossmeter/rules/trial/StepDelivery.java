@@ -15,7 +15,8 @@ import org.lossmeter.recording.observation.StepObservation;
 record StepDelivery(RoundRules round, LoadInterval window) {
   /**
    * Returns the milliseconds of load that {@code primary} left unacknowledged while {@code step}
-   * was under way.
+   * was under way. A pause that delays the first injection may have begun in {@code window}, so
+   * that interval's unacknowledged load counts too.
    */
   long computeIdleMillis(StepObservation step, String primary) {
     long delayMillis = round.observed().deliveryMillis().getOrDefault(step.name(), 0L);
@@ -29,7 +30,10 @@ record StepDelivery(RoundRules round, LoadInterval window) {
       }
     }
     long ackCount = round.getAcks(primary).intersect(writes).getCardinality();
-    return delayMillis
+    boolean first = round.observed().findFirstInjection().filter(step::equals).isPresent();
+    long windowIdleMillis = first ? Math.max(0, window.computeIdleMillis(primary)) : 0;
+    return windowIdleMillis
+        + delayMillis
         - ackCount
             * window.countIncrease(LoadObservation::millis)
             / Math.max(1, window.countExpectedAcks());

@@ -24,12 +24,16 @@ final class InjectionWatch {
   /** Most steps are confirmed within this time, and need no probe. */
   private static final Duration PROBE_DELAY = Duration.ofMillis(100);
 
+  /** Below {@link LoadRules#MAX_IDLE_MILLIS}, because a pause can begin in the load window. */
+  private static final long MAX_FIRST_RESPONSE_MILLIS = 250;
+
   private final TrialContext context;
   private final Map<String, Long> droppedMillisByStep = new HashMap<>();
   private final Map<String, Long> deliveryMillisByStep = new HashMap<>();
   private final List<CompletableFuture<Void>> samples = new ArrayList<>();
   private final List<String> injectedSteps = new ArrayList<>();
   private LoadObservation marked = LoadObservation.ZERO;
+  private boolean injected;
 
   InjectionWatch(TrialContext context) {
     this.context = context;
@@ -53,8 +57,9 @@ final class InjectionWatch {
             : context.workers().observeLoad();
     samples.add(counters.thenAccept(end -> recordDroppedLoad(step, end)));
     if (!step.describeAction().external()) {
-      watchDelivery(step, confirmation);
+      watchDelivery(step, !injected, confirmation);
     }
+    injected = true;
   }
 
   CompletableFuture<RoundObservation> addObservations(RoundObservation round) {
@@ -88,14 +93,15 @@ final class InjectionWatch {
   }
 
   /** A late confirmation alone shows no pause, because a shutdown or a power cut takes its time. */
-  private void watchDelivery(FaultStep step, CompletableFuture<?> confirmation) {
+  private void watchDelivery(FaultStep step, boolean first, CompletableFuture<?> confirmation) {
     long markerMillis = marked.millis();
     long startMillis = context.clock().getMillis();
+    long maxResponseMillis = first ? MAX_FIRST_RESPONSE_MILLIS : LoadRules.MAX_IDLE_MILLIS;
     CompletableFuture<Void> response = new CompletableFuture<>();
     response.thenRun(
         () -> {
           long nowMillis = context.clock().getMillis();
-          if (nowMillis - startMillis > LoadRules.MAX_IDLE_MILLIS) {
+          if (nowMillis - startMillis > maxResponseMillis) {
             deliveryMillisByStep.put(step.name(), nowMillis - markerMillis);
           }
         });
