@@ -34,3 +34,24 @@ A second model read every changed or removed line of the tests in `checker/` and
 | `ServerDifferentialTest` | Stricter. `skip_replica_start` and `log_slave_updates` must now equal the direct server's values too. |
 | `MysqlFenceTest`, `MysqlReplicationTest`, `OlderRowCountTest`, `ReplicationFiltersTest`, `SqlWriteConnectionTest` | As strict. Code moved into helpers or gained arguments; the old inputs and assertions remain. |
 | `BinlogDecoderTest`, `MysqlInspectionTest`, `MysqlProcedureTest`, `MysqlSettingsTest` | As strict. Up to 811da74a, cases were only added. |
+
+Independent testers (models) read the later changes. The unlisted ones were as strict or stricter, except that `AttachedMysqlTest` and `MysqlReadTest` now retry set-up, as the controller does.
+
+| Test | Verdict |
+|---|---|
+| `SuccessorRulesTest.lossOfASuccessorsMachineLosesNoWriteOfThatSuccessor` (011d5269) | Removed, justified. It was an expected failure, and such a recording is now invalid, so its two reasons no longer apply. `UnreachableSuccessorsTest`, `UnreachableSuccessorTest` and seed 2,300,833 replace it; its own recording is no longer reconciled by a test. |
+| `FINDINGS_COVER_TRUE_LOSS`, `RoundLoss` (f0b88667) | Stricter. The exemption no longer depends on the product's findings: the truth puts a hidden ack in the first round whose decided read lacked it. |
+| `FINDINGS_AGREE_WITH_RESULT` (f0b88667) | Stricter. It adds final revisions (if one recording was written), and published loss within the committed lower bound. |
+| `SimulatedRecording`, skipped rows (f0b88667) | Justified, but a narrower model. A read skips only rows that the cursor's primary held, which is the adapter contract. The simulation now assumes that contract, so only adapter tests can catch a breach. |
+| `PublishedFindingsTest.lossOfTheFinalReadOutlastsALedgerThatFailsBeforeTheCommit` (f0b88667) | As strict. The set-up moved into a helper. |
+| `ZERO_LOSS_NEEDS_LOAD`, `GroundTruth` (f75547d4) | Stricter. The load window no longer restarts at the restore's confirmation. |
+| `FINDINGS_LIST_ONLY_TRUE_LOSS` (f75547d4) | Weaker, justified. It also allows acks that a later primary lacked when it served a client whose ack never reached the ledger. Those writes were really missing on a serving primary. |
+| `TrialEnvironment.listPrimaries` (3dd13a1d) | As strict, justified. After a machine failure the truth still takes one primary, now that of the highest term rather than the latest start. It does not check that the omitted old-term primary served no client, which is the journal's reason. |
+| `SimulatedClient` (2811eaaf) | As strict, justified. The truth observes a promotion before it attributes an ack of the same event. |
+| `RoundsTest.olderRowsThatAPrimaryLacksCauseOneCompleteReadAndALossInItsRound` (09b6df1d) | Stricter. It checks every published version. |
+| `AckObserverTest.startsARunForAConnectionThatMayReachANewProcess` (09b6df1d) | As strict. Only an argument was added. It passes an empty identity, so the commit does not test the new detail. |
+| `FakeWorker`, `SimulatedWorker` (9b5492df) | As strict. No assertion changed. `SimulatedWorker` never reports stalled replies, so random seeds do not reach the new rule. |
+| `EvidenceRulesTest`, `RoundsBuilder` (3dd13a1d, 2811eaaf) | As strict. Helpers pass new fields, and cases were only added. |
+| `ShortSimulationTest`, `FakeAgent` (a28e671f, 7c32e46c and others) | Stricter. Seeds were only added, and the new reply delay defaults to 0. |
+| `HtmlReportTest`, summary (c48c8f63) | As strict, justified. The old pattern credited the control with a fault that it had not run. |
+| `NodeReturnTest.nodesReturnToABlockedPrimaryOnlyAsReplicas` (700a7e3d) | As strict, justified. Both old cases keep their expectations under Patroni. The blocked `external` case is reversed, because the restart itself lost writes. The unblocked `external` case was gone, and is restored. No case uses Sentinel, where the bug showed. `FakeTrial` now creates one manager process per tool. |

@@ -55,7 +55,7 @@ class NodeReturnTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"patroni, false, false", "patroni, true, true", "external, true, false"})
+  @CsvSource({"patroni, false, false", "patroni, true, true", "external, false, false", "external, true, false"})
   void nodesReturnToABlockedPrimaryOnlyAsReplicas(
       String manager, boolean blocked, boolean expected) {
     FakeTrial trial =
