@@ -20,8 +20,7 @@ final class LoadSessions {
   /** The same without one. */
   private static final Duration MISSING_REPLICA_TIMEOUT = Duration.ofSeconds(2);
 
-  private static final String BLOCKED_COMMIT =
-      "state LIKE '%semi-sync ACK%' AND info LIKE 'COMMIT%' AND time_ms > 200";
+  private static final String BLOCKED_COMMIT = "state LIKE '%semi-sync ACK%' AND time_ms > 200";
 
   private LoadSessions() {}
 
@@ -66,15 +65,37 @@ final class LoadSessions {
   /**
    * Closes every connection of a started server's load account, registered or not. On MariaDB, a
    * session can come to lead a commit group between a listing and its kill; see {@link
-   * #querySessions}. So one statement kills all, unless a blocked COMMIT keeps the listing valid.
+   * #querySessions}. A global read lock prevents that, and so does a commit that blocks the lock.
    */
   static void closeAccountConnections(SqlSession session, Flavor flavor) throws SQLException {
-    if (flavor instanceof MariadbFlavor
-        && querySessions(session, "user = ? AND " + BLOCKED_COMMIT, NodeSchema.LOAD_USER)
-            .isEmpty()) {
-      session.executeStatement("KILL CONNECTION USER " + NodeSchema.LOAD_USER);
-    } else {
+    if (!(flavor instanceof MariadbFlavor)) {
       killSessions(session, "user = ?", NodeSchema.LOAD_USER);
+      return;
+    }
+    try {
+      if (tryLockCommits(session)
+          || querySessions(session, "user = ? AND " + BLOCKED_COMMIT, NodeSchema.LOAD_USER)
+              .isEmpty()) {
+        session.executeStatement("KILL CONNECTION USER " + NodeSchema.LOAD_USER);
+      } else {
+        killSessions(session, "user = ?", NodeSchema.LOAD_USER);
+      }
+    } finally {
+      session.executeStatement("UNLOCK TABLES");
+    }
+  }
+
+  /** Returns whether the running commits have ended, and no other can start. */
+  private static boolean tryLockCommits(SqlSession session) throws SQLException {
+    try {
+      session.executeStatement(
+          "SET STATEMENT max_statement_time = 0.25 FOR FLUSH TABLES WITH READ LOCK");
+      return true;
+    } catch (SQLException e) {
+      if (e.getErrorCode() != MysqlErrors.STATEMENT_TIMEOUT) {
+        throw e;
+      }
+      return false;
     }
   }
 
