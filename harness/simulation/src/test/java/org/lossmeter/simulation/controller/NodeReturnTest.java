@@ -55,7 +55,12 @@ class NodeReturnTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"patroni, false, false", "patroni, true, true", "external, false, false", "external, true, false"})
+  @CsvSource({
+    "patroni, false, false",
+    "patroni, true, true",
+    "external, false, false",
+    "external, true, false"
+  })
   void nodesReturnToABlockedPrimaryOnlyAsReplicas(
       String manager, boolean blocked, boolean expected) {
     FakeTrial trial =
