@@ -12,3 +12,17 @@ cannot be told from a lost one.
 campaign on the agents as it did before. Its own directory can still be resumed.
 
 **Test.** `NightlyCampaignTest.nightThatReachedItsDeadlineAfterALossIsNotContinuedAtItsPath`, which replaces the test of the rebuild.
+
+## The rebuild of such a night
+
+**Found by** a comparison of the manual with that of 0.2.0 (by a model). The manual promised a rebuild after a lost disk, and had
+gained an exception for the deadline.
+
+**Fix.** The [files beside the directory](bug-moved-night-is-resumed.md) now distinguish the two cases. A night whose deadline leaves
+trials queued gets the status `DEADLINE_REACHED`. It is rebuilt only if those files are gone too. The agents delete its collected
+attempts once a later campaign has ended.
+
+**Cost.** The agents keep one more night's recordings and logs. Up to four small files per such night remain. A job that deletes the
+parent directory after such a night now continues it, unless it omits `--resume`.
+
+**Test.** `NightlyCampaignTest.nightThatReachedItsDeadlineIsRebuiltOnlyAfterTheLossOfItsDisk`, which failed without the fix.

@@ -20,7 +20,11 @@ The agents keep the unfinished campaign, and the new one names the path at which
 
 **Rejected.** Never rebuilding at another path: an operator with a new disk would get a new campaign that lacks the old one's losses.
 
-**Limit.** Without hard links or a writable parent, or if the parent was moved too, the next night still finishes the campaign. That
-costs trials, and hides no finding.
+**Second fix.** A link in the state directory also detects a move if the parent was moved too or is unwritable, on the same file
+system. The file with the ctime shows an intact disk even without hard links.
+`NightlyCampaignTest.nightWhoseParentWasArchivedIsNotContinued` failed without it.
+
+**Remainder.** A parent that was copied and deleted leaves exactly what a lost disk leaves. So does a deleted directory whose parent is
+unwritable or on another device. The next night then finishes the campaign, which costs trials and hides no finding (`archived-parent`).
 
 **Test.** `NightlyCampaignTest.archivedNightIsNotTakenForOneThatLostItsDisk`.

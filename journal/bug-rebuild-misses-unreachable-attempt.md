@@ -14,6 +14,28 @@ them end. A rebuild gives each a directory, so its trial is [pending](bug-unobse
 
 **Cost.** One request and fsync per agent for each batch of attempts that starts or ends. It was not measured on a large inventory.
 
-**Limit.** If every agent that the rebuild reaches was unreachable when the attempt started, none holds a trace of it.
-
 **Test.** `CampaignRebuildTest.rebuildIsPendingWhileEveryAgentOfAStartedAttemptIsUnreachable`.
+
+## An attempt that no reachable agent knew
+
+**Found by** a developer (a model), as the remainder of that fix, and reproduced with a real coordinator.
+
+**Symptom.** If every agent that the rebuild reached had missed an attempt's start, the attempt and its loss were omitted, and no trial
+was pending.
+
+**Cause.** The newest reachable marker counted as complete. Nothing on an agent shows whether it is.
+
+**Fix.** The coordinator writes each marker to its state directory and to `marker.json` before the agents get it. `--resume` merges
+those copies, also to select the campaign. If neither is as new as the agents', every trial is pending until each agent has listed its
+attempts once, or has left the inventory. The marker carries the remaining agents to later runs.
+
+**Rejected.** Majority quorums: a campaign could then start no trial while half of its inventory is down.
+
+**Cost.** Two local fsyncs per marker, and one small file per campaign in the state directory. After the loss of both directories, a
+dead machine delays "yes" until it is removed from the inventory. Trials still run.
+
+**Remainder.** If no reachable agent has ever heard of the campaign, and both directories are lost, the command's inputs equal those of
+a first night with dead machines. No rule can distinguish them, so it starts a new campaign (`rebuild-without-any-copy`).
+
+**Tests.** `CampaignRebuildTest.rebuildFromStaleMarkersIsPendingUntilEveryAgentHasReplied`,
+`rebuildKnowsAnAttemptThatNoReachableAgentKnows` and `deadAgentDelaysARebuildOnlyWithoutTheStateDirectory`. Each failed without the fix.

@@ -1,11 +1,12 @@
 package org.lossmeter.control;
 
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.Endpoint;
 
 /**
  * What every agent of a campaign stores about it, whether or not it runs one of its attempts. It
@@ -18,6 +19,10 @@ import org.jspecify.annotations.Nullable;
  * @param sequenceNumber orders the markers of one generation
  * @param findings by attempt ID, what a rebuilt campaign must not omit
  * @param openAttempts the attempts that may have started, and that no coordinator has seen end
+ * @param unlistedAgents the agents that have not listed their attempts since a rebuild, and may
+ *     hold one that {@code openAttempts} omits
+ * @param collectedAttemptIds with {@link Status#DEADLINE_REACHED}, the attempts that the agents
+ *     keep only for a rebuild
  */
 public record CampaignMarker(
     String campaignId,
@@ -29,14 +34,18 @@ public record CampaignMarker(
     long sequenceNumber,
     Status status,
     Map<String, Finding> findings,
-    List<OpenAttempt> openAttempts) {
+    List<OpenAttempt> openAttempts,
+    List<Endpoint> unlistedAgents,
+    List<String> collectedAttemptIds) {
 
   /** Within one generation, the status only advances. */
   public enum Status {
     /** The campaign runs, or was interrupted. */
     OPEN,
 
-    /** It ran all its trials or reached its deadline, so the agents' copies are not needed. */
+    /** Its deadline left trials queued. It can be rebuilt until a later campaign has ended. */
+    DEADLINE_REACHED,
+    /** The agents' copies are not needed. */
     ENDED
   }
 
@@ -80,16 +89,36 @@ public record CampaignMarker(
 
   public CampaignMarker {
     findings = Map.copyOf(findings);
+    collectedAttemptIds = List.copyOf(Objects.requireNonNullElse(collectedAttemptIds, List.of()));
     openAttempts = List.copyOf(openAttempts);
+    unlistedAgents = List.copyOf(Objects.requireNonNullElse(unlistedAgents, List.of()));
+  }
+
+  public CampaignMarker markEnded() {
+    return new CampaignMarker(
+        campaignId,
+        planDigest,
+        labels,
+        outputDirectory,
+        deadlineMillis,
+        generation,
+        sequenceNumber + 1,
+        Status.ENDED,
+        findings,
+        openAttempts,
+        unlistedAgents,
+        List.of());
+  }
+
+  public boolean isNewerThan(CampaignMarker other) {
+    return generation == other.generation
+        ? sequenceNumber > other.sequenceNumber
+        : generation > other.generation;
   }
 
   /** Returns the later of two copies, with the findings of both. */
   public CampaignMarker mergeWith(CampaignMarker other) {
-    CampaignMarker latest =
-        Collections.max(
-            List.of(this, other),
-            Comparator.comparingLong(CampaignMarker::generation)
-                .thenComparingLong(CampaignMarker::sequenceNumber));
+    CampaignMarker latest = other.isNewerThan(this) ? other : this;
     Map<String, Finding> merged = new HashMap<>(findings);
     other.findings.forEach(
         (attemptId, finding) -> merged.merge(attemptId, finding, Finding::mergeWith));
@@ -103,6 +132,8 @@ public record CampaignMarker(
         latest.sequenceNumber,
         latest.status,
         merged,
-        latest.openAttempts);
+        latest.openAttempts,
+        latest.unlistedAgents,
+        latest.collectedAttemptIds);
   }
 }

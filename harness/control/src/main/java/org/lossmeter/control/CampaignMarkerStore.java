@@ -34,13 +34,17 @@ public final class CampaignMarkerStore {
     return readMarker(resolveFile(campaignId));
   }
 
-  public synchronized List<CampaignMarker> listMarkers(String planDigest) throws IOException {
+  public List<CampaignMarker> listMarkers(String planDigest) throws IOException {
+    return listAllMarkers().stream()
+        .filter(marker -> marker.planDigest().equals(planDigest))
+        .toList();
+  }
+
+  public synchronized List<CampaignMarker> listAllMarkers() throws IOException {
     List<CampaignMarker> markers = new ArrayList<>();
     for (String name : FileTransfer.listNames(directory)) {
       if (name.endsWith(SUFFIX)) {
-        readMarker(directory.resolve(name))
-            .filter(marker -> marker.planDigest().equals(planDigest))
-            .ifPresent(markers::add);
+        readMarker(directory.resolve(name)).ifPresent(markers::add);
       }
     }
     return markers;

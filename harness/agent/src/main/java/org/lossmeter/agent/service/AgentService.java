@@ -249,6 +249,9 @@ public final class AgentService implements AgentApi {
         () -> {
           checkGeneration(generation);
           campaignMarkers.mergeMarker(marker);
+          if (marker.status() != CampaignMarker.Status.OPEN) {
+            endEarlierCampaigns(marker);
+          }
         });
   }
 
@@ -431,6 +434,18 @@ public final class AgentService implements AgentApi {
   @Override
   public CompletableFuture<Void> commitRecording(String attemptId, String checksums) {
     return runAsync(() -> attempts.getAttempt(attemptId).commitRecording(checksums));
+  }
+
+  /** Deletes the copies of the campaigns before {@code latest} that reached their deadline. */
+  private void endEarlierCampaigns(CampaignMarker latest) throws IOException {
+    for (CampaignMarker marker : campaignMarkers.listAllMarkers()) {
+      if (marker.status() == CampaignMarker.Status.DEADLINE_REACHED && latest.isNewerThan(marker)) {
+        campaignMarkers.mergeMarker(marker.markEnded());
+        for (String attemptId : marker.collectedAttemptIds()) {
+          attempts.deleteAttempt(attemptId);
+        }
+      }
+    }
   }
 
   /**

@@ -16,18 +16,20 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Endpoint;
-import org.lossmeter.common.HomeDirectory;
 import org.lossmeter.control.CampaignMarker;
 import org.lossmeter.control.CampaignMarkerStore;
 import org.lossmeter.coordinator.attempt.AttemptInfo;
+import org.lossmeter.coordinator.attempt.JsonFiles;
 import org.lossmeter.coordinator.fleet.Fleet;
 import org.lossmeter.coordinator.fleet.Replies;
 
 /**
- * Keeps the copies of one campaign's marker current: those of the agents and, once it has a
- * finding, one outside the output directory on this machine. Confined to the scheduler's thread.
+ * Keeps the copies of one campaign's marker current: those of the agents, the output directory and
+ * the {@link StateDirectory}. A campaign without an inventory has only the last, once it has a
+ * finding. Confined to the scheduler's thread.
  */
 final class CampaignMarkers {
+  private static final String FILE_NAME = "marker.json";
   private static final Duration REPLY_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration STORE_TIMEOUT = Duration.ofSeconds(15);
 
@@ -37,12 +39,14 @@ final class CampaignMarkers {
   private final CampaignContext context;
   private final TrialQueue queue;
   private final @Nullable Long deadlineMillis;
-  private final Path stateDirectory = findStateDirectory();
+  private final Path stateDirectory = StateDirectory.findPath();
   private final Map<AttemptKey, CampaignMarker.OpenAttempt> openAttempts =
       new TreeMap<>(AttemptKey.ORDER);
   private final Set<Endpoint> currentAgents = new HashSet<>();
   private @Nullable CampaignMarker lastMarker;
+  private List<String> collectedAttemptIds = List.of();
   private long sequenceNumber;
+  private boolean stateFailureLogged;
 
   CampaignMarkers(CampaignContext context, TrialQueue queue, @Nullable Duration deadline) {
     this.context = context;
@@ -68,17 +72,32 @@ final class CampaignMarkers {
 
   /**
    * Adds what the campaign's earlier coordinators knew to the known findings, and returns the
-   * agents' marker.
+   * merged copies of the marker.
    */
   Optional<CampaignMarker> loadMarker() throws IOException {
     CampaignIdentity identity = context.identity();
     Optional<CampaignMarker> remote =
         Optional.ofNullable(
             listMarkers(context.getFleet(), identity.planDigest()).get(identity.campaignId()));
-    Stream.of(remote, new CampaignMarkerStore(stateDirectory).findMarker(identity.campaignId()))
-        .flatMap(Optional::stream)
-        .forEach(marker -> marker.findings().forEach(queue.getFindings()::addFinding));
-    return remote;
+    Optional<CampaignMarker> merged = mergeCopies(remote, loadLocalCopy());
+    merged.ifPresent(marker -> marker.findings().forEach(queue.getFindings()::addFinding));
+    return merged;
+  }
+
+  /**
+   * Returns whether {@code latest} provably lists every attempt. A coordinator writes its own
+   * copies first, whereas an agent's may date from before a partition.
+   */
+  boolean hasLocalCopyOf(CampaignMarker latest) throws IOException {
+    // A final marker's only successor in its generation is the agents' own markEnded.
+    return loadLocalCopy()
+        .map(local -> local.status() == CampaignMarker.Status.OPEN ? local : local.markEnded())
+        .filter(local -> !latest.isNewerThan(local))
+        .isPresent();
+  }
+
+  void setCollectedAttemptIds(List<String> attemptIds) {
+    collectedAttemptIds = attemptIds;
   }
 
   /** Lists the attempt in every later marker, until the queue has its observed result. */
@@ -101,8 +120,12 @@ final class CampaignMarkers {
       sequenceNumber++;
       lastMarker = createMarker(status);
       currentAgents.clear();
-      if (!lastMarker.findings().equals(previousFindings)) {
+      boolean hasInventory = !context.getFleet().isLocal();
+      if (hasInventory || !lastMarker.findings().equals(previousFindings)) {
         storeLocalCopy(lastMarker);
+      }
+      if (hasInventory) {
+        JsonFiles.writeDurably(context.directory().resolve(FILE_NAME), lastMarker);
       }
     }
     Fleet fleet = context.getFleet();
@@ -122,7 +145,24 @@ final class CampaignMarkers {
     return !currentAgents.isEmpty();
   }
 
+  private Optional<CampaignMarker> loadLocalCopy() throws IOException {
+    return mergeCopies(
+        JsonFiles.readIfExists(context.directory().resolve(FILE_NAME), CampaignMarker.class)
+            .filter(marker -> marker.campaignId().equals(context.identity().campaignId())),
+        new CampaignMarkerStore(stateDirectory).findMarker(context.identity().campaignId()));
+  }
+
+  private static Optional<CampaignMarker> mergeCopies(
+      Optional<CampaignMarker> first, Optional<CampaignMarker> second) {
+    return Stream.concat(first.stream(), second.stream()).reduce(CampaignMarker::mergeWith);
+  }
+
+  /**
+   * Without an inventory, the marker only adds findings: it supersedes no other, and allows no
+   * rebuild.
+   */
   private CampaignMarker createMarker(CampaignMarker.Status status) throws IOException {
+    boolean local = context.getFleet().isLocal();
     CampaignIdentity identity = context.identity();
     return new CampaignMarker(
         identity.campaignId(),
@@ -130,33 +170,32 @@ final class CampaignMarkers {
         identity.toLabels(),
         context.directory().toRealPath().toString(),
         deadlineMillis,
-        context.getFleet().getGeneration(),
+        local ? 0 : context.getFleet().getGeneration(),
         sequenceNumber,
-        status,
+        local ? CampaignMarker.Status.ENDED : status,
         queue.getFindings().getFindings().entrySet().stream()
             .limit(MAX_FINDING_COUNT)
             .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),
-        List.copyOf(openAttempts.values()));
+        local ? List.of() : List.copyOf(openAttempts.values()),
+        queue.getUnlistedAgents(),
+        collectedAttemptIds);
   }
 
   /** An account without a writable home directory can still run campaigns. */
   private void storeLocalCopy(CampaignMarker marker) {
-    if (!stateDirectory.isAbsolute()) {
+    if (!stateDirectory.isAbsolute() && !marker.findings().isEmpty()) {
       context.logLine(
           "Without a home directory, --resume from another working directory may accept an older backup. Set XDG_STATE_HOME to a writable directory.");
     }
     try {
       new CampaignMarkerStore(stateDirectory).mergeMarker(marker);
     } catch (IOException e) {
-      context.logLine(
-          "Cannot record the findings in %s (%s), so --resume may accept an older backup. Set XDG_STATE_HOME to a writable directory."
-              .formatted(stateDirectory, e));
+      if (!marker.findings().isEmpty() && !stateFailureLogged) {
+        stateFailureLogged = true;
+        context.logLine(
+            "Cannot record the findings in %s (%s), so --resume may accept an older backup. Set XDG_STATE_HOME to a writable directory."
+                .formatted(stateDirectory, e));
+      }
     }
-  }
-
-  private static Path findStateDirectory() {
-    Path configured = Path.of(System.getenv().getOrDefault("XDG_STATE_HOME", ""));
-    return (configured.isAbsolute() ? configured : HomeDirectory.findPath().resolve(".local/state"))
-        .resolve("lossmeter");
   }
 }

@@ -67,7 +67,9 @@ final class CampaignRecovery {
 
   /** Replays the attempts on disk, and adopts those that only the agents can finish. */
   void restoreAttempts() throws IOException {
-    Map<AttemptKey, StoredAttempt> stored = listStoredAttempts();
+    Map<Endpoint, List<AttemptListing>> listings = StoredAttempt.fetchListings(context.getFleet());
+    Map<AttemptKey, StoredAttempt> stored =
+        selectOwnAttempts(StoredAttempt.mergeListings(listings));
     List<TrialSummary> published =
         ResumeCheck.requirePublishedAttempts(
             context.directory(),
@@ -92,7 +94,14 @@ final class CampaignRecovery {
     Optional<CampaignMarker> marker = markers.loadMarker();
     if (marker.isPresent()) {
       restoreOpenAttempts(marker.get(), published, infos);
+      queue.setUnlistedAgents(
+          markers.hasLocalCopyOf(marker.get())
+              ? marker.get().unlistedAgents()
+              : context.getFleet().listAgents());
+    } else if (!stored.isEmpty()) {
+      queue.setUnlistedAgents(context.getFleet().listAgents());
     }
+    unobserved.removeListedAgents(listings.keySet());
     Files.createDirectories(context.directory().resolve(AttemptKey.TRIALS_DIRECTORY_NAME));
     DurableFiles.sync(context.directory());
     for (AttemptInfo info : infos.values()) {
@@ -143,13 +152,20 @@ final class CampaignRecovery {
         AttemptInfo.readFrom(key.resolveDirectory(context.directory())).orElseThrow());
   }
 
+  List<String> listDeletableAttemptIds() {
+    return listStoredAttempts().entrySet().stream()
+        .filter(entry -> isDeletable(entry.getKey(), entry.getValue()))
+        .map(entry -> entry.getKey().attemptId())
+        .toList();
+  }
+
   /** Deletes what the agents hold of collected attempts, except those with kept data. */
   void deleteAgentFiles() {
     Map<Endpoint, List<AttemptKey>> keysByAgent = new HashMap<>();
     listStoredAttempts()
         .forEach(
             (key, attempt) -> {
-              if (isCollected(key, attempt) && queue.hasObservedResult(key) && !isKept(key)) {
+              if (isDeletable(key, attempt)) {
                 for (Endpoint agent : attempt.agents()) {
                   keysByAgent.computeIfAbsent(agent, absent -> new ArrayList<>()).add(key);
                 }
@@ -303,6 +319,10 @@ final class CampaignRecovery {
   private boolean isCollected(AttemptKey key, StoredAttempt attempt) {
     AttemptSummary summary = queue.findResult(key);
     return summary != null && !attempt.hasRecordingBeyond(summary);
+  }
+
+  private boolean isDeletable(AttemptKey key, StoredAttempt attempt) {
+    return isCollected(key, attempt) && queue.hasObservedResult(key) && !isKept(key);
   }
 
   private boolean isKept(AttemptKey key) {

@@ -64,6 +64,9 @@ public final class CampaignScheduler {
     context.getFleet().getClusterLeases().finishRun();
     CampaignResult result = publisher.publishFinalResult();
     CampaignMarker.Status status = decideStatus();
+    if (status == CampaignMarker.Status.DEADLINE_REACHED && !context.getFleet().isLocal()) {
+      markers.setCollectedAttemptIds(recovery.listDeletableAttemptIds());
+    }
     boolean recorded = markers.publishMarker(status);
     if (status == CampaignMarker.Status.ENDED && recorded) {
       new IdentityLink(context.directory().toRealPath(), context.identity()).deleteLink();
@@ -79,12 +82,13 @@ public final class CampaignScheduler {
 
   /** The deadline ends a night as planned. The next night must not continue it. */
   private CampaignMarker.Status decideStatus() {
+    if (queue.countQueuedTrials() == 0) {
+      return CampaignMarker.Status.ENDED;
+    }
     Cancellation cancellation = context.getCancellation();
     boolean interrupted =
         cancellation.isCancelled() && !cancellation.getCause().equals(DEADLINE_CAUSE);
-    return interrupted && queue.countQueuedTrials() > 0
-        ? CampaignMarker.Status.OPEN
-        : CampaignMarker.Status.ENDED;
+    return interrupted ? CampaignMarker.Status.OPEN : CampaignMarker.Status.DEADLINE_REACHED;
   }
 
   private void drainQueue() throws IOException, InterruptedException {

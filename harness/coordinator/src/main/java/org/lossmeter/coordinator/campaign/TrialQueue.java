@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.Endpoint;
 import org.lossmeter.control.CampaignMarker;
 import org.lossmeter.report.CampaignBuilder;
 import org.lossmeter.report.CampaignResult;
@@ -47,6 +48,7 @@ final class TrialQueue {
   private final MeasuredRates rates = new MeasuredRates();
   private final KnownFindings findings = new KnownFindings();
   private final int maxReruns;
+  private List<Endpoint> unlistedAgents = List.of();
 
   TrialQueue(CampaignPlan plan) {
     plan.trials().forEach(trial -> entries.put(trial.id(), new Entry(trial)));
@@ -126,6 +128,15 @@ final class TrialQueue {
     }
   }
 
+  List<Endpoint> getUnlistedAgents() {
+    return unlistedAgents;
+  }
+
+  /** Every trial is pending unless {@code agents}, which may hold an unknown attempt, is empty. */
+  void setUnlistedAgents(List<Endpoint> agents) {
+    unlistedAgents = List.copyOf(agents);
+  }
+
   boolean hasObservedResult(AttemptKey key) {
     return findResult(key) != null && !getEntry(key.trialId()).unobserved.contains(key);
   }
@@ -157,7 +168,7 @@ final class TrialQueue {
       CampaignTrial trial = entry.trial;
       builder.addTrial(trial.id(), trial.profile(), trial.expectation(), trial.settings());
       entry.finished.values().forEach(summary -> builder.addAttempt(trial.id(), summary));
-      if (pending.test(entry) || !entry.unobserved.isEmpty()) {
+      if (pending.test(entry) || !entry.unobserved.isEmpty() || !unlistedAgents.isEmpty()) {
         builder.markPending(trial.id());
       }
     }

@@ -40,6 +40,15 @@ public final class UnfinishedCampaigns {
       throws IOException {
     Map<String, CampaignMarker> markers =
         new HashMap<>(CampaignMarkers.listMarkers(fleet, planDigest));
+    String path = outputDirectory.toRealPath().toString();
+    // Any other local marker may belong to another inventory.
+    for (CampaignMarker local : StateDirectory.listMarkers(planDigest)) {
+      if (!fleet.isLocal()
+          && local.generation() > 0
+          && (local.outputDirectory().equals(path) || markers.containsKey(local.campaignId()))) {
+        markers.merge(local.campaignId(), local, CampaignMarker::mergeWith);
+      }
+    }
     Set<String> storedIds = new HashSet<>();
     for (StoredAttempt attempt : attempts) {
       CampaignIdentity identity = CampaignIdentity.parseLabels(attempt.plan().labels());
@@ -54,10 +63,10 @@ public final class UnfinishedCampaigns {
         marker ->
             marker.status() != CampaignMarker.Status.ENDED
                 && (storedIds.contains(marker.campaignId())
-                    || (agentMissing && !marker.findings().isEmpty())
+                    || agentMissing
                     || hasUnreachableAttempt(marker, fleet));
     Comparator<CampaignMarker> byAge = Comparator.comparingLong(CampaignMarker::generation);
-    String path = outputDirectory.toRealPath().toString();
+
     Optional<CampaignMarker> own =
         markers.values().stream()
             .filter(marker -> marker.outputDirectory().equals(path))
@@ -69,6 +78,10 @@ public final class UnfinishedCampaigns {
       return Optional.empty();
     }
     CampaignIdentity identity = CampaignIdentity.parseLabels(marker.labels());
+    if (marker.status() == CampaignMarker.Status.DEADLINE_REACHED
+        && isEarlierNight(marker, identity)) {
+      return Optional.empty();
+    }
     if (own.isEmpty() && isEarlierNight(marker, identity)) {
       log.accept(
           "The campaign of %s is unfinished; --resume with --output %s continues it."
@@ -92,6 +105,8 @@ public final class UnfinishedCampaigns {
         /* sequenceNumber= */ 0,
         CampaignMarker.Status.OPEN,
         Map.of(),
+        List.of(),
+        List.of(),
         List.of());
   }
 
@@ -120,9 +135,10 @@ public final class UnfinishedCampaigns {
       }
       IdentityLink link = new IdentityLink(directory, identity);
       Long deadlineMillis = marker.deadlineMillis();
-      return link.hasLink()
-          && (link.hasOriginalFile()
-              || (deadlineMillis != null && deadlineMillis <= System.currentTimeMillis()));
+      boolean deadlineReached =
+          marker.status() == CampaignMarker.Status.DEADLINE_REACHED
+              || (deadlineMillis != null && deadlineMillis <= System.currentTimeMillis());
+      return link.hasOriginalFile() || (deadlineReached && link.hasIntactDisk());
     } catch (IOException | UsageException unreadable) {
       return false;
     }

@@ -43,12 +43,28 @@ final class UnobservedAttempts {
     }
   }
 
+  /** An agent that the operator has removed from the inventory counts as listed. */
+  void removeListedAgents(Collection<Endpoint> listedAgents) {
+    Set<Endpoint> inventory = Set.copyOf(context.getFleet().listAgents());
+    queue.setUnlistedAgents(
+        queue.getUnlistedAgents().stream()
+            .filter(agent -> !listedAgents.contains(agent))
+            .filter(agent -> context.getFleet().isLocal() || inventory.contains(agent))
+            .toList());
+  }
+
   /**
    * Call it once everything that {@code listedAgents} hold has been collected. The {@code
    * unfinished} attempts still run, and stay pending.
    */
   void removeCollected(Collection<Endpoint> listedAgents, Set<AttemptKey> unfinished)
       throws IOException {
+    removeListedAgents(listedAgents);
+    if (!queue.getUnlistedAgents().isEmpty()) {
+      context.logLine(
+          "The agents %s have not replied since the campaign was rebuilt, and may hold an attempt with a loss. Continue with --resume once they are reachable, or, if their disks are lost, removed from the inventory."
+              .formatted(queue.getUnlistedAgents()));
+    }
     for (Path directory : List.copyOf(infos.keySet())) {
       AttemptInfo info = Objects.requireNonNull(infos.get(directory));
       if ((info.hasLedgerMajorityIn(listedAgents) && !unfinished.contains(AttemptKey.of(info)))

@@ -13,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Json;
+import org.lossmeter.common.KnownIssue;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.result.TrialSummary;
@@ -146,6 +147,86 @@ class CampaignRebuildTest extends SimulatedCampaignFixture {
     startNight("out").awaitExit(3);
     assertThat(fixture.readVerdicts("out"))
         .containsExactly(List.of(Verdict.LOSS, Verdict.ZERO_LOSS));
+  }
+
+  @Test
+  void rebuildFromStaleMarkersIsPendingUntilEveryAgentHasReplied() throws Exception {
+    fixture.writeCampaign(2, 0, LOAD);
+    LossmeterProcess first = startNight("out");
+    SimulatedController clean = awaitNextController();
+    fleet.failCallsEverywhere("storeCampaignMarker");
+    clean.finishAttempt(0);
+    SimulatedController losing = awaitNextController();
+    first.killProcess();
+    losing.finishAttempt(7);
+    fleet.failCallsEverywhere();
+    deleteDirectory("out");
+    deleteDirectory("state");
+    losing.getPlan().getAgents().forEach(fleet::disconnectAgent);
+
+    for (int runCount = 0; runCount < 2; runCount++) {
+      fixture.startCampaign("out", "--resume", "--deadline=1s").awaitExit(5);
+      assertThat(fixture.readVerifiedResult("out").trials()).allMatch(TrialSummary::pending);
+    }
+
+    for (Endpoint agent : losing.getPlan().getAgents()) {
+      fleet.reconnectAgent(agent);
+    }
+    startNight("out").awaitExit(3);
+    assertThat(fixture.readVerifiedResult("out").trials()).noneMatch(TrialSummary::pending);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void deadAgentDelaysARebuildOnlyWithoutTheStateDirectory(boolean stateLost) throws Exception {
+    fixture.writeCampaign(1, 0, LOAD);
+    List<Endpoint> agents = new ArrayList<>(fleet.listAgents());
+    fleet.disconnectAgent(agents.remove(0));
+    LossmeterProcess first = startNight("out");
+    SimulatedController controller = awaitNextController();
+    first.waitUntil(() -> fixture.readStatus("out").contains(": load"));
+    first.killProcess();
+    controller.finishAttempt(0);
+    deleteDirectory("out");
+
+    if (stateLost) {
+      deleteDirectory("state");
+      assertThat(startNight("out").awaitExit(5).readStderr()).contains("have not replied");
+      Files.write(directory.resolve("fleet/inventory.yaml"), Json.toBytes(Map.of("hosts", agents)));
+    }
+
+    startNight("out").awaitExit(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void rebuildKnowsAnAttemptThatNoReachableAgentKnows(boolean stateLost) throws Exception {
+    fixture.writeCampaign(1, 0, LOAD);
+    List<Endpoint> uninformed = fleet.listAgents().subList(0, 6);
+    uninformed.forEach(fleet::disconnectAgent);
+    LossmeterProcess first = startNight("out");
+    SimulatedController controller = awaitNextController();
+    first.waitUntil(() -> fixture.readStatus("out").contains(": load"));
+    first.killProcess();
+    controller.finishAttempt(7);
+    deleteDirectory("out");
+    if (stateLost) {
+      deleteDirectory("state");
+    }
+    fleet.listAgents().subList(6, 12).forEach(fleet::disconnectAgent);
+    for (Endpoint agent : uninformed) {
+      fleet.reconnectAgent(agent);
+    }
+
+    String stderr =
+        fixture.startCampaign("out", "--resume", "--deadline=1s").awaitExit(5).readStderr();
+
+    Runnable assertion = () -> assertThat(stderr).contains(controller.getPlan().attemptId());
+    if (stateLost) {
+      KnownIssue.expectFailure("rebuild-without-any-copy", assertion);
+    } else {
+      assertion.run();
+    }
   }
 
   @Test

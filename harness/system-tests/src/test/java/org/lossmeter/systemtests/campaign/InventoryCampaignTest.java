@@ -227,6 +227,8 @@ class InventoryCampaignTest extends SimulatedCampaignFixture {
     assertThat(campaign.readStderr()).contains("Stopped by the campaign's deadline");
     assertThat(fixture.readVerdicts("out"))
         .containsExactly(List.of(INVALID), List.of(INVALID), List.of());
+    assertThat(fleet.countStoredAttempts()).isPositive();
+    fixture.startCampaign("next", "--resume", "--deadline=1s").awaitExit(5);
     assertThat(fleet.countStoredAttempts()).isZero();
   }
 

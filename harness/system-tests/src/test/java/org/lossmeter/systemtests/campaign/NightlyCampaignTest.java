@@ -14,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.common.Json;
+import org.lossmeter.common.KnownIssue;
 import org.lossmeter.result.Verdict;
 import org.lossmeter.systemtests.LossmeterProcess;
 
@@ -113,6 +114,51 @@ class NightlyCampaignTest extends SimulatedCampaignFixture {
 
     assertThat(fixture.readCampaignId("night")).isNotEqualTo(fixture.readCampaignId("archive"));
     assertThat(fleet.countStoredAttempts()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"disk,disk/night,3", "disk,other,3", "disk/night,disk/night,5"})
+  void nightThatReachedItsDeadlineIsRebuiltOnlyAfterTheLossOfItsDisk(
+      String deleted, String output, int expectedExitCode) throws Exception {
+    fixture.writeCampaign(2, 0, LOAD);
+    LossmeterProcess first = startNight("disk/night");
+    awaitNextController().finishAttempt(7);
+    awaitNextController();
+    first.getHandle().destroy();
+    first.awaitExit(3);
+    fixture.startCampaign("disk/night", "--resume", "--deadline=1s").awaitExit(3);
+    deleteDirectory(deleted);
+
+    fixture.startCampaign(output, "--resume", "--deadline=1s").awaitExit(expectedExitCode);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void nightWhoseParentWasArchivedIsNotContinued(boolean sameFileSystem) throws Exception {
+    fixture.writeCampaign(1, 0, LOAD);
+    LossmeterProcess tuesday = startNight("nights/tuesday");
+    awaitNextController();
+    tuesday.getHandle().destroy();
+    tuesday.awaitExit(5);
+    if (sameFileSystem) {
+      Files.move(directory.resolve("nights"), directory.resolve("archive"));
+    } else {
+      copyDirectory("nights", "archive");
+      deleteDirectory("nights");
+    }
+
+    String stderr =
+        fixture
+            .startCampaign("nights/wednesday", "--resume", "--deadline=1s")
+            .awaitExit(5)
+            .readStderr();
+
+    Runnable assertion = () -> assertThat(stderr).contains("Starting campaign");
+    if (sameFileSystem) {
+      assertion.run();
+    } else {
+      KnownIssue.expectFailure("archived-parent", assertion);
+    }
   }
 
   private void runCleanNight(String output) throws IOException {

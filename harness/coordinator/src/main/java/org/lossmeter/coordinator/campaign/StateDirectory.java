@@ -1,0 +1,28 @@
+package org.lossmeter.coordinator.campaign;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.lossmeter.common.HomeDirectory;
+import org.lossmeter.control.CampaignMarker;
+import org.lossmeter.control.CampaignMarkerStore;
+
+/** This account's copies of its campaigns' markers, which outlast their output directories. */
+final class StateDirectory {
+  private StateDirectory() {}
+
+  static Path findPath() {
+    Path configured = Path.of(System.getenv().getOrDefault("XDG_STATE_HOME", ""));
+    return (configured.isAbsolute() ? configured : HomeDirectory.findPath().resolve(".local/state"))
+        .resolve("lossmeter");
+  }
+
+  /** An account that cannot read the directory has no markers. */
+  static List<CampaignMarker> listMarkers(String planDigest) {
+    try {
+      return new CampaignMarkerStore(findPath()).listMarkers(planDigest);
+    } catch (IOException unreadable) {
+      return List.of();
+    }
+  }
+}
