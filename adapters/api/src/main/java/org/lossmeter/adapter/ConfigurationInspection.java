@@ -1,9 +1,11 @@
 package org.lossmeter.adapter;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.recording.observation.ConfigurationObservation;
+import org.lossmeter.recording.observation.SettingChange;
 import org.lossmeter.settings.ReplicationResolver;
 import org.lossmeter.settings.ReplicationSettings;
 import org.lossmeter.settings.ServerSizes;
@@ -41,6 +43,17 @@ public record ConfigurationInspection(
   }
 
   public ReplicationResolver.Resolution toResolution() {
-    return new ReplicationResolver.Resolution(replication, origin, detectionTimeout, sizes);
+    return new ReplicationResolver.Resolution(
+        replication, origin, detectionTimeout, sizes, listUnreadFiles());
+  }
+
+  public List<String> listUnreadFiles() {
+    return nodes.values().stream()
+        .flatMap(node -> node.changes().stream())
+        .filter(change -> change.kind() == SettingChange.Kind.UNREAD)
+        .map(SettingChange::name)
+        .distinct()
+        .sorted()
+        .toList();
   }
 }

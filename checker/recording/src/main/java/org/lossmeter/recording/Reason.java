@@ -30,5 +30,7 @@ public enum Reason implements SnakeCaseLabeled {
   /** The read of a round failed, although the final read succeeded. */
   ROUND_READ_FAILED,
   /** The cluster did not return to healthy replication after a round. */
-  RESTORE_FAILED
+  RESTORE_FAILED,
+  /** The servers ran without one of the user's files, which could not be read. */
+  UNREAD_CONFIGURATION
 }

@@ -35,6 +35,9 @@ public enum ReasonDetail {
   AGENT_PAUSED(
       Reason.UNPLANNED_DATABASE_FAULT,
       "the agent that relays the links of %s paused for %,d ms during the fault"),
+  SERVER_FILE_UNREAD(
+      Reason.UNREAD_CONFIGURATION,
+      "cannot read %s in your data directory; list a copy as a server file, or an empty file of that name if it sets nothing"),
   SERVER_UNOBSERVED(
       Reason.UNPLANNED_DATABASE_FAULT, "the version and settings of %s were not observed"),
   NO_EARLIER_ACK(Reason.NO_ACKS_BEFORE_FAULT, "no write was acknowledged before the fault"),

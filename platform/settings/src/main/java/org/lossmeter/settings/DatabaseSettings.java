@@ -2,6 +2,7 @@ package org.lossmeter.settings;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,8 @@ public record DatabaseSettings(
     @Nullable String endpoint,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean tls,
     @Nullable String configuration,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ServerSizes sizes) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ServerSizes sizes,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> unreadFiles) {
   public static final int MIN_NODES = 2;
   public static final int MAX_NODES = 7;
   public static final String DEFAULT_TYPE = "builtin";
@@ -28,7 +30,12 @@ public record DatabaseSettings(
     return Objects.requireNonNullElse(sizes, ServerSizes.NONE);
   }
 
-  public DatabaseSettings withSizes(@Nullable ServerSizes newSizes) {
+  /** Returns the names of the user's files that the planning machine could not read. */
+  public List<String> listUnreadFiles() {
+    return Objects.requireNonNullElse(unreadFiles, List.of());
+  }
+
+  public DatabaseSettings withObserved(ReplicationResolver.Resolution resolution) {
     return new DatabaseSettings(
         type,
         nodes,
@@ -39,7 +46,8 @@ public record DatabaseSettings(
         endpoint,
         tls,
         configuration,
-        newSizes);
+        resolution.sizes(),
+        resolution.unreadFiles().isEmpty() ? null : resolution.unreadFiles());
   }
 
   public DatabaseType resolveType() {

@@ -1,6 +1,7 @@
 package org.lossmeter.settings;
 
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Finds out how the user's files, server settings or attached cluster replicate. */
@@ -13,17 +14,19 @@ public interface ReplicationResolver {
    *
    * @param origin the server settings that cause it, with their files and lines where known
    * @param detectionTimeout the failover tool's own, if the user's files decide it
+   * @param unreadFiles the names of the user's files that could not be read
    */
   record Resolution(
       ReplicationSettings replication,
       @Nullable String origin,
       @Nullable Duration detectionTimeout,
-      @Nullable ServerSizes sizes) {
+      @Nullable ServerSizes sizes,
+      List<String> unreadFiles) {
     public Resolution(
         ReplicationSettings replication,
         @Nullable String origin,
         @Nullable Duration detectionTimeout) {
-      this(replication, origin, detectionTimeout, null);
+      this(replication, origin, detectionTimeout, null, List.of());
     }
   }
 

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -266,7 +267,18 @@ record ConfigurationInspector(
         nodes.stream()
             .map(node -> node.user.patroni() == null ? "" : node.user.getStandbyName())
             .collect(Collectors.toSet());
-    return names.size() < nodes.size() || names.contains("") || names.contains(name);
+    return names.contains(name)
+        || ((names.size() < nodes.size() || names.contains("")) && mayCascadeWeakenCommits());
+  }
+
+  /**
+   * A cascaded standby confirms no commit. Patroni awaits only as many standbys as can confirm, and
+   * in strict mode at least one.
+   */
+  private boolean mayCascadeWeakenCommits() {
+    PatroniSettings patroni = Objects.requireNonNull(predictPatroniSettings());
+    return patroni.isSynchronous()
+        && patroni.countAwaitedStandbys(0) < patroni.countAwaitedStandbys(nodes.size() - 1);
   }
 
   private String formatOrigin(NodeConfiguration node, ServerConfiguration configuration) {

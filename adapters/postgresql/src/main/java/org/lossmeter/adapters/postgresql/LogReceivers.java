@@ -1,7 +1,12 @@
 package org.lossmeter.adapters.postgresql;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.File;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -18,6 +23,9 @@ final class LogReceivers {
   /** The barman-cloud programs only archive. */
   private static final Pattern RECEIVER_NAME =
       Pattern.compile("(?i)barman(?!-cloud)|receive_?(wal|xlog)|pghoard|debezium");
+
+  /** The offset in a slot's state file of its database's OID, which is 0 for a physical slot. */
+  private static final int SLOT_DATABASE_OFFSET = 80;
 
   private LogReceivers() {}
 
@@ -73,7 +81,9 @@ final class LogReceivers {
     }
   }
 
-  /** Returns the receivers in the archive's commands and among Patroni's permanent slots. */
+  /**
+   * Returns the receivers in the archive's commands, and among the server's and Patroni's slots.
+   */
   private static Stream<String> listReceivers(UserConfiguration node) {
     List<String> names = new ArrayList<>();
     RECEIVER_NAME
@@ -88,7 +98,29 @@ final class LogReceivers {
       }
       names.addAll(node.patroni().dynamic().path("ignore_slots").findValuesAsText("name"));
     }
+    node.files().dataDirectories().forEach(directory -> names.addAll(listReceiverSlots(directory)));
     return names.stream();
+  }
+
+  /** A subscriber's application_name and its slot both default to the subscription's name. */
+  private static List<String> listReceiverSlots(Path dataDirectory) {
+    File[] slots = dataDirectory.resolve("pg_replslot").toFile().listFiles();
+    return Stream.ofNullable(slots)
+        .flatMap(Arrays::stream)
+        .filter(slot -> RECEIVER_NAME.matcher(slot.getName()).find() || isLogicalSlot(slot))
+        .map(File::getName)
+        .sorted()
+        .toList();
+  }
+
+  private static boolean isLogicalSlot(File slot) {
+    try (RandomAccessFile state = new RandomAccessFile(new File(slot, "state"), "r")) {
+      state.seek(SLOT_DATABASE_OFFSET);
+      return state.readInt() != 0;
+    } catch (IOException e) {
+      // A running server may be creating or dropping the slot.
+      return false;
+    }
   }
 
   private static UsageException createError(Parameter parameter, String problem) {

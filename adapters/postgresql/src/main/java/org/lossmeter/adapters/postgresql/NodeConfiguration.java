@@ -174,6 +174,7 @@ final class NodeConfiguration {
       lines.addAll(patroni.lines());
       changes.addAll(patroni.changes());
     }
+    user.files().unread().forEach(file -> changes.add(SettingChange.createUnread(file)));
     return new ConfigurationObservation(lines, changes);
   }
 

@@ -13,25 +13,33 @@ import org.lossmeter.common.UsageException;
  * The files that one of the user's servers reads, in order.
  *
  * @param altered the files of ALTER SYSTEM, which a server reads after all others
+ * @param unread the names of the files that may be in a directory that cannot be read
+ * @param dataDirectories the directories that may be the server's data directory, or a copy of it
  */
-record ServerFiles(List<String> base, List<String> altered) {
+record ServerFiles(
+    List<String> base, List<String> altered, List<String> unread, List<Path> dataDirectories) {
   private static final String ALTERED_FILE = "postgresql.auto.conf";
 
   /** Adds the files that a server reads besides the {@code listed} ones. */
   static ServerFiles findFiles(List<String> listed, @Nullable PatroniFile patroni) {
     List<String> base = new ArrayList<>();
     List<String> altered = new ArrayList<>();
+    List<String> unread = new ArrayList<>();
+    List<Path> dataDirectories = new ArrayList<>();
     for (String file : listed) {
       (Path.of(file).endsWith(ALTERED_FILE) ? altered : base).add(file);
       Path sibling = Path.of(file).resolveSibling(ALTERED_FILE);
-      if (Path.of(file).endsWith(PostgresqlSetup.CONFIGURATION_FILE) && Files.exists(sibling)) {
-        altered.add(sibling.toString());
+      if (Path.of(file).endsWith(PostgresqlSetup.CONFIGURATION_FILE)) {
+        dataDirectories.add(sibling.resolveSibling(""));
+        if (Files.exists(sibling)) {
+          altered.add(sibling.toString());
+        }
       }
     }
     if (base.isEmpty() && patroni != null) {
-      findBaseFile(patroni).ifPresent(base::add);
+      findBaseFile(patroni, unread).ifPresent(base::add);
     }
-    return new ServerFiles(base, altered);
+    return new ServerFiles(base, altered, unread, dataDirectories);
   }
 
   /**
@@ -39,18 +47,35 @@ record ServerFiles(List<String> base, List<String> altered) {
    * given.
    */
   ServerFiles addDataDirectory(String directory) {
-    return altered.isEmpty()
-        ? new ServerFiles(base, findInDirectory(directory, ALTERED_FILE).stream().toList())
-        : this;
+    if (!Path.of(directory).isAbsolute()) {
+      return this;
+    }
+    List<Path> allDirectories = new ArrayList<>(dataDirectories);
+    allDirectories.add(Path.of(directory));
+    List<String> allUnread = new ArrayList<>(unread);
+    List<String> allAltered =
+        altered.isEmpty()
+            ? findInDirectory(directory, ALTERED_FILE, allUnread).stream().toList()
+            : altered;
+    return new ServerFiles(base, allAltered, allUnread, allDirectories);
   }
 
-  private static Optional<String> findBaseFile(PatroniFile patroni) {
+  ServerFiles removeAlteredFile(String file) {
+    return new ServerFiles(
+        base,
+        altered.stream().filter(other -> !other.equals(file)).toList(),
+        unread,
+        dataDirectories);
+  }
+
+  private static Optional<String> findBaseFile(PatroniFile patroni, List<String> unread) {
     String file = patroni.baseFile();
     if (file == null) {
       JsonNode section = patroni.content().path("postgresql");
       return findInDirectory(
           section.path("config_dir").asText(section.path("data_dir").asText("")),
-          "postgresql.base.conf");
+          "postgresql.base.conf",
+          unread);
     }
     if (!Path.of(file).isAbsolute() || !Files.exists(Path.of(file))) {
       throw new UsageException(
@@ -60,16 +85,16 @@ record ServerFiles(List<String> base, List<String> altered) {
     return Optional.of(file);
   }
 
-  private static Optional<String> findInDirectory(String directory, String name) {
+  /** Adds {@code name} to {@code unread} if the file may exist but cannot be read. */
+  private static Optional<String> findInDirectory(
+      String directory, String name, List<String> unread) {
     Path file = Path.of(directory, name);
     if (!file.isAbsolute() || Files.isRegularFile(Path.of(directory)) || Files.notExists(file)) {
       return Optional.empty();
     }
     if (!Files.isReadable(file)) {
-      throw new UsageException(
-          "cannot read the "
-              + name
-              + " in the server's directory; list a copy as a server file of the configuration, or an empty file of that name if it sets nothing");
+      unread.add(name);
+      return Optional.empty();
     }
     return Optional.of(file.toString());
   }

@@ -10,8 +10,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -34,7 +36,10 @@ record UserConfiguration(
     List<Parameter> serverParameters,
     Map<String, Parameter> parameters,
     List<Parameter> alteredParameters,
-    @Nullable PatroniFile patroni) {
+    @Nullable PatroniFile patroni,
+    ServerFiles files) {
+
+  private static final String OVERRIDE_LOCATION = "database.settings";
 
   /** An option of a connection string or URI. A quoted value is consumed whole. */
   private static final Pattern CONNECTION_OPTION =
@@ -81,16 +86,23 @@ record UserConfiguration(
       }
     }
 
-    Map<String, UserConfiguration> nodes = new LinkedHashMap<>();
+    BiFunction<String, ServerFiles, UserConfiguration> merger =
+        (node, files) ->
+            mergeSources(
+                files,
+                contents,
+                patroniFiles.get(machine.findFiles(settings, node).failoverTool()),
+                settings);
+    Set<String> unlistedFiles = new TreeSet<>();
     serverFiles.forEach(
         (node, files) ->
-            nodes.put(
-                node,
-                mergeSources(
-                    files,
-                    contents,
-                    patroniFiles.get(machine.findFiles(settings, node).failoverTool()),
-                    settings)));
+            files.altered().stream()
+                .filter(file -> !machine.findFiles(settings, node).server().contains(file))
+                .forEach(unlistedFiles::add));
+    unlistedFiles.forEach(file -> restrictUnlistedFile(file, serverFiles, contents, merger));
+
+    Map<String, UserConfiguration> nodes = new LinkedHashMap<>();
+    serverFiles.forEach((node, files) -> nodes.put(node, merger.apply(node, files)));
     nodes
         .values()
         .forEach(
@@ -102,8 +114,12 @@ record UserConfiguration(
     JsonNode patroniOverrides = PatroniSettings.selectOverrides(settings);
     return PostgresqlFormat.INSTANCE.normalizeSettings(settings).entrySet().stream()
         .filter(entry -> !patroniOverrides.has(entry.getKey()))
-        .map(entry -> new Parameter(entry.getKey(), entry.getValue(), "database.settings"))
+        .map(entry -> new Parameter(entry.getKey(), entry.getValue(), OVERRIDE_LOCATION))
         .toList();
+  }
+
+  static boolean isOverride(Parameter parameter) {
+    return parameter.location().equals(OVERRIDE_LOCATION);
   }
 
   Optional<Parameter> findParameter(String name) {
@@ -168,6 +184,31 @@ record UserConfiguration(
         .getOrDefault("application_name", clusterName.isEmpty() ? "walreceiver" : clusterName);
   }
 
+  /** Keeps one server's {@code file} of ALTER SYSTEM from overriding other nodes' own files. */
+  private static void restrictUnlistedFile(
+      String file,
+      Map<String, ServerFiles> serverFiles,
+      Map<String, List<Parameter>> contents,
+      BiFunction<String, ServerFiles, UserConfiguration> merger) {
+    Map<String, ServerFiles> readers = new LinkedHashMap<>(serverFiles);
+    readers.values().removeIf(files -> !files.altered().contains(file));
+    List<UserConfiguration> nodes = new ArrayList<>();
+    readers.forEach(
+        (node, files) -> {
+          boolean hasOwnFile =
+              readers.values().stream()
+                  .anyMatch(other -> !other.altered().containsAll(files.altered()));
+          if (hasOwnFile) {
+            serverFiles.put(node, files.removeAlteredFile(file));
+          } else {
+            nodes.add(merger.apply(node, files.removeAlteredFile(file)));
+          }
+        });
+    contents.put(
+        file,
+        SharedAlteredFile.selectParameters(Objects.requireNonNull(contents.get(file)), nodes));
+  }
+
   /** Adds the files that {@code contents} lacks. */
   private static void readFiles(
       ServerProgram server, Collection<ServerFiles> nodes, Map<String, List<Parameter>> contents)
@@ -212,7 +253,8 @@ record UserConfiguration(
         List.copyOf(selectLastValues(List.of(base, altered, overrides)).values()),
         selectLastValues(List.of(base, patroniParameters, altered, overrides)),
         altered,
-        patroni);
+        patroni,
+        files);
   }
 
   private static Map<String, Parameter> selectLastValues(List<List<Parameter>> sources) {

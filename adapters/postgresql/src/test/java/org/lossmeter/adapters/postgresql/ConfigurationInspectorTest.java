@@ -1,6 +1,7 @@
 package org.lossmeter.adapters.postgresql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assumptions.assumeThatCode;
 
@@ -10,8 +11,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.commons.lang3.function.Failable;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -28,6 +32,7 @@ import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.ReplicationMode;
 import org.lossmeter.settings.ReplicationSettings;
 import org.lossmeter.settings.SettingsLoader;
+import org.lossmeter.settings.TrialSettings;
 
 /** In the files of these tests, a semicolon separates lines. */
 @Tag("extended")
@@ -92,7 +97,8 @@ class ConfigurationInspectorTest {
       a.conf | app.key = hunter2;work_mem = much | a.conf, line 2: invalid value
       a.conf | include_if_exists 'absent/b.conf' | absent/ does not exist
       a.conf | fsync = on;recovery_target_name = hunter2 | a.conf, line 2: recovery_target_name stops
-      a.yml | tags: {replicatefrom: pg-b} | cascading replication is not supported
+      a.yml | tags: {replicatefrom: pg-b};bootstrap: {dcs: {synchronous_mode: on}} | cascading replication is not supported
+      a.yml | tags: {replicatefrom: pg-b};name: pg-b | cascading replication is not supported
       a.yml | tags: {nostream: true} | nostream is not supported
       a.yml | bootstrap: {dcs: {pause: true}} | pause is not supported
       a.conf | synchronous_standby_names = '*';data_directory = '/dev/shm/hunter2' | line 2: data_directory is on a tmpfs
@@ -338,6 +344,36 @@ class ConfigurationInspectorTest {
   }
 
   @Test
+  void comparesTheDeadlineWithTheTtlOfTheFile() throws IOException {
+    String content = "bootstrap: {dcs: {ttl: %d, loop_wait: 2, retry_timeout: 2}}";
+    Files.writeString(directory.resolve("a.yml"), content.formatted(6));
+    LocalConfiguration machine =
+        LocalConfiguration.load(
+            Files.writeString(
+                directory.resolve("local.yaml"), "configurations: {own: {failover_tool: a.yml}}"));
+    Supplier<TrialSettings> loader =
+        () ->
+            SettingsLoader.load(
+                null,
+                List.of(
+                    "database.type=postgresql",
+                    "database.configuration=own",
+                    "failover.manager=patroni",
+                    "failover.deadline=20s"),
+                2,
+                stated ->
+                    Failable.get(
+                            () -> new PostgresqlAdapter().inspectConfiguration(stated, machine))
+                        .toResolution());
+    assertThat(loader.get().failover().detectionTimeout()).isEqualTo(Duration.ofSeconds(6));
+
+    Files.writeString(directory.resolve("a.yml"), content.formatted(20));
+
+    assertThatThrownBy(loader::get)
+        .hasMessageContaining("failover.detection_timeout, which is 20s");
+  }
+
+  @Test
   void acceptsAStandbyListThatAlsoNamesThePrimary() throws IOException {
     Files.writeString(
         directory.resolve("a.conf"), "synchronous_standby_names = 'ANY 1 (pg1, pg2, pg3, pg4)'");
@@ -436,18 +472,129 @@ class ConfigurationInspectorTest {
   /** A cycle of links denies even root, as a data directory with mode 0700 denies other users. */
   @ParameterizedTest
   @ValueSource(strings = {"pgsql", "pgsql/data/postgresql.auto.conf"})
-  void refusesAnUnreadableFileOfTheDataDirectory(String deniedPath) throws IOException {
+  void recordsAnUnreadableFileOfTheDataDirectory(String deniedPath) throws IOException {
     Path dataDirectory = directory.resolve("pgsql/data");
     Path file = directory.resolve(deniedPath);
     Files.createDirectories(file.getParent());
     Files.createSymbolicLink(file, file);
 
-    assertThatThrownBy(() -> inspectFile("a.conf", "data_directory = '" + dataDirectory + "'"))
-        .hasMessageContainingAll("cannot read the postgresql.auto.conf", "or an empty file");
+    assertThat(inspectFile("a.conf", "data_directory = '" + dataDirectory + "'").listUnreadFiles())
+        .containsExactly("postgresql.auto.conf");
 
     Files.writeString(directory.resolve("postgresql.auto.conf"), "");
-    assertThat(inspectConfiguration("server: [a.conf, postgresql.auto.conf]", "builtin").nodes())
-        .hasSize(4);
+    assertThat(
+            inspectConfiguration("server: [a.conf, postgresql.auto.conf]", "builtin")
+                .listUnreadFiles())
+        .isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a.conf", "postgresql.conf"})
+  void unlistedAlterSystemFileDoesNotHideADifferenceBetweenNodes(String sharedFile)
+      throws IOException {
+    String files = "server: [%s], nodes: {database-2: {server: b.conf}}";
+    Files.writeString(
+        directory.resolve(sharedFile),
+        "synchronous_standby_names = '*'\ndata_directory = '" + directory + "'");
+    Files.writeString(directory.resolve("postgresql.auto.conf"), "synchronous_commit = on");
+    Files.writeString(directory.resolve("b.conf"), "synchronous_commit = local");
+
+    assertThatThrownBy(() -> inspectConfiguration(files.formatted(sharedFile), "builtin"))
+        .hasMessageContaining("postgresql.auto.conf, line 1: synchronous_commit");
+    assertThat(
+            inspectConfiguration(files.formatted(sharedFile + ", postgresql.auto.conf"), "builtin")
+                .replication()
+                .mode())
+        .isEqualTo(ReplicationMode.SEMI_SYNC);
+  }
+
+  @Test
+  void unlistedAlterSystemFileDoesNotMakeOtherNodesSynchronous() throws IOException {
+    String files = "nodes: {database-1: {server: a.conf}, database-2: {server: b.conf}}";
+    Files.writeString(directory.resolve("a.conf"), "data_directory = '" + directory + "'");
+    Files.copy(directory.resolve("a.conf"), directory.resolve("b.conf"));
+    Files.writeString(directory.resolve("postgresql.auto.conf"), "work_mem = 8MB\nfsync = on");
+    assertThat(inspectConfiguration(files, "builtin").nodes()).hasSize(4);
+
+    Files.writeString(directory.resolve("postgresql.auto.conf"), "synchronous_standby_names = '*'");
+
+    assertThatThrownBy(() -> inspectConfiguration(files, "builtin"))
+        .hasMessageContaining("postgresql.auto.conf, line 1: synchronous_standby_names");
+  }
+
+  @Test
+  void alterSystemFileOfANodeReplacesTheUnlistedSharedOne() throws IOException {
+    Files.writeString(directory.resolve("postgresql.conf"), "");
+    Files.writeString(directory.resolve("postgresql.auto.conf"), "synchronous_standby_names = '*'");
+    Files.createFile(Files.createDirectory(directory.resolve("b")).resolve("postgresql.auto.conf"));
+
+    ConfigurationInspection inspection =
+        inspectConfiguration(
+            "server: postgresql.conf, nodes: {database-2: {server: b/postgresql.auto.conf}}",
+            "builtin");
+
+    assertThat(inspection.replication().mode()).isEqualTo(ReplicationMode.ASYNC);
+    assertThat(inspection.origin()).startsWith("on database-2");
+  }
+
+  @Test
+  void unlistedAlterSystemFileDoesNotGiveEveryNodeOneName() throws IOException {
+    Files.writeString(directory.resolve("postgresql.conf"), "synchronous_standby_names = c");
+    Files.writeString(directory.resolve("postgresql.auto.conf"), "cluster_name = c");
+    Files.writeString(directory.resolve("c.conf"), "cluster_name = c");
+
+    assertThat(
+            inspectConfiguration(
+                    "server: postgresql.conf, nodes: {database-3: {server: c.conf}}", "builtin")
+                .nodes()
+                .get("database-1")
+                .changes())
+        .contains(
+            SettingChange.createRequired(
+                "synchronous_standby_names", "c", "FIRST 1 (\"database-3\")"));
+  }
+
+  @Test
+  void acceptsAnUpstreamTagInASharedFileUnlessACascadeCanWeakenCommits() throws IOException {
+    String content = "name: postgresql2;tags: {replicatefrom: postgres1};bootstrap: {dcs: {%s}}";
+    String strictMode = "synchronous_mode: on, synchronous_mode_strict: on";
+    for (String mode : List.of("ttl: 30", strictMode)) {
+      assertThat(inspectFile("a.yml", content.formatted(mode)).nodes()).hasSize(4);
+    }
+    for (String mode :
+        List.of("synchronous_mode: on", strictMode + ", synchronous_node_count: 2")) {
+      assertThatThrownBy(() -> inspectFile("a.yml", content.formatted(mode)))
+          .hasMessageContaining("cascading replication");
+    }
+  }
+
+  /** A slot's state file has the OID of its database at offset 80, or 0 if it is physical. */
+  @ParameterizedTest
+  @CsvSource({
+    "orders, 5, orders, true",
+    "orders, 5, *, true",
+    "barman, 0, *, true",
+    "db2, 0, *, false",
+    "orders, 5, db2, false"
+  })
+  void findsReceiversAmongTheSlotsOfTheDataDirectory(
+      String slot, byte databaseId, String standbyName, boolean refused) throws IOException {
+    byte[] state = new byte[200];
+    state[80] = databaseId;
+    Files.write(
+        Files.createDirectories(directory.resolve("pg_replslot/" + slot)).resolve("state"), state);
+    String names = "synchronous_standby_names = '" + standbyName + "'";
+
+    for (ThrowingCallable inspection :
+        List.<ThrowingCallable>of(
+            () -> inspectFile("postgresql.conf", names),
+            () -> inspectFile("a.conf", names + ";data_directory = '" + directory + "'"))) {
+      if (refused) {
+        assertThatThrownBy(inspection).hasMessageContainingAll("receiver", slot);
+      } else {
+        assertThatCode(inspection).doesNotThrowAnyException();
+      }
+    }
   }
 
   private ConfigurationInspection inspectFile(String file, String content, String... overrides)

@@ -18,6 +18,9 @@ public record ServerObservation(
     SortedMap<String, String> settings,
     @Nullable ReplicationObservation replication,
     @Nullable ConfigurationObservation configuration) {
+  /** The setting that names the user's files that could not be read. Absent if there is none. */
+  public static final String UNREAD_FILES = "configuration.unread";
+
   public ServerObservation {
     Objects.requireNonNull(node, "node");
     Objects.requireNonNull(version, "version");

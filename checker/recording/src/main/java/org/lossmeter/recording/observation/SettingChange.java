@@ -22,11 +22,21 @@ public record SettingChange(
 
     /** The measurement needs {@code trialValue}. */
     @JsonProperty("required")
-    REQUIRED
+    REQUIRED,
+
+    /**
+     * {@code name} is a file in the user's data directory that could not be read, and did not run.
+     */
+    @JsonProperty("unread")
+    UNREAD
   }
 
   public static SettingChange createIsolation(String name) {
     return new SettingChange(name, Kind.ISOLATION, null, null);
+  }
+
+  public static SettingChange createUnread(String fileName) {
+    return new SettingChange(fileName, Kind.UNREAD, null, null);
   }
 
   public static SettingChange createRequired(String name, String userValue, String trialValue) {

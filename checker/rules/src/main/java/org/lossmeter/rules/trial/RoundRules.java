@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.EventKinds;
@@ -15,6 +16,7 @@ import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.observation.Observations;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.RoundObservation;
+import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.result.ReasonDetail;
 import org.lossmeter.result.Reasons;
@@ -31,6 +33,10 @@ public record RoundRules(Rounds rounds, int number, RoundObservation observed) {
     rounds.history.listNodes().stream()
         .filter(node -> !wasDescribed(node))
         .forEach(node -> reasons.add(ReasonDetail.SERVER_UNOBSERVED, node));
+    rounds.observations.servers().stream()
+        .flatMap(server -> Stream.ofNullable(server.settings().get(ServerObservation.UNREAD_FILES)))
+        .distinct()
+        .forEach(files -> reasons.add(ReasonDetail.SERVER_FILE_UNREAD, files));
     LoadRules load = new LoadRules(this, facts, reasons);
     load.checkHarness();
     StepObservation first = observed.findFirstInjection().orElse(null);

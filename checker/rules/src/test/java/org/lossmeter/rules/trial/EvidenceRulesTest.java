@@ -100,6 +100,17 @@ class EvidenceRulesTest {
   }
 
   @Test
+  void unreadServerFileRulesOutZeroLoss() {
+    servers.set(
+        2,
+        new ServerObservation(
+            OTHER,
+            "1.0",
+            new TreeMap<>(Map.of(ServerObservation.UNREAD_FILES, "postgresql.auto.conf"))));
+    assertThat(findReasons()).containsOnlyKeys(Reason.UNREAD_CONFIGURATION);
+  }
+
+  @Test
   void requiresNinetyPercentOfTheWindowToBeAcknowledged() {
     lastAckBeforeFault = 5_500;
     assertThat(findReasons()).isEmpty();

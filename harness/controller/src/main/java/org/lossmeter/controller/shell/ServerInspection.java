@@ -2,8 +2,10 @@ package org.lossmeter.controller.shell;
 
 import java.io.IOException;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -50,6 +52,12 @@ final class ServerInspection {
     ConfigurationObservation configuration = inspection.nodes().get(server.node());
     if (configuration != null && plan.settings().database().configuration() != null) {
       settings.putAll(configuration.summarizeConfiguration());
+    }
+    // The user's data directory may be only on the machine that planned the trial.
+    Set<String> unreadFiles = new TreeSet<>(plan.settings().database().listUnreadFiles());
+    unreadFiles.addAll(inspection.listUnreadFiles());
+    if (!unreadFiles.isEmpty()) {
+      settings.put(ServerObservation.UNREAD_FILES, String.join(", ", unreadFiles));
     }
     for (FaultStep step : plan.settings().fault().steps()) {
       if (step.parameters() instanceof ServerActions.ChangeSetting change) {

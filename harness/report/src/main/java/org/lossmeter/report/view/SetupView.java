@@ -46,9 +46,12 @@ record SetupView(JsonNode settings, @Nullable ObservedSetup setup) {
     }
     StringJoiner required = new StringJoiner("; ", "", ".").setEmptyValue("");
     StringJoiner isolated = new StringJoiner(", ", "", ".").setEmptyValue("");
+    StringJoiner unread = new StringJoiner(", ", "", ".").setEmptyValue("");
     for (SettingChange change : setup.settingChanges()) {
       if (change.kind() == SettingChange.Kind.ISOLATION) {
         isolated.add(change.name());
+      } else if (change.kind() == SettingChange.Kind.UNREAD) {
+        unread.add(change.name());
       } else {
         required.add(
             "%s from %s to %s"
@@ -62,7 +65,8 @@ record SetupView(JsonNode settings, @Nullable ObservedSetup setup) {
         new Paragraph(
             Paragraph.Kind.NOTE, "Observed replication", describeReplication(setup.replication())),
         new Paragraph(Paragraph.Kind.NOTE, "Changed by lossmeter", required.toString()),
-        new Paragraph(Paragraph.Kind.NOTE, "Replaced to isolate the trial", isolated.toString()));
+        new Paragraph(Paragraph.Kind.NOTE, "Replaced to isolate the trial", isolated.toString()),
+        new Paragraph(Paragraph.Kind.NOTE, "Unreadable, so not applied", unread.toString()));
   }
 
   private static String describeReplication(ReplicationObservation replication) {

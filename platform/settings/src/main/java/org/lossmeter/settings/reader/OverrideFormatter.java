@@ -83,6 +83,7 @@ public final class OverrideFormatter {
       values.remove("fault.steps");
     }
     values.remove("database.sizes");
+    values.remove("database.unread_files");
     if (values.remove("load.auto_rate") != null) {
       values.put("load.rate", TextNode.valueOf("auto"));
     }

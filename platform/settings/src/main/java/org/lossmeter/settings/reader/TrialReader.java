@@ -49,7 +49,7 @@ public final class TrialReader {
     TrialSettings stated = readWithReplication(layer, cores, defaultSeed, null);
     ReplicationResolver.Resolution resolution = resolver.resolveReplication(stated);
     TrialSettings resolved = applyResolution(layer, cores, defaultSeed, stated, resolution);
-    return resolved.withDatabase(resolved.database().withSizes(resolution.sizes()));
+    return resolved.withDatabase(resolved.database().withObserved(resolution));
   }
 
   private static TrialSettings applyResolution(
@@ -59,7 +59,9 @@ public final class TrialReader {
       TrialSettings stated,
       ReplicationResolver.Resolution resolution) {
     Duration detection = resolution.detectionTimeout();
-    if (resolution.replication().equals(stated.replication()) && detection == null) {
+    if (resolution.replication().equals(stated.replication())
+        && detection == null
+        && stated.failover().deadline().compareTo(stated.failover().detectionTimeout()) > 0) {
       return stated;
     }
     ReplicationReader.checkStatedValues(layer, stated, resolution);
@@ -92,7 +94,8 @@ public final class TrialReader {
     ReplicationSettings replication =
         Objects.requireNonNullElse(observed, ReplicationReader.readReplication(section, database));
     LoadSettings load = readLoad(section, cores, database, replication);
-    FailoverSettings failover = readFailover(section, database);
+    FailoverSettings failover =
+        readFailover(section, database, observed == null && database.configuration() != null);
     Conditions conditions = readConditions(section, defaultNetwork);
     FaultReader faultReader =
         new FaultReader(database, replication, failover, load, conditions.network());
@@ -169,7 +172,8 @@ public final class TrialReader {
         section.findValue("database.endpoint").map(Value::asText).orElse(null),
         section.getBoolean("database.tls", false),
         section.findValue("database.configuration").map(Value::asName).orElse(null),
-        /* sizes= */ null);
+        /* sizes= */ null,
+        /* unreadFiles= */ null);
   }
 
   /** Names every refused entry of {@code database.settings} in one error. */
@@ -242,7 +246,9 @@ public final class TrialReader {
     return managers.contains(ManagerType.BUILTIN) ? ManagerType.BUILTIN : managers.get(0);
   }
 
-  private static FailoverSettings readFailover(Section section, DatabaseSettings database) {
+  /** If {@code provisional}, the failover tool's file may still set the detection timeout. */
+  private static FailoverSettings readFailover(
+      Section section, DatabaseSettings database, boolean provisional) {
     ManagerType manager = readManager(section, database);
     Optional<Duration> givenDeadline = section.findDuration("failover.deadline", "1s", "1h");
     Duration defaultDetection =
@@ -262,7 +268,7 @@ public final class TrialReader {
                         .linkLatency()
                         .multipliedBy(2 * FAILOVER_ROUND_TRIPS)
                         .toSeconds()));
-    if (deadline.compareTo(detection) <= 0) {
+    if (!provisional && deadline.compareTo(detection) <= 0) {
       throw section
           .findValue("failover.deadline")
           .orElseThrow()

@@ -1,0 +1,23 @@
+# One server's postgresql.auto.conf overrode every node's files
+
+Found by a reading of the code (by a model), and reproduced by a developer (a model).
+
+**Symptom.** Three nodes had their own `postgresql.conf` with the same `data_directory`. Two set `synchronous_commit = local`, and
+the `postgresql.auto.conf` on this machine set `on`. Two rounds of `one-way-partition` gave `zero_loss`. With an empty
+`postgresql.auto.conf` for those two nodes, they lost 154 writes.
+
+**Cause.** Every node read the file that it found, although only one server owns it. The same happened beside a shared
+`postgresql.conf`, where the file also outlasted a node's own and gave all nodes one standby name.
+
+**Fix.** These rules hold for an unlisted file that several nodes find. A listed one applies as the user states.
+
+- A node's own `postgresql.auto.conf` replaces it.
+- The nodes keep their standby names and upstreams, if those differ.
+- Another parameter in which the nodes differ is refused by name, because nothing shows which node owns the file. So is a change
+  of `fsync`, `synchronous_commit` or `synchronous_standby_names`, if the nodes have separate files.
+
+**Cost.** Such a configuration needs a copy, or an empty file, for each node.
+
+**Tests.** `ConfigurationInspectorTest`: `unlistedAlterSystemFileDoesNotHideADifferenceBetweenNodes`,
+`unlistedAlterSystemFileDoesNotGiveEveryNodeOneName`, `unlistedAlterSystemFileDoesNotMakeOtherNodesSynchronous` and
+`alterSystemFileOfANodeReplacesTheUnlistedSharedOne`. Each failed without the fix. The first case is now refused.
