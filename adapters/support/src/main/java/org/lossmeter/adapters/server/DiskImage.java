@@ -38,7 +38,7 @@ record DiskImage(Path file, boolean nested) {
     createFilesystem(partialFile, nested ? sizeBytes + sizeBytes / 4 : sizeBytes);
     if (nested) {
       DiskImage outerImage = new DiskImage(partialFile, /* nested= */ false);
-      PrivateMount mount = PrivateMount.mountImage(outerImage, partialFile.resolveSibling("."));
+      PrivateMount mount = mountOuterFilesystem(partialFile);
       try {
         String name = DEVICE_FILE_GLOB.replace("*", UUID.randomUUID().toString());
         createFilesystem(mount.getLocalPath().resolve(name), sizeBytes);
@@ -71,12 +71,32 @@ record DiskImage(Path file, boolean nested) {
    * it a filesystem that has been shut down.
    */
   void awaitDeviceRelease() throws IOException {
-    List<String> command = List.of("losetup", "--associated", file.toString());
     Polling.awaitCondition(
         "the release of the loop device of " + file,
         RELEASE_TIMEOUT,
         IOException::new,
-        () -> ServerPrograms.runProgram(command).isEmpty());
+        () -> !isAttached());
+  }
+
+  boolean isAttached() throws IOException {
+    return Files.exists(file)
+        && !ServerPrograms.runProgram(List.of("losetup", "--associated", file.toString()))
+            .isEmpty();
+  }
+
+  /**
+   * Thaws the image of an agent that was killed together with the mount's holder. A frozen
+   * filesystem keeps its loop device and its blocked writers, and a new mount reaches it again.
+   */
+  void thawIfAttached() throws IOException {
+    if (isAttached()) {
+      mountOuterFilesystem(file).releaseMount();
+    }
+  }
+
+  private static PrivateMount mountOuterFilesystem(Path imageFile) throws IOException {
+    return PrivateMount.mountImage(
+        new DiskImage(imageFile, /* nested= */ false), imageFile.resolveSibling("."));
   }
 
   /** Stops the filesystem without writing its journal or any dirty page. */

@@ -23,6 +23,12 @@ public final class ServerDirectory {
   public static final String KEY_FILE = "server.key";
 
   private static final String DAMAGE_MARKER = "damaged";
+  private static final List<String> IPC_NAMESPACE_PREFIX =
+      List.of(
+          "sh",
+          "-c",
+          "unshare --ipc true 2>/dev/null && exec unshare --ipc \"$@\"; exec \"$@\"",
+          "sh");
 
   private final Path hostPath;
   private final Path serverPath;
@@ -89,9 +95,13 @@ public final class ServerDirectory {
     listFiles("", ".*").forEach(file -> IoUtil.delete(file.toFile(), false));
   }
 
-  /** Runs a set-up program like the server itself: as its user and in this directory. */
+  /**
+   * Runs a set-up program like the server itself: as its user and in this directory. If the agent
+   * may create an IPC namespace, the program's System V segments end with it, also after SIGKILL.
+   */
   public String runProgram(List<String> command) throws IOException {
-    return ServerPrograms.runProgram(wrapCommand(command));
+    return ServerPrograms.runProgram(
+        Stream.concat(IPC_NAMESPACE_PREFIX.stream(), wrapCommand(command).stream()).toList());
   }
 
   synchronized List<String> wrapCommand(List<String> command) throws IOException {

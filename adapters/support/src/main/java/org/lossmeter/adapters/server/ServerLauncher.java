@@ -127,6 +127,8 @@ public final class ServerLauncher implements NodeLauncher {
       } finally {
         directory.detachDirectory();
       }
+    } else {
+      getImage(node, Path.of(node.dataDirectory())).thawIfAttached();
     }
   }
 
@@ -144,16 +146,20 @@ public final class ServerLauncher implements NodeLauncher {
     Path dataDirectory = Files.createDirectories(Path.of(node.dataDirectory())).toRealPath();
     DiskImage image = null;
     if (!ServerFaults.listImageActions(settings).isEmpty()) {
-      image =
-          new DiskImage(
-              dataDirectory.resolve("server.ext4"),
-              ServerFaults.listDatabaseActions(settings).contains(Action.POWER_CUT));
+      image = getImage(node, dataDirectory);
+      image.thawIfAttached();
       image.createIfMissing(
           SPARE_IMAGE_BYTES
               + settings.database().resolveSizes().preallocatedBytes()
               + 2 * adapter.estimateNodeResources(settings).diskBytes());
     }
     return new ServerDirectory(dataDirectory.resolve("server"), image);
+  }
+
+  private static DiskImage getImage(ProcessConfiguration node, Path dataDirectory) {
+    return new DiskImage(
+        dataDirectory.resolve("server.ext4"),
+        ServerFaults.listDatabaseActions(node.plan().settings()).contains(Action.POWER_CUT));
   }
 
   private ServerDirectory getDirectory(ProcessConfiguration node) throws IOException {

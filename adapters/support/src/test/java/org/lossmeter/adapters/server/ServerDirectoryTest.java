@@ -18,6 +18,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.lossmeter.common.KnownIssue;
 import org.lossmeter.settings.SettingsLoader;
 import org.lossmeter.settings.TrialSettings;
 
@@ -131,6 +132,46 @@ class ServerDirectoryTest {
 
     assertThat(Files.readString(Path.of("/proc", holderPid, "status")))
         .containsPattern("NSpgid:\t" + holderPid + "\\s");
+  }
+
+  @Test
+  void laterAgentThawsAnImageWhoseHolderWasKilled() throws IOException {
+    DiskImage image = createNestedImage("server.ext4");
+    ServerDirectory directory = attachDirectory("server", image);
+    directory.writeFile("log", "synced");
+    directory.setStalled(true);
+    String holderPid = directory.resolveLocalPath("").getName(1).toString();
+    ProcessHandle.of(Long.parseLong(holderPid)).orElseThrow().destroyForcibly();
+
+    image.thawIfAttached();
+
+    assertThat(attachDirectory("server", image).resolveLocalPath("log")).hasContent("synced");
+  }
+
+  @Test
+  void killOfTheHolderDuringAStallFreesTheLoopDevice() throws IOException {
+    DiskImage image = createImage("server.ext4");
+    ServerDirectory directory = attachDirectory("server", image);
+    directory.setStalled(true);
+    String holderPid = directory.resolveLocalPath("").getName(1).toString();
+
+    ProcessHandle.of(Long.parseLong(holderPid)).orElseThrow().destroyForcibly();
+    directory.detachDirectory();
+
+    boolean attached = image.isAttached();
+    image.thawIfAttached();
+    image.awaitDeviceRelease();
+    KnownIssue.expectFailure("kill-leaves-image-frozen", () -> assertThat(attached).isFalse());
+  }
+
+  /** PostgreSQL's initdb creates System V segments, which would outlive its SIGKILL. */
+  @Test
+  void setupProgramHasItsOwnIpcNamespace() throws IOException {
+    String link = "/proc/self/ns/ipc";
+
+    assertThat(attachDirectory("server", null).runProgram(List.of("readlink", link)))
+        .startsWith("ipc:")
+        .isNotEqualTo(Files.readSymbolicLink(Path.of(link)).toString());
   }
 
   @Test
