@@ -18,3 +18,10 @@
   The oracle's `two_outages` was within 3 ms.
 - `disk_bytes` already omits the holes of sparse files, and [bug-event-times.md](bug-event-times.md) corrects the clocks' drift.
 - Latency is defined as the slowest worker's, and `discarded_bytes` as unknown on real servers.
+
+## A starved worker
+
+**Open** as `starved-worker-downtime`. Only the kernel knows when an unread ack arrived, so a developer (a model) tried its receive
+timestamps (`SO_TIMESTAMP`) on a loopback connection. Two unread replies that were sent 200 ms apart both got the later one's time, so
+they do not bound the error on a pipelined connection. A starved worker also sends nothing, which no timestamp corrects. No count or
+loss bound uses the downtime. `WorkerTest.starvedWorkerDatesAnAckByItsArrival` expects the failure.

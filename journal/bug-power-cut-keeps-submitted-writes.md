@@ -31,19 +31,51 @@ inconclusive. Without the outer flush it takes 2.1 ms. Replicas were first stall
 **Two regressions**, found by an independent tester (a model) of this fix.
 
 - A replica that was no target caught up during the stall, so a cut of the primary and its fastest replica got a false `zero_loss`.
-  If a replica survives, disks are now stalled only when replicas confirm on receipt and the primary is a target, and its links to the
-  survivors stall first. Test: `PowerCutOrderTest`.
+  The primary's links to survivors were then stalled first, and a cut without the primary stalled nothing if a replica survived.
 - SIGKILL of the agent's process group during the stall also killed the shell that thaws the image. That shell now has its own
-  session. A kill of the whole cgroup would still reach it, which was not run. Test:
+  session. For a kill of every process, see [bug-kill-leaves-image-frozen.md](bug-kill-leaves-image-frozen.md). Test:
   `ServerDirectoryTest.mountHolderLeadsItsOwnProcessGroup`.
-
-**Open** as `power-cut-delays-survivor`. A third tester (a model) showed that this stall of the links can itself lose writes: a MySQL survivor that was
-ahead fell behind and was promoted, which lost 4 writes where SIGKILL lost none. Stalling the disks alone hides lag, and stalling nothing hides a running
-fsync; either can give a false `zero_loss`. A fix needs a disk that holds back the last flush without a delay before the cut.
-`PowerCutOrderTest.powerCutAddsNoLagToASurvivingReplica` expects the failure.
 
 **Cost.** A node needs two loop devices, and its fsyncs no longer flush the host's disk. A power cut of a replica takes 100 ms
 longer. The kernel logs I/O errors of the loop device. Kept data needs two mounts.
 
 **Tests.** `ServerPowerCutTest`, and `ServerDirectoryTest.powerCutDiscardsABlockThatTheDeviceHasNotFlushed` and
 `powerCutDiscardsAWriteWhoseSyncIsStalled`.
+
+## The stall hid one loss and added others
+
+A third tester (a model) showed that the stall of a survivor's links loses writes, and left two leads. A developer (a model)
+reproduced all three at 200 writes/s on an overloaded machine. The replicas confirm on receipt, except under async.
+
+| Power cut of | Lost by round, before | After |
+|---|---|---|
+| Each PostgreSQL standby, then the primary, in three steps | 0, 0, 0, 0: a false `zero_loss` | 1, 1, 1, 1 |
+| A PostgreSQL primary and one standby; the other is healthy | 1, 1, 1, 1 | 0, 0, 0, 0 |
+| The same on MySQL | 48, 60, 44, 151 | 0, 0, 0, 0 |
+| A PostgreSQL primary and one standby; the other lags by 40 ms | 1, 1, 1, 1 | 1, 1, 1, 1 |
+| The same on MySQL | 52, 86, 82, 38 | 19, 2, 3, 2 |
+| All async PostgreSQL nodes, in rounds without injected lag | 87 | 2, 2 |
+
+**Causes.** Any other replica, even a dead one, prevented the stall in a step without the primary. Every survivor was cut off,
+whether it lagged or not. And the full load went on during the freeze and the 100 ms after it.
+
+**Fix**, in `PowerCutStall`. The stall should add one interrupted fsync, and leave everything else as it was at the step's start.
+
+- A step without the primary always stalls its replicas' disks. Only a reachable survivor can prevent a stall.
+- Only a survivor that may lag is cut off. Two probes of the received positions decide, or else an earlier step that affected it and not the target.
+- If the primary would go on acknowledging, the workers pause. After the freeze each sends one write per 25 ms until the first ack.
+  A synchronous PostgreSQL standby confirms only one batch, which a background WAL record could take during a pause, so its load goes on.
+
+**Rejected.** An fsync that returns without its data needs no stall, but would give a safe setting a false loss. Holding all replication
+links during the freeze would let a delayed standby confirm its whole backlog, and in a namespace would wait for a retransmission.
+
+Replicas that lose power in a step after the primary's have finished their fsyncs, as real ones would. That order was not run.
+
+**Open** as `replica-confirms-during-power-cut`. Without the primary among the targets, the load goes on, because a pause would
+count as downtime of a live primary. A MySQL, MariaDB or Redis replica can then confirm writes throughout its stall.
+
+**Cost.** A cut with a survivor waits up to 100 ms for a probe. The paused slots count as skipped, and the pause as downtime. A survivor
+catches up if no step on it alone caused its lag, and that lag is shorter than a probe. Safe PostgreSQL and MySQL trials stayed `zero_loss`.
+
+**Tests.** `PowerCutOrderTest` and the separate steps of `ServerPowerCutTest`, both seen failing without the fix, and
+`WorkerTest.writeLimitSkipsSlotsUntilItIsReplacedOrExpires`.

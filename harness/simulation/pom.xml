@@ -60,5 +60,10 @@
       <artifactId>lossmeter-adapter-postgresql</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.lossmeter</groupId>
+      <artifactId>lossmeter-adapter-redis</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -193,6 +193,11 @@ public final class PostgresqlAdapter implements DatabaseAdapter {
   }
 
   @Override
+  public boolean receivesDuringSync() {
+    return false;
+  }
+
+  @Override
   public boolean needsStallBeforePowerCut() {
     return true;
   }

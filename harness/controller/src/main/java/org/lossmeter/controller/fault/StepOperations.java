@@ -1,7 +1,6 @@
 package org.lossmeter.controller.fault;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
@@ -10,7 +9,6 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.common.Durations;
 import org.lossmeter.common.Failures;
 import org.lossmeter.common.fact.ActionProperties;
@@ -19,21 +17,12 @@ import org.lossmeter.controller.TrialContext;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.load.BurstRun;
 import org.lossmeter.recording.observation.StepEffect;
-import org.lossmeter.settings.AckPoint;
 import org.lossmeter.settings.FaultStep;
-import org.lossmeter.settings.ReplicationMode;
 import org.lossmeter.settings.Role;
-import org.lossmeter.settings.Signal;
-import org.lossmeter.settings.TrialSettings;
-import org.lossmeter.settings.action.DiskActions;
-import org.lossmeter.settings.action.ProcessActions;
 import org.lossmeter.settings.action.StepDriver;
 
 /** Carries out what the action of one bound step asks for, and observes the effects. */
 final class StepOperations implements StepDriver {
-  /** The time in which a replica can confirm a write whose fsync a power cut then interrupts. */
-  private static final Duration FINAL_SYNC_DURATION = Duration.ofMillis(100);
-
   private final TrialContext context;
   private final StepInjector injector;
   private final FaultState fault;
@@ -59,7 +48,8 @@ final class StepOperations implements StepDriver {
   record FaultState(
       List<ApplyStall> activeStalls,
       ReactionWatch reaction,
-      Supplier<CompletableFuture<Void>> heal) {}
+      Supplier<CompletableFuture<Void>> heal,
+      Supplier<List<BoundStep>> injectedSteps) {}
 
   StepOperations(TrialContext context, FaultState fault, BoundStep bound) {
     this.context = context;
@@ -169,55 +159,11 @@ final class StepOperations implements StepDriver {
 
   @Override
   public CompletableFuture<Void> suspendTargets() {
-    FaultStep stop = FaultStep.of(new ProcessActions.SendSignal(Signal.STOP, true));
-    TrialSettings settings = context.plan().settings();
-    if (!settings.database().resolveType().needsStallBeforePowerCut()) {
-      return applyPart(stop);
-    }
-    // A stalled primary would stop acknowledging, and its replicas would catch up before the cut.
-    List<String> survivors = listReplicas();
-    List<String> replicas = survivors.stream().filter(bound.targets()::contains).toList();
-    survivors.removeAll(replicas);
-    List<String> primaries = new ArrayList<>(selectTargets(role -> role == Role.DATABASE));
-    primaries.removeAll(replicas);
-    // A surviving replica would catch up during the stall, unless it is cut off from the primary.
-    // That adds to its lag, so it is done only if a stalled replica can still confirm a write.
-    boolean confirmsBeforeSync =
-        settings.replication().mode() != ReplicationMode.ASYNC
-            && settings.replication().ackPoint() == AckPoint.RECEIVE;
-    if (replicas.isEmpty()
-        || (!survivors.isEmpty() && (primaries.isEmpty() || !confirmsBeforeSync))) {
-      return applyPart(stop);
-    }
-    // SIGSTOP does not stop the other threads of a process whose main thread waits for its disk.
-    List<String> others = new ArrayList<>(selectTargets(role -> role != Role.CONTROLLER));
-    others.removeAll(replicas);
-    // An agent stalls the targets of one part in turn, which would let the first fall behind.
-    FaultStep stall = FaultStep.of(new DiskActions.Stall());
-    return Futures.runSequence(
-        () ->
-            survivors.isEmpty()
-                ? Futures.createCompleted()
-                : injector.silenceLinks(primaries, survivors),
-        () ->
-            Futures.awaitAll(replicas.stream().map(replica -> applyPart(stall, List.of(replica)))),
-        () -> awaitDelay(FINAL_SYNC_DURATION),
-        () -> applyPart(stop, others));
-  }
-
-  /** Includes the nodes whose role is unknown. */
-  private List<String> listReplicas() {
-    List<String> replicas = new ArrayList<>();
-    context.plan().getProcesses(Role.DATABASE).forEach(node -> replicas.add(node.name()));
-    context.monitor().listStatuses().stream()
-        .filter(NodeStatus::primary)
-        .forEach(primary -> replicas.remove(primary.node()));
-    context
-        .monitor()
-        .getHistory()
-        .findLastPrimary(context.clock().getMillis())
-        .ifPresent(primary -> replicas.remove(primary.node()));
-    return replicas;
+    List<BoundStep> earlierSteps =
+        fault.injectedSteps().get().stream().filter(step -> !step.equals(bound)).toList();
+    return new PowerCutStall(
+            context, selectTargets(role -> role != Role.CONTROLLER), this::applyPart)
+        .suspendTargets(earlierSteps);
   }
 
   @Override

@@ -47,6 +47,8 @@ final class LoadGenerator {
   private long unreservedCount;
   private long stalledSkipCount;
   private long stallMicros;
+  private long maxSentCount;
+  private long limitEndMicros;
 
   /** Keeps the slot count continuous when a rate change arrives after its time. */
   private long slotOffset;
@@ -112,7 +114,9 @@ final class LoadGenerator {
     lateCount += firstSlot - scheduledCount;
     long previousUnreservedCount = unreservedCount;
     for (long slot = firstSlot; slot < dueCount; slot++) {
-      if (sentCount - resolvedCount >= MAX_WRITES_IN_FLIGHT) {
+      if (nowMicros < limitEndMicros && sentCount >= maxSentCount) {
+        disconnectedCount++;
+      } else if (sentCount - resolvedCount >= MAX_WRITES_IN_FLIGHT) {
         backpressureCount++;
       } else if (ledgerWritable) {
         offerSlot(clientSampler.sample(), nowMicros);
@@ -129,6 +133,12 @@ final class LoadGenerator {
     }
     scheduledCount = dueCount;
     elapsedMicros = newElapsedMicros;
+  }
+
+  /** Sends at most {@code writeCount} more writes before {@code endMicros}. */
+  void limitWrites(int writeCount, long endMicros) {
+    maxSentCount = sentCount + writeCount;
+    limitEndMicros = endMicros;
   }
 
   long getScheduledCount() {

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.lossmeter.common.EventKinds;
 import org.lossmeter.load.StreamReplay;
 import org.lossmeter.load.WorkerStatus;
 import org.lossmeter.load.stream.MarkFile;
@@ -23,6 +24,7 @@ final class SimulatedWorker {
   final SimulatedDatabase database = new SimulatedDatabase();
   final ProcessConfiguration configuration;
   final Worker worker;
+  final List<Long> ackStartMillis = new ArrayList<>();
   boolean ledgerCommits = true;
   boolean databaseReplies = true;
   private final EmbeddedChannel timers = new EmbeddedChannel();
@@ -38,7 +40,11 @@ final class SimulatedWorker {
             timers.eventLoop(),
             ledger::attachListener,
             () -> nowNanos,
-            (kind, node, details, micros) -> {});
+            (kind, node, details, micros) -> {
+              if (kind.equals(EventKinds.ACKS_STARTED)) {
+                ackStartMillis.add(TimeUnit.MICROSECONDS.toMillis(micros));
+              }
+            });
   }
 
   /** Describes the only worker of a trial with 10 clients and 1,000 writes/s, unless overridden. */
@@ -62,6 +68,10 @@ final class SimulatedWorker {
         Files.createTempDirectory(directory, "runtime").toString(),
         null,
         null);
+  }
+
+  long getNowMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(nowNanos);
   }
 
   void startLoad() {

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.common.KnownIssue;
 import org.lossmeter.load.Checkpoint;
 import org.lossmeter.load.RateSchedule;
 import org.lossmeter.load.StreamReplay;
@@ -65,6 +66,54 @@ class WorkerTest {
         .isBetween(375L, 863L + 50);
     simulated.runTicks(3_000);
     assertThat(simulated.getStatus().sent()).isEqualTo(simulated.getStatus().scheduledSlots());
+  }
+
+  @Test
+  void writeLimitSkipsSlotsUntilItIsReplacedOrExpires() throws IOException {
+    SimulatedWorker simulated = startWorker();
+    simulated.worker.limitWrites(0, 5_000);
+    simulated.runTicks(300);
+    assertThat(simulated.database.writes).isEmpty();
+
+    simulated.worker.limitWrites(1, 500);
+    simulated.runTicks(499);
+    assertThat(simulated.database.writes).hasSize(1);
+
+    simulated.runTicks(100);
+    WorkerStatus status = simulated.getStatus();
+    assertThat(status.sent()).isBetween(100L, 102L);
+    assertThat(status.offeredSlots()).isEqualTo(status.scheduledSlots());
+  }
+
+  @Test
+  void killedWorkerLeavesUnder100MillisUncoveredOnASlowDatabase() throws IOException {
+    SimulatedWorker simulated = startWorker();
+    simulated.runTicks(1_000);
+    assertThat(simulated.countUncoveredWrites(/* machineSurvived= */ true)).isLessThan(100);
+
+    simulated.databaseReplies = false;
+    simulated.runTicks(300);
+
+    long uncoveredCount = simulated.countUncoveredWrites(/* machineSurvived= */ true);
+    assertThat(uncoveredCount).isLessThanOrEqualTo(300);
+    KnownIssue.expectFailure(
+        "slow-writes-uncovered", () -> assertThat(uncoveredCount).isLessThan(100));
+  }
+
+  @Test
+  void starvedWorkerDatesAnAckByItsArrival() throws IOException {
+    SimulatedWorker simulated = startWorker();
+    simulated.databaseReplies = false;
+    simulated.runTicks(200);
+    long arrivalMillis = simulated.getNowMillis();
+
+    simulated.databaseReplies = true;
+    simulated.advanceClock(222);
+    simulated.runTicks(1);
+
+    long errorMillis = simulated.ackStartMillis.get(0) - arrivalMillis;
+    KnownIssue.expectFailure(
+        "starved-worker-downtime", () -> assertThat(errorMillis).isBetween(0L, 100L));
   }
 
   @Test

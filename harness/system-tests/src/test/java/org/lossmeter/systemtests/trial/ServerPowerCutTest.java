@@ -13,18 +13,34 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Tag("extended")
 @Tag("postgresql")
 class ServerPowerCutTest {
+  private static final String SEPARATE_STEPS =
+      "fault.steps="
+          + List.of(
+              "{action: power-cut, target: replica-1}",
+              "{action: power-cut, target: replica-2}",
+              "{name: fault, action: power-cut, target: primary}",
+              "{action: restart, target: replicas}");
+
   /**
    * Under {@code remote_write}, a standby starts its fsync right after it has confirmed a write.
    */
   @ParameterizedTest
-  @CsvSource({"receive, 3, replica confirmed before fsync", "fsync, 0, zero_loss"})
+  @CsvSource({
+    "receive, false, 3, replica confirmed before fsync",
+    "receive, true, 3, replica confirmed before fsync",
+    "fsync, false, 0, zero_loss"
+  })
   void clusterPowerCutInterruptsTheStandbysFsync(
-      String ackPoint, int expectedExitCode, String expectedText, @TempDir Path directory)
+      String ackPoint,
+      boolean separateSteps,
+      int expectedExitCode,
+      String expectedText,
+      @TempDir Path directory)
       throws IOException {
     String[] settings = {
       "database.type=postgresql",
       "replication.ack_point=" + ackPoint,
-      "fault.type=cluster-power-cut",
+      separateSteps ? SEPARATE_STEPS : "fault.type=cluster-power-cut",
       "load.rate=200",
       "load.on_timeout=close"
     };
