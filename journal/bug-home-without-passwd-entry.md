@@ -8,7 +8,10 @@
 
 **Fix.** All three use `HomeDirectory`, which falls back to a writable `$HOME`.
 
-**Limit.** Without one, they stay relative to the working directory, and a campaign with a finding advises `XDG_STATE_HOME`. A refusal
-would break containers that work today.
+Without one, it uses `lossmeter-UID` under `$TMPDIR` or `/var/tmp`, if that UID owns it and its mode is 0700. The working directory
+remains the last resort of a process that can write none of these.
 
-**Test.** `CampaignRebuildTest.userWithoutAPasswdEntryStoresFindingsUnderHome`, which sets the property as Java 17 does.
+**Cost.** A clean-up of `/var/tmp` deletes the token and the list of findings, like the loss of a home directory.
+
+**Test.** `CampaignRebuildTest.userWithoutAPasswdEntryStoresFindingsUnderHome`, which sets the property as Java 17 does. Its case without
+`$HOME` failed before that fallback.

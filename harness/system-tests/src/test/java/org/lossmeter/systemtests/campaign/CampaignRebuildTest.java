@@ -250,15 +250,23 @@ class CampaignRebuildTest extends SimulatedCampaignFixture {
     wednesday.awaitExit(0);
   }
 
-  @Test
-  void userWithoutAPasswdEntryStoresFindingsUnderHome() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void userWithoutAPasswdEntryStoresFindingsUnderHome(boolean hasHome) throws Exception {
     fixture.writeCampaign(1, 0, LOAD);
-    Path home = Files.createDirectory(directory.resolve("home"));
+    Path home =
+        hasHome
+            ? Files.createDirectory(directory.resolve("home"))
+            : directory.resolve("lossmeter-" + Files.getAttribute(directory, "unix:uid"));
     List<String> arguments = new ArrayList<>(List.of("campaign", "campaign.yaml", "--output=out"));
     arguments.addAll(fleet.listOptions());
     // Java 17 sets user.home to "?" for such a user.
     List<String> environment =
-        List.of("JDK_JAVA_OPTIONS=-Duser.home=?", "XDG_STATE_HOME=", "HOME=" + home);
+        List.of(
+            "JDK_JAVA_OPTIONS=-Duser.home=?",
+            "XDG_STATE_HOME=",
+            "HOME=" + (hasHome ? home : ""),
+            "TMPDIR=" + directory);
 
     try (LossmeterProcess campaign = new LossmeterProcess(directory, arguments, environment)) {
       awaitNextController().finishAttempt(7);
