@@ -12,7 +12,11 @@ the attempt and its count.
 
 **Cost.** One small file for each campaign with a finding, which is never deleted.
 
-**Limit.** Another machine or account has no such file. If it cannot be written, the campaign says so and continues. `report` on a
-backup describes the time of the backup.
+**Second fix.** A developer (a model) found that `status`, `report` and `verify` ignored that file, and accepted the backup. They now
+exit with 4 and name the attempt, unless `report` also gets a later copy. The extended test failed without that.
+
+**Remainder.** No fix is possible where that file is absent, as on another machine or account (`backup-on-another-machine`). Compare
+two histories: the campaign stopped at the backup and was moved, or it continued and lost writes. The second machine has identical
+bytes in both, and a local campaign has no agent to ask. Refusing both would refuse every moved campaign.
 
 **Test.** `LocalCampaignTest.backupFromBeforeALossIsNotResumed`.

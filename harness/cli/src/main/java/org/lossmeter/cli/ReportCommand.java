@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.DurableFiles;
 import org.lossmeter.common.Json;
 import org.lossmeter.common.UsageException;
+import org.lossmeter.coordinator.campaign.BackupCheck;
 import org.lossmeter.coordinator.campaign.CampaignCopy;
 import org.lossmeter.coordinator.campaign.CampaignSnapshot;
 import org.lossmeter.coordinator.campaign.OutputLock;
@@ -94,6 +95,10 @@ final class ReportCommand implements Callable<Integer> {
       copies.add(CampaignCopy.of(directory, snapshot.result(), running));
     }
     for (CampaignCopy copy : copies) {
+      List<String> problems = BackupCheck.listProblems(campaignDirectories, copy.result().trials());
+      if (!problems.isEmpty()) {
+        return VerifyCommand.reportProblems(copy.directory(), problems);
+      }
       pool.addCampaign(copy.directory(), copy.resolvePendingTrials(copies));
     }
     CampaignReport report = pool.buildReport(targetBound);

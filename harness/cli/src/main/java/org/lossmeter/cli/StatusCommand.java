@@ -3,8 +3,11 @@ package org.lossmeter.cli;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import org.lossmeter.coordinator.campaign.BackupCheck;
 import org.lossmeter.coordinator.campaign.CampaignProgress;
 import org.lossmeter.coordinator.campaign.CampaignSnapshot;
 import org.lossmeter.coordinator.campaign.OutputLock;
@@ -27,8 +30,10 @@ final class StatusCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     CampaignSnapshot snapshot = CampaignSnapshot.read(directory);
-    if (!snapshot.problems().isEmpty()) {
-      return VerifyCommand.reportProblems(directory, snapshot.problems());
+    List<String> problems = new ArrayList<>(snapshot.problems());
+    problems.addAll(BackupCheck.listProblems(List.of(directory), snapshot.result().trials()));
+    if (!problems.isEmpty()) {
+      return VerifyCommand.reportProblems(directory, problems);
     }
     PrintWriter stdout = spec.commandLine().getOut();
     Optional<CampaignProgress> progress = CampaignProgress.readFrom(directory);

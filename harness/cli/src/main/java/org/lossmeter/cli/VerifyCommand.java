@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.lossmeter.common.Numbers;
+import org.lossmeter.coordinator.campaign.BackupCheck;
 import org.lossmeter.coordinator.campaign.CampaignSnapshot;
 import org.lossmeter.report.CampaignFiles;
 import org.lossmeter.report.Verification;
@@ -60,7 +61,11 @@ final class VerifyCommand implements Callable<Integer> {
     Verification listed = Verification.verifyCampaign(directory, snapshot.published());
     return new Verification(
         listed.recordingCount(),
-        Stream.of(listed.problems(), snapshot.problems(), snapshot.omissions())
+        Stream.of(
+                listed.problems(),
+                snapshot.problems(),
+                snapshot.omissions(),
+                BackupCheck.listProblems(List.of(directory), snapshot.result().trials()))
             .flatMap(List::stream)
             .toList(),
         listed.corrections());

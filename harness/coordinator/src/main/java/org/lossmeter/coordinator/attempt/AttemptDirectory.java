@@ -87,6 +87,11 @@ public record AttemptDirectory(Path path) {
     if (summary.counts() != null || hasCommittedRecording()) {
       return CampaignMarker.Finding.FINAL_REVISION;
     }
+    return readFindingsRevision();
+  }
+
+  /** Returns the {@link CampaignMarker.Finding#revision} of {@code round-findings}. */
+  public long readFindingsRevision() throws IOException {
     return sumRevisions(
         PublishedFindings.addFindings(path, InvalidityRules.UNFINISHED).roundFindings());
   }

@@ -3,6 +3,7 @@ package org.lossmeter.coordinator.campaign;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.lossmeter.common.Numbers;
 import org.lossmeter.control.CampaignMarker;
 import org.lossmeter.report.view.ProfileView;
 import org.lossmeter.result.AttemptSummary;
@@ -30,6 +31,12 @@ final class KnownFindings {
 
   static long countLost(AttemptSummary attempt) {
     return ProfileView.sumLossBounds(attempt).lower();
+  }
+
+  static String describeFinding(CampaignMarker.Finding finding) {
+    return finding.lostCount() > 0
+        ? "lost " + Numbers.formatCount(finding.lostCount(), "acknowledged write")
+        : "has a finding";
   }
 
   void addFinding(String attemptId, CampaignMarker.Finding finding) {

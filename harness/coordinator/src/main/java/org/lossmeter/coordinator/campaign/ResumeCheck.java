@@ -9,7 +9,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
-import org.lossmeter.common.Numbers;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.control.CampaignMarker;
 import org.lossmeter.coordinator.attempt.AttemptDirectory;
@@ -76,12 +75,7 @@ final class ResumeCheck {
         (attemptId, finding) -> {
           throw new UsageException(
               "cannot resume: attempt %s of trial %s %s, but neither the output directory nor a reachable agent holds that evidence, and a rerun could hide a loss; restore its directory or its machines, or start a new campaign without --resume"
-                  .formatted(
-                      attemptId,
-                      finding.trialId(),
-                      finding.lostCount() > 0
-                          ? "lost " + Numbers.formatCount(finding.lostCount(), "acknowledged write")
-                          : "has a finding"));
+                  .formatted(attemptId, finding.trialId(), KnownFindings.describeFinding(finding)));
         });
   }
 

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.lossmeter.common.BuildInfo;
+import org.lossmeter.common.KnownIssue;
 import org.lossmeter.coordinator.attempt.JsonFiles;
 import org.lossmeter.coordinator.campaign.CampaignIdentity;
 import org.lossmeter.process.Commands;
@@ -104,6 +105,18 @@ class LocalCampaignTest {
             fixture.startCampaign("backup", "--resume", "--deadline=1s").awaitExit(2).readStderr())
         .containsPattern("lost [0-9,]+ acknowledged write");
     fixture.startCampaign("out", "--resume").awaitExit(3);
+    for (String command : List.of("status", "report", "verify")) {
+      assertThat(fixture.runCommand(4, command, "backup"))
+          .containsPattern("lost [0-9,]+ acknowledged write");
+    }
+    fixture.runCommand(3, "report", "backup", "out");
+
+    // Another machine or account has its own state directory.
+    FileUtils.deleteDirectory(directory.resolve("state").toFile());
+    String stderr =
+        fixture.startCampaign("backup", "--resume", "--deadline=1s").awaitExit(5).readStderr();
+    KnownIssue.expectFailure(
+        "backup-on-another-machine", () -> assertThat(stderr).contains("cannot resume"));
   }
 
   @Test
