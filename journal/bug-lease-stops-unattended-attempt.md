@@ -13,9 +13,25 @@ for 400 s, counted from that agent's start at most. That also covers a coordinat
 **Rejected.** A lease as long as the attempt would make a dead machine delay the campaign by that time. With approval by a majority, a
 coordinator that reaches only a minority could never continue.
 
-**Limit.** If the coordinator is dead and an agent is unreachable too, the attempt still stops after 4 minutes and keeps its findings:
-its agents cannot rule out that a new coordinator uses the cluster through that agent. So does an attempt whose agent restarted. For the same
-reason, an unreachable agent still delays one attempt by up to 400 s.
-
 **Test.** `AttachedInventoryTest.agentRenewsTheLeaseAfterTheCoordinatorsDeath`, `ClusterLeaseTest` and `ClusterLeasesTest`. The first
 fails without the renewal. `noLeaseExpiresWhileNoAgentReplies` covers a coordinator that reaches no agent.
+
+## An unreachable agent still stopped it
+
+**Found by** a comparison of the manual with that of 0.2.0 (by a model). With a dead coordinator and one unreachable agent, the attempt
+still stopped after 4 minutes, and the manual had gained that exception.
+
+**Fix.** The rejected option is the only one that keeps the promise, because an isolated holder cannot distinguish a dead coordinator
+from one that starts the next attempt. A lease now has a term that lasts until the attempt's deadline, during which its agent renews it
+without approvals. A coordinator waits for the term of an unreachable holder. If no agent knows that term, it assumes that of its own
+attempts. This wait does not count toward the 10 minutes without a usable machine.
+
+**Cost.** On an existing cluster, an unreachable agent delays one attempt of each run by about an attempt's deadline plus 4 minutes,
+instead of 400 s. By calculation, that is half an hour for a minute of load and one hook. An agent that held no lease costs nothing
+once it is removed from the inventory.
+
+**Remainder.** That assumption is too short if the earlier attempt had a longer term, and every reachable agent missed its grant. Two
+attempts can then overlap (`unknown-longer-lease`). Only an unbounded wait would exclude that.
+
+**Tests.** `ClusterLeaseTest.renewsItsLeaseWithoutApprovalDuringItsTerm` and `ClusterLeasesTest.waitsOnceForTheTermOfAnUnreachableHolder`.
+Both failed with the fix disabled.

@@ -22,6 +22,12 @@
     </dependency>
     <dependency>
       <groupId>org.lossmeter</groupId>
+      <artifactId>lossmeter-common</artifactId>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.lossmeter</groupId>
       <artifactId>lossmeter-adapter-builtin</artifactId>
       <scope>test</scope>
     </dependency>

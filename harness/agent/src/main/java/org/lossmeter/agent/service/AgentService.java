@@ -13,7 +13,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import org.lossmeter.adapter.Adapters;
 import org.lossmeter.adapter.ConfigurationInspection;
 import org.lossmeter.agent.AgentOptions;
@@ -34,6 +33,7 @@ import org.lossmeter.control.CampaignMarker;
 import org.lossmeter.control.CampaignMarkerStore;
 import org.lossmeter.control.FileArea;
 import org.lossmeter.control.KeptData;
+import org.lossmeter.control.LeaseHolder;
 import org.lossmeter.control.MachineInfo;
 import org.lossmeter.control.RunClaim;
 import org.lossmeter.process.BlockingTasks;
@@ -56,13 +56,14 @@ public final class AgentService implements AgentApi {
   private final Path generationFile;
   private final CampaignMarkerStore campaignMarkers;
   private final ClaimTracker claims = new ClaimTracker();
-  private final Set<Endpoint> leaseHolders = ConcurrentHashMap.newKeySet();
+  private final LeaseHolderStore leaseHolders;
   private volatile long highestGeneration;
 
   public AgentService(AgentOptions options, AttemptRegistry attempts) throws IOException {
     this.options = options;
     this.attempts = attempts;
     campaignMarkers = new CampaignMarkerStore(options.dataDirectory());
+    leaseHolders = new LeaseHolderStore(options.dataDirectory());
     generationFile = options.dataDirectory().resolve("generation.json");
     highestGeneration =
         Files.exists(generationFile)
@@ -173,9 +174,12 @@ public final class AgentService implements AgentApi {
 
   @Override
   public CompletableFuture<Void> setLeaseApprovers(
-      long generation, String attemptId, List<Endpoint> inventory) {
+      long generation, String attemptId, List<Endpoint> inventory, Uptime termEnd) {
     return runAsync(
-        () -> checkGeneration(generation).getAttempt(attemptId).startLeaseRenewal(inventory));
+        () ->
+            checkGeneration(generation)
+                .getAttempt(attemptId)
+                .startLeaseRenewal(inventory, termEnd));
   }
 
   @Override
@@ -189,11 +193,12 @@ public final class AgentService implements AgentApi {
   }
 
   @Override
-  public CompletableFuture<Void> addLeaseHolders(long generation, List<Endpoint> holders) {
+  public CompletableFuture<Void> addLeaseHolders(
+      long generation, List<Endpoint> holders, Duration term) {
     return runAsync(
         () -> {
           checkGeneration(generation);
-          leaseHolders.addAll(holders);
+          leaseHolders.addHolders(holders, term);
         });
   }
 
@@ -202,13 +207,13 @@ public final class AgentService implements AgentApi {
     return runAsync(
         () -> {
           checkGeneration(generation);
-          holders.forEach(leaseHolders::remove);
+          leaseHolders.removeHolders(holders);
         });
   }
 
   @Override
-  public CompletableFuture<List<Endpoint>> listLeaseHolders() {
-    return callAsync(() -> List.copyOf(leaseHolders));
+  public CompletableFuture<List<LeaseHolder>> listLeaseHolders() {
+    return callAsync(leaseHolders::listHolders);
   }
 
   @Override

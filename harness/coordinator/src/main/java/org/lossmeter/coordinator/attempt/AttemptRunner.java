@@ -201,7 +201,11 @@ public final class AttemptRunner {
     if (clusterName == null) {
       return Certificates.addCertificate(plan);
     }
-    context.fleet().getClusterLeases().grantLeases(info.attemptId(), plan.getAgents());
+    context
+        .fleet()
+        .getClusterLeases()
+        .grantLeases(
+            info.attemptId(), plan.getAgents(), AttemptDeadline.computeLeaseTerm(settings));
     // Each agent refuses a plan whose nodes differ from its own configuration.
     AttachedCluster cluster = context.localConfiguration().clusters().get(clusterName);
     return cluster != null
