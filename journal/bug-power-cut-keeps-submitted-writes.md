@@ -76,6 +76,7 @@ count as downtime of a live primary. A MySQL, MariaDB or Redis replica can then 
 
 **Cost.** A cut with a survivor waits up to 100 ms for a probe. The paused slots count as skipped, and the pause as downtime. A survivor
 catches up if no step on it alone caused its lag, and that lag is shorter than a probe. Safe PostgreSQL and MySQL trials stayed `zero_loss`.
+`cluster-power-cut` lost 1 write of `remote_write` under Patroni, and 2 of async Redis.
 
 **Tests.** `PowerCutOrderTest` and the separate steps of `ServerPowerCutTest`, both seen failing without the fix, and
 `WorkerTest.writeLimitSkipsSlotsUntilItIsReplacedOrExpires`.

@@ -14,3 +14,7 @@ settings. It now measures again, as a campaign's command already did. Test: `Dia
 exemption needs the remaining loss to have exactly the one cause that the report announced, and stays.
 
 A fix may include settings that did not cause this loss, because each removed mechanism exposes the next; see [loss-causes.md](loss-causes.md).
+
+**Checked again** by a developer (a model), who ran both printed commands and found no further defect. `log-only` lost 781 writes to
+MariaDB's dropped relay log, the one cause that its report had announced. `restarted-primary` lost none. Its step stalls a link
+between the old and the new primary that never has a connection, which docs/faults.md defines as `fault_missed`.
