@@ -2,21 +2,16 @@ package org.lossmeter.agent.network;
 
 import io.netty.channel.EventLoop;
 import java.io.IOException;
-import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.ThreadLocalRandom;
 import org.lossmeter.agent.AgentOptions;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.network.Dialer;
 import org.lossmeter.network.LinkControl;
 import org.lossmeter.network.LinkProxy;
 import org.lossmeter.network.LinkTable;
-import org.lossmeter.network.ReservedPorts;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.ProxyPlan;
@@ -31,50 +26,30 @@ public final class ProxyBackend implements NetworkBackend {
 
   private final AgentOptions options;
   private final EventLoop loop;
-  private final Map<Endpoint, Socket> reservations = new ConcurrentHashMap<>();
+  private final PortReservations reservations;
   private final List<LinkProxy> proxies = new CopyOnWriteArrayList<>();
   private final LinkTable proxyTable = new LinkTable();
 
   public ProxyBackend(AgentOptions options, EventLoop loop) {
     this.options = options;
     this.loop = loop;
+    this.reservations = new PortReservations(options);
   }
 
   @Override
   public Endpoint reserveAddress(String node) throws IOException {
-    int rangeSize = options.lastPort() - options.firstPort() + 1;
-    int startIndex = ThreadLocalRandom.current().nextInt(rangeSize);
-    for (int index = 0; index < rangeSize; index++) {
-      Socket socket;
-      try {
-        socket =
-            ReservedPorts.reservePort(
-                new InetSocketAddress(
-                    options.listenAddress().host(),
-                    options.firstPort() + (startIndex + index) % rangeSize));
-      } catch (BindException e) {
-        continue;
-      }
-      Endpoint address = new Endpoint(options.advertisedHost(), socket.getLocalPort());
-      reservations.put(address, socket);
-      return address;
-    }
-    throw new IOException(
-        "no port is free in the range " + options.firstPort() + "-" + options.lastPort());
+    return reservations.reserveAddress();
   }
 
   @Override
   public void restoreAddress(Endpoint address) throws IOException {
-    reservations.put(
-        address,
-        ReservedPorts.restorePort(
-            new InetSocketAddress(options.listenAddress().host(), address.port())));
+    reservations.restoreAddress(address);
   }
 
   @Override
   public void startLinks(AttemptPlan plan) throws IOException {
     for (ProxyPlan proxy : plan.proxies()) {
-      if (reservations.containsKey(proxy.address())) {
+      if (reservations.containsAddress(proxy.address())) {
         proxies.add(
             LinkProxy.start(
                 loop,
@@ -130,8 +105,6 @@ public final class ProxyBackend implements NetworkBackend {
 
   @Override
   public void releaseAddresses() throws IOException {
-    for (Socket socket : reservations.values()) {
-      socket.close();
-    }
+    reservations.releaseAddresses();
   }
 }
