@@ -22,3 +22,4 @@ during the fault is `unplanned_database_fault` (`EvidenceRulesTest.agentMustNotP
 
 **Tests.** `HarnessObservationTest`, `UnplannedRulesTest.faultOfARouterAffectsItsRound`, and in `EvidenceRulesTest`: `harnessMustOfferTheLoadUntilTheEffectsEnd`,
 `clientsMustStayConnectedUntilTheEffectsEnd`, `controllerMustNotPauseBetweenSteps` and `delayMustNotMoveAStepPastAnEffectsEndOrAPromotion`.
+Each failed with the fix's checks removed.

@@ -11,7 +11,7 @@ The second row showed a defect. A trial's "Test the fix" also stated a rate that
 settings. It now measures again, as a campaign's command already did. Test: `DiagnosisTest.fixMeasuresAnAutomaticRateAgain`.
 
 `grade_fix` in `benchmarks/causes` excused any step without effect. It now excuses only steps that the losing trial missed too. Its other
-exemption needs the remaining loss to have exactly the one cause that the report announced, and stays.
+exemption needs the remaining loss to have exactly the one cause that the report announced, and stays. Test: `test_causes.py`, which fails without the first condition.
 
 A fix may include settings that did not cause this loss, because each removed mechanism exposes the next; see [loss-causes.md](loss-causes.md).
 

@@ -12,4 +12,4 @@ them uncovered. They counted as the anomaly `log_only`, so the round was unresol
 
 **Cost.** If such a write was in fact acknowledged, its round counts as uncovered instead of unresolved.
 
-**Tests.** `ReconcilerTest.uncoveredCommitThatIsOnlyLoggedRaisesTheUpperBound`, and both seeds in `ShortSimulationTest`.
+**Tests.** `ReconcilerTest.uncoveredCommitThatIsOnlyLoggedRaisesTheUpperBound`, which fails without the exemption, and both seeds in `ShortSimulationTest`.
