@@ -15,8 +15,24 @@ partitions at once, under a tool that does take 8 s, gives the same acks, roles,
 
 **Cost.** A hook that cuts the primary off from the load and the tool, but from no replica, can now be `insufficient_acks`.
 
-**What remains.** On a cluster whose log stands still, the idle time stays unseen: all of it on SQL databases, and by calculation up to about 2.6 s on Redis. That
-needs both a wrong setting and an idle time that matches the error within 500 ms. lossmeter configures the tools that it starts with the stated timeout.
+**Second fix.** That left the idle time unseen where the log stands still. A developer (a model) reproduced `zero_loss` on existing async PostgreSQL 15 and MariaDB 10.11
+clusters (a lock for 5 s) and on Redis (a pause of 1.2 s). Under any tool but the built-in manager, the stated timeout can now only postpone the partition. Its time is the
+first of three observations: the start of a commit's wait for the replicas that lasts until the election (`ClusterObserver.findUnconfirmedCommit`), the end of the hook unless acks
+followed it, and the election. All three cases are now `insufficient_acks`, also with semi-sync. A hook that partitions a semi-sync primary and then sleeps for 5 s is
+conclusive on all three, with about 200 ms of measured idle time.
+
+**Its cost.** One query of the primary per 100 ms without acks, during external steps only. A round is newly `insufficient_acks` if the acks end while no commit waits for a replica,
+the controller still reaches the primary, and the hook or operator confirms over 500 ms before or after the last ack. An example is a slow hook that cuts the load's path before the replicas'. Its
+observations equal those of the false `zero_loss`.
+
+**What remains.** A hook that blocks the load, exits, and leaves the partition to a background job. These two runs give the same observations, so no rule can separate them:
+
+| | Hook at 20 s | At 25 s | The tool needs | Observed, with a stated timeout of 8 s |
+|---|---|---|---|---|
+| Under load | Drops the load's packets, then the replicas', and exits | | 8 s | Acks end and the hook exits at 20 s, clients time out, all positions are equal, no commit waits, election at 28 s |
+| Idle | Drops the load's packets, and exits | Its job drops the replicas' | 3 s | The same |
+
+The manual recommends the first, so it must stay conclusive. On Redis, heartbeats still reveal more than about 2.6 s.
 
 | Further option | Why not |
 |---|---|
@@ -26,4 +42,5 @@ needs both a wrong setting and an idle time that matches the error within 500 ms
 | Read the tool's real timeout | An existing cluster's configuration gives no access to the tool |
 
 **Tests.** `ExternalWindowTest.contactWithTheReplicasShowsThatThePartitionCameLater` and `AttachedClusterTest.idlePrimaryThatStillHasItsReplicasIsNotPartitioned`.
-`ExternalWindowTest.idleTimeBeforeAPartitionShowsWithAnOverstatedDetectionTimeout` is the expected failure for what remains.
+`ExternalWindowTest.idleTimeBeforeAPartitionShowsWithAnOverstatedDetectionTimeout` and `commitThatWaitsUntilTheElectionShowsThePartition` were seen to fail
+without the second fix, and each adapter tests its query. `idleTimeShowsBeforeAPartitionThatFollowsTheHook` is the expected failure for what remains.

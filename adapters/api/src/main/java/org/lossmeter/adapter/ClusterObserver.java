@@ -3,6 +3,7 @@ package org.lossmeter.adapter;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.lossmeter.process.BlockingTasks;
 import org.lossmeter.recording.observation.ServerObservation;
@@ -46,6 +47,14 @@ public interface ClusterObserver extends AutoCloseable {
    */
   default CompletableFuture<NodeStatus> requestStatus(String node, EventLoop loop) {
     return BlockingTasks.callAsync(() -> getStatus(node));
+  }
+
+  /**
+   * Empty unless a commit on {@code primary} is known to wait for its replicas. Two equal results
+   * show that they confirmed no commit between the calls.
+   */
+  default OptionalLong findUnconfirmedCommit(String primary) throws IOException {
+    return OptionalLong.empty();
   }
 
   /**

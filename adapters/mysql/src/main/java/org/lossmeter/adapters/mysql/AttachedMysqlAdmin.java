@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapter.ConfigurationInspection;
@@ -75,6 +76,12 @@ final class AttachedMysqlAdmin implements ClusterObserver {
         throw new IOException(node + " has not applied the creation of the table " + table);
       }
     }
+  }
+
+  @Override
+  public OptionalLong findUnconfirmedCommit(String primary) throws IOException {
+    return pool.runQuery(primary, STATUS_TIMEOUT, SemiSyncStatus::queryStatus)
+        .findUnconfirmedCommit();
   }
 
   @Override

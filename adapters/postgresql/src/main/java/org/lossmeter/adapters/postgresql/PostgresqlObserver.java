@@ -3,6 +3,7 @@ package org.lossmeter.adapters.postgresql;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapter.ConfigurationInspection;
@@ -45,6 +46,7 @@ class PostgresqlObserver implements ClusterObserver {
   final SqlConnector connector;
   final SqlSessionPool pool;
   final SqlWorkload workload;
+  private final UnconfirmedCommits unconfirmedCommits = new UnconfirmedCommits();
 
   private record StandbyCounts(long streaming, long synchronous) {}
 
@@ -106,6 +108,16 @@ class PostgresqlObserver implements ClusterObserver {
                     new PostgresqlDialect().isPrimary(session),
                     Long.parseLong(session.queryText(APPLIED_QUERY)))
                 .withLinearLog(LinearLog.WITHOUT_POSITION));
+  }
+
+  @Override
+  public OptionalLong findUnconfirmedCommit(String primary) throws IOException {
+    return pool.runQuery(
+        primary,
+        STATUS_TIMEOUT,
+        session ->
+            unconfirmedCommits.findTransactionId(
+                session, PostgresqlConnector.formatLoadName(plan)));
   }
 
   /**

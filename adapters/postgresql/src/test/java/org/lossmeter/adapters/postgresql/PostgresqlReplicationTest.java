@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -31,6 +32,7 @@ import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.sql.SqlSessionPool;
 import org.lossmeter.adapters.testkit.RecordingListener;
 import org.lossmeter.adapters.testkit.ServerCluster;
+import org.lossmeter.adapters.testkit.UnconfirmedCommitCheck;
 import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.settings.AttemptPlan;
 
@@ -108,6 +110,23 @@ class PostgresqlReplicationTest {
     assertThat(admin.fence(NODE_2, 2).received()).isGreaterThan(behind);
     cluster.startNode(NODE_1);
     assertThat(admin.getStatus(NODE_1).primary()).isFalse();
+  }
+
+  @Test
+  void findsAnUnconfirmedCommit() throws IOException {
+    startCluster();
+    UnconfirmedCommitCheck.checkUnconfirmedCommit(cluster);
+    OptionalLong commit = cluster.getAdmin().findUnconfirmedCommit(NODE_1);
+    waitForWaitingCommits(2);
+
+    queryText(
+        NODE_1,
+        "SELECT pg_cancel_backend((SELECT pid "
+            + WAITING_COMMITS
+            + " ORDER BY xact_start LIMIT 1))");
+
+    waitForWaitingCommits(1);
+    assertThat(cluster.getAdmin().findUnconfirmedCommit(NODE_1)).isEqualTo(commit);
   }
 
   @Test
@@ -307,11 +326,18 @@ class PostgresqlReplicationTest {
   private RecordingListener startBlockedCommit() throws IOException {
     fenceStandbys();
     RecordingListener listener = cluster.sendWrite(NODE_1, "unreplicated");
-    await()
-        .atMost(TIMEOUT)
-        .until(() -> queryText(NODE_1, "SELECT count(*) " + WAITING_COMMITS).equals("1"));
+    waitForWaitingCommits(1);
     assertThat(listener.getCalls()).isEmpty();
     return listener;
+  }
+
+  private void waitForWaitingCommits(int count) {
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () ->
+                queryText(NODE_1, "SELECT count(*) " + WAITING_COMMITS)
+                    .equals(Integer.toString(count)));
   }
 
   private void fenceStandbys() throws IOException {

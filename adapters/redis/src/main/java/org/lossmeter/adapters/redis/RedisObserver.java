@@ -3,6 +3,7 @@ package org.lossmeter.adapters.redis;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapter.NodeStatus;
@@ -27,12 +28,14 @@ class RedisObserver implements ClusterObserver {
   final RedisConnector connector;
   final List<String> nodes;
   private final LocalConfiguration machine;
+  private final UnconfirmedWrites unconfirmedWrites;
   private volatile boolean propagationConfirmed;
 
   RedisObserver(AdapterContext context) {
     plan = context.plan();
     machine = context.localConfiguration();
     connector = new RedisConnector(context);
+    unconfirmedWrites = new UnconfirmedWrites(connector, plan.settings());
     nodes = plan.getProcesses(Role.DATABASE).stream().map(ProcessPlan::name).toList();
   }
 
@@ -63,6 +66,7 @@ class RedisObserver implements ClusterObserver {
   @Override
   public NodeStatus getStatus(String node) throws IOException {
     ServerInfo info = connector.queryInfo(node);
+    unconfirmedWrites.recordInfo(node, info);
     if (info.getText("role").equals("master") && !info.isPrimary()) {
       // As a replica's status, it would make the end of the loading look like a promotion.
       throw new IOException(node + " is a master that is loading its data");
@@ -87,6 +91,11 @@ class RedisObserver implements ClusterObserver {
         false,
         null,
         info.findReplicaSilenceMillis(plan.getProcesses(Role.DATABASE).size() - 1));
+  }
+
+  @Override
+  public OptionalLong findUnconfirmedCommit(String primary) throws IOException {
+    return unconfirmedWrites.findOffset(primary);
   }
 
   @Override

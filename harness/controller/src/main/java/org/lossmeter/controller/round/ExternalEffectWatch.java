@@ -16,6 +16,7 @@ import org.lossmeter.controller.TrialContext;
 import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.rules.trial.LoadRules;
+import org.lossmeter.settings.FailoverSettings;
 
 /**
  * Follows the load from the marker of an external step until its effect, which an operator or a
@@ -25,7 +26,7 @@ final class ExternalEffectWatch {
   private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(100);
 
   /** Exceeds the timeout of one status request. */
-  private static final long MAX_SAMPLE_GAP_MILLIS = 1_500;
+  static final long MAX_SAMPLE_GAP_MILLIS = 1_500;
 
   private final TrialContext context;
   private final Map<String, NodeState> initialStates;
@@ -34,6 +35,7 @@ final class ExternalEffectWatch {
   private final Set<Long> stalledSampleMillis = new HashSet<>();
   private final long markerMillis;
   private final ReplicaContact contact = new ReplicaContact();
+  private final UnconfirmedCommitWatch unconfirmedCommits;
 
   /** The last sample after which every node was seen in its initial state. */
   private long unchangedMillis;
@@ -55,6 +57,7 @@ final class ExternalEffectWatch {
     this.samples = samples;
     this.markerMillis = samples.lastKey();
     this.unchangedMillis = markerMillis;
+    this.unconfirmedCommits = new UnconfirmedCommitWatch(context);
     recordStall(markerMillis);
   }
 
@@ -106,14 +109,34 @@ final class ExternalEffectWatch {
       return Objects.requireNonNullElse(samples.ceilingKey(change.millis()), Long.MAX_VALUE);
     }
     return Collections.disjoint(change.nodes(), step.targets())
-        ? Math.max(
-            contact.getLastMillis(),
+        ? estimatePartitionMillis(confirmationMillis)
+        : unchangedMillis;
+  }
+
+  private long estimatePartitionMillis(long confirmationMillis) {
+    FailoverSettings failover = context.getFailoverSettings();
+    // Replicas can go on receiving the log while their confirmations are dropped.
+    long unconfirmedMillis = unconfirmedCommits.findWaitStartMillis(unchangedMillis);
+    // The ack of an earlier commit can arrive after the partition has begun.
+    long lastAckMillis = Math.min(findLastAckMillis(), unconfirmedMillis);
+    long inferredMillis =
+        Math.max(
+            Math.min(contact.getLastMillis(), unconfirmedMillis),
             LoadRules.estimatePartitionMillis(
-                findLastAckMillis(),
+                lastAckMillis,
                 confirmationMillis,
                 unchangedMillis,
-                context.getFailoverSettings().detectionTimeout().toMillis()))
-        : unchangedMillis;
+                failover.detectionTimeout().toMillis()));
+    if (failover.hasBuiltinManager()) {
+      return inferredMillis;
+    }
+    // Another tool can react sooner than failover.detection_timeout states, so an observation must
+    // show the partition: a waiting commit, or a confirmation of the step that no acks followed.
+    long observedMillis =
+        lastAckMillis - confirmationMillis <= LoadRules.MAX_IDLE_MILLIS
+            ? Math.min(confirmationMillis, unconfirmedMillis)
+            : unconfirmedMillis;
+    return Math.max(inferredMillis, observedMillis);
   }
 
   /** Returns the time of the last sample that an ack followed before the change. */
@@ -130,6 +153,7 @@ final class ExternalEffectWatch {
     if (lastSampleMillis != null) {
       return true;
     }
+    boolean idle = sample.countAcknowledged() == samples.lastEntry().getValue().countAcknowledged();
     samples.putIfAbsent(sample.millis(), sample);
     Map<String, NodeState> states = getNodeStates();
     List<String> changedNodes =
@@ -139,6 +163,9 @@ final class ExternalEffectWatch {
     if (changedNodes.isEmpty() && !context.monitor().isElectionUnderWay()) {
       unchangedMillis = sample.millis();
       contact.recordSample(sample.millis(), context.monitor().listStatuses());
+      if (idle) {
+        unconfirmedCommits.queryPrimary();
+      }
       change = null;
     } else if (change == null) {
       change = new Change(context.clock().getMillis(), changedNodes);

@@ -2,6 +2,7 @@ package org.lossmeter.controller.shell;
 
 import io.netty.channel.EventLoop;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapter.ManagerClient;
@@ -59,6 +60,11 @@ final class RemoteCluster implements ClusterPort {
   @Override
   public CompletableFuture<Boolean> isElectionUnderWay() {
     return BlockingTasks.callAsync(manager::isElectionUnderWay);
+  }
+
+  @Override
+  public CompletableFuture<OptionalLong> findUnconfirmedCommit(String primary) {
+    return BlockingTasks.callAsync(() -> observer.findUnconfirmedCommit(primary));
   }
 
   @Override

@@ -2,9 +2,13 @@ package org.lossmeter.simulation.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.common.KnownIssue;
 import org.lossmeter.recording.observation.LoadInterval;
 import org.lossmeter.rules.trial.LoadRules;
@@ -69,15 +73,55 @@ class ExternalWindowTest {
   }
 
   /** The tool detects the partition in 3 s. The stated 8 s put the partition at the last ack. */
+  @ParameterizedTest
+  @ValueSource(longs = {10_000, 25_000, 27_000})
+  void idleTimeBeforeAPartitionShowsWithAnOverstatedDetectionTimeout(long hookEndMillis) {
+    assertThat(measureIdleMillis(createExternalToolTrial(hookEndMillis))).isGreaterThan(4_500);
+  }
+
   @Test
-  void idleTimeBeforeAPartitionShowsWithAnOverstatedDetectionTimeout() {
-    FakeTrial trial = createTrial(5_000, "8s");
-    trial.runAt(28_000, () -> trial.cluster.setReplica("database-2", 2, null));
-    long idleMillis = measureIdleMillis(trial);
+  void endOfTheHookShowsAPartitionAtTheLastAck() {
+    assertThat(measureIdleMillis(createExternalToolTrial(20_100)))
+        .isLessThanOrEqualTo(LoadRules.MAX_IDLE_MILLIS);
+  }
+
+  /**
+   * The hook blocks the load and returns, and its background job partitions the primary at 25 s.
+   * The observations equal those of {@link #endOfTheHookShowsAPartitionAtTheLastAck}.
+   */
+  @Test
+  void idleTimeShowsBeforeAPartitionThatFollowsTheHook() {
+    long idleMillis = measureIdleMillis(createExternalToolTrial(20_100));
 
     KnownIssue.expectFailure(
         "overstated-detection-timeout",
         () -> assertThat(idleMillis).isGreaterThan(LoadRules.MAX_IDLE_MILLIS));
+  }
+
+  /** Commit 1 waits from {@code waitMillis}, and {@code laterCommit}, if any, from 26 s. */
+  @ParameterizedTest
+  @CsvSource({"20000, 1, false", "21000, 1, true", "20000, 2, true", "20000, , true"})
+  void commitThatWaitsUntilTheElectionShowsThePartition(
+      long waitMillis, @Nullable Long laterCommit, boolean expectedIdle) {
+    FakeTrial trial = createExternalToolTrial(27_000);
+    trial.runAt(waitMillis, () -> trial.cluster.unconfirmedCommit = OptionalLong.of(1));
+    trial.runAt(
+        26_000,
+        () ->
+            trial.cluster.unconfirmedCommit =
+                laterCommit == null ? OptionalLong.empty() : OptionalLong.of(laterCommit));
+
+    assertThat(measureIdleMillis(trial) > LoadRules.MAX_IDLE_MILLIS).isEqualTo(expectedIdle);
+  }
+
+  @Test
+  void lateAckDoesNotPostponeAPartitionThatAWaitingCommitShows() {
+    FakeTrial trial = createExternalToolTrial(27_000);
+    trial.runAt(20_000, () -> trial.cluster.unconfirmedCommit = OptionalLong.of(1));
+    trial.runAt(22_000, () -> trial.worker.capacity = 100);
+    trial.runAt(22_020, () -> trial.worker.capacity = 0);
+
+    assertThat(measureIdleMillis(trial)).isLessThanOrEqualTo(LoadRules.MAX_IDLE_MILLIS);
   }
 
   /** Other traffic, or the replicas' heartbeats, cross the links until the partition. */
@@ -112,14 +156,29 @@ class ExternalWindowTest {
         .isLessThanOrEqualTo(LoadRules.MAX_IDLE_MILLIS);
   }
 
-  /** The statuses equal those of a blocked load beside an application's writes. */
+  /** Only the waiting commit differs from a blocked load beside an application's writes. */
   @Test
   void positionsDoNotPostponeAPartitionThatDropsOnlyConfirmations() {
-    long idleMillis = measureIdleMillis(createOneWayPartition(false));
+    FakeTrial trial = createOneWayPartition(false);
+    trial.runAt(20_000, () -> trial.cluster.unconfirmedCommit = OptionalLong.of(1));
 
-    KnownIssue.expectFailure(
-        "partition-of-confirmations",
-        () -> assertThat(idleMillis).isLessThanOrEqualTo(LoadRules.MAX_IDLE_MILLIS));
+    assertThat(measureIdleMillis(trial)).isLessThanOrEqualTo(LoadRules.MAX_IDLE_MILLIS);
+  }
+
+  /** The acks end at 20 s, and a tool with a stated detection timeout of 8 s elects at 28 s. */
+  private static FakeTrial createExternalToolTrial(long hookEndMillis) {
+    FakeTrial trial =
+        new FakeTrial(
+            "failover.manager=external",
+            "failover.detection_timeout=8s",
+            "fault.steps=[{action: external, hook: slow, target: primary}]");
+    trial.agent.hookExit = new CompletableFuture<>();
+    trial.runAt(hookEndMillis, () -> trial.agent.hookExit.complete(null));
+    trial.runAt(20_000, () -> trial.worker.capacity = 0);
+    trial.runAt(28_000, () -> trial.cluster.setPrimary("database-2", 2, "first"));
+    trial.electAt(28_500, "database-2", 2);
+    trial.runAt(28_500, () -> trial.worker.capacity = 1_000);
+    return trial;
   }
 
   /** The partition ends the acks at 20 s, and the stated detection timeout is accurate. */

@@ -59,6 +59,7 @@ final class FakeAgent implements AgentPort {
 
   long stepReplyDelayMillis;
   long revertReplyDelayMillis;
+  CompletableFuture<Void> hookExit = CompletableFuture.completedFuture(null);
 
   /** Runs after each SIGKILL. */
   Runnable killListener = () -> {};
@@ -188,7 +189,7 @@ final class FakeAgent implements AgentPort {
 
   @Override
   public CompletableFuture<Void> runHook(String hook, Map<String, String> variables) {
-    return handleRequest(() -> {});
+    return handleRequest(() -> {}).thenCompose(unused -> hookExit);
   }
 
   @Override

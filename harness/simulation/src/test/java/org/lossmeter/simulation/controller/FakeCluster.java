@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -30,6 +31,7 @@ final class FakeCluster implements ClusterPort {
   Runnable restoreListener = () -> {};
   int confirmationCount;
   boolean electing;
+  OptionalLong unconfirmedCommit = OptionalLong.empty();
   String version = "1";
 
   /** The offset in each status that is set from now on; likewise {@link #replicaSilenceMillis}. */
@@ -102,6 +104,11 @@ final class FakeCluster implements ClusterPort {
   @Override
   public CompletableFuture<Boolean> isElectionUnderWay() {
     return CompletableFuture.completedFuture(electing);
+  }
+
+  @Override
+  public CompletableFuture<OptionalLong> findUnconfirmedCommit(String primary) {
+    return CompletableFuture.completedFuture(unconfirmedCommit);
   }
 
   @Override

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.lossmeter.adapter.NodeStatus;
@@ -80,6 +81,11 @@ final class SimulatedClusterPort implements ClusterPort {
   @Override
   public CompletableFuture<Boolean> isElectionUnderWay() {
     return CompletableFuture.completedFuture(false);
+  }
+
+  @Override
+  public CompletableFuture<OptionalLong> findUnconfirmedCommit(String primary) {
+    return CompletableFuture.completedFuture(OptionalLong.empty());
   }
 
   @Override

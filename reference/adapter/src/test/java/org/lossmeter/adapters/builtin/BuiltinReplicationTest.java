@@ -35,6 +35,21 @@ class BuiltinReplicationTest {
   }
 
   @Test
+  void shouldFindAnUnconfirmedCommit() throws IOException {
+    startCluster();
+    cluster.pushValues(NODE_1, "confirmed");
+    admin.fence(NODE_2, 2);
+    admin.fence(NODE_3, 2);
+    assertThat(admin.findUnconfirmedCommit(NODE_1)).isEmpty();
+
+    try (Socket client =
+        cluster.sendRequest(NODE_1, Resp.encodeRequest(List.of("RPUSH", "list", "X")))) {
+      waitUntil(() -> admin.findUnconfirmedCommit(NODE_1).isPresent());
+      assertThat(client.getInputStream().available()).isZero();
+    }
+  }
+
+  @Test
   void shouldNeverAcknowledgeAndThenTruncateAWriteToADeposedPrimary() throws IOException {
     startCluster();
     cluster.pushValues(NODE_1, "before");
