@@ -180,7 +180,8 @@ final class EarlierResult {
 
   /**
    * Returns whether a corrected rule applies. Only the recording and the current result decide
-   * that, and no such rule finds more lost writes than were published.
+   * that, and no such rule finds more lost writes than were published. Format 2 has neither
+   * findings nor reads of deposed primaries, so its counts never change.
    */
   private boolean mayBeReclassified() {
     long removedLoss =
@@ -192,7 +193,9 @@ final class EarlierResult {
                 || current.path("round_findings").size() > published.path("round_findings").size()
                 || !current.path("anomalies").isEmpty());
     return onlyRoundsDiffer
-        || (removedLoss >= 0 && (!findRecordedFindings().isEmpty() || hasReadOfFormerPrimary()));
+        || (trial.formatVersion() > 2
+            && removedLoss >= 0
+            && (!findRecordedFindings().isEmpty() || hasReadOfFormerPrimary()));
   }
 
   private boolean hasReadOfFormerPrimary() {

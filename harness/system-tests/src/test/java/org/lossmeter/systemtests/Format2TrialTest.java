@@ -32,6 +32,17 @@ class Format2TrialTest {
   }
 
   @Test
+  void intermediateReadsAllowNoOtherClassification() throws IOException {
+    assertThat(runCommand(0, "verify", "intermediate-reads")).contains("the counts are unchanged");
+    PathUtils.copyDirectory(FIXTURES.resolve("intermediate-reads"), directory);
+    Path file = directory.resolve("result.json");
+    ObjectNode result = (ObjectNode) Json.getMapper().readTree(file.toFile());
+    Files.write(file, Json.toIndentedBytes(result.put("new_primary", "database-9")));
+
+    assertThat(Verification.verifyTrial(directory).problems()).hasSize(1);
+  }
+
+  @Test
   void commandsGiveThePublishedLoss() throws IOException {
     assertThat(runCommand(0, "verify", "unread-primary")).contains("Verified 1 recording");
     assertThat(runCommand(3, "analyze", "unread-primary")).contains("312");
