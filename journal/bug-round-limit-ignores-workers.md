@@ -5,7 +5,13 @@ four varied `split-brain` rounds with 32 steps confirmed it: 16.9 KB per round w
 for such rounds was 14.1 KB. These figures include the checkpoints, revisions and clock offsets that running findings now store. A trial
 near the limit would have ended early, hours after its start.
 
-The estimate is now 1.5 KB per step and node, and for each worker 200 bytes plus 22 per step. Counts above it are refused, and need
-several trials. The controller keeps its own check. For memory, see [bug-controller-heap-with-many-clients.md](bug-controller-heap-with-many-clients.md).
+The first fix raised the estimate. A comparison with the manual of 0.2.0 (by a model) showed that it refused inputs which that version
+accepts: 1,139 plain rounds instead of 1,287.
 
-Test: `RoundScheduleTest.acceptedRoundsFitIntoTheLedger`.
+The controller now compresses each decision, and `ledger dump` expands it. In four varied `split-brain` rounds, that gave 24,305 bytes
+instead of 61,269 with 2 workers, and 27,773 instead of 92,496 with 30. The estimate of 0.2.0 applies again. Half of it is left for
+the workers, at 20 bytes plus 3 per step each. Only about 100 workers or more lower the limit, and the rounds beyond it did not fit in
+0.2.0 either. Sizes above 30 workers are extrapolated. The cost is one zlib call per decision, which was not timed. The controller keeps its own check. For memory, see [bug-controller-heap-with-many-clients.md](bug-controller-heap-with-many-clients.md).
+
+Tests: `RoundScheduleTest.acceptedRoundsFitIntoTheLedger`, `RoundDrawTest.refusesMoreRoundsThanTheLedgerHolds` and
+`RoundsTest.decisionsGrowLinearlyWithTheRounds`. Each failed without the fix.

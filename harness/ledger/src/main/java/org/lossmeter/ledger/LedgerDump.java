@@ -92,7 +92,8 @@ public final class LedgerDump {
               + " controller="
               + proposal.getControllerId()
               + " value="
-              + quoteText(new String(proposal.getValue(), UTF_8)));
+              + quoteText(
+                  new String(DecisionCompression.decompressValue(proposal.getValue()), UTF_8)));
     }
 
     @Override

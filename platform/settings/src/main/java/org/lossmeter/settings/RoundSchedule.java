@@ -30,12 +30,12 @@ public record RoundSchedule(TrialSettings settings) {
   /** A round's decisions hold each node's roles and each step's effects; see journal/rounds.md. */
   private static final int DECISION_BYTES_PER_NODE = 1_500;
 
-  private static final int DECISION_BYTES_PER_STEP = 1_500;
+  private static final int DECISION_BYTES_PER_STEP = 1_200;
 
   /** A worker is a peer of link steps, and has a checkpoint in each read. */
-  private static final int DECISION_BYTES_PER_WORKER_STEP = 22;
+  private static final int DECISION_BYTES_PER_WORKER_STEP = 3;
 
-  private static final int DECISION_BYTES_PER_WORKER = 200;
+  private static final int DECISION_BYTES_PER_WORKER = 20;
 
   /**
    * Spreads the rounds evenly from {@code fault.at} to the end of the load. {@code round} counts
@@ -92,15 +92,16 @@ public record RoundSchedule(TrialSettings settings) {
 
   /** Returns how many rounds probably fit into the ledger. It does not depend on the seed. */
   public long estimateMaxCount() {
-    long workerCount = settings.load().workers();
-    long stepBytes =
-        (DECISION_BYTES_PER_STEP + DECISION_BYTES_PER_WORKER_STEP * workerCount)
-            * streamSampleSteps().count()
-            / ESTIMATE_DRAW_COUNT;
-    return MAX_DECISION_BYTES
-        / (stepBytes
-            + DECISION_BYTES_PER_WORKER * workerCount
-            + (long) DECISION_BYTES_PER_NODE * settings.database().nodes());
+    long stepCount = streamSampleSteps().count();
+    long roundBytes =
+        DECISION_BYTES_PER_STEP * stepCount / ESTIMATE_DRAW_COUNT
+            + (long) DECISION_BYTES_PER_NODE * settings.database().nodes();
+    long workerBytes =
+        settings.load().workers()
+            * (DECISION_BYTES_PER_WORKER
+                + DECISION_BYTES_PER_WORKER_STEP * stepCount / ESTIMATE_DRAW_COUNT);
+    // Compression frees half of roundBytes for the workers.
+    return MAX_DECISION_BYTES / Math.max(roundBytes, roundBytes / 2 + workerBytes);
   }
 
   /** Returns {@code loadDuration}, or the probable length of several rounds if that is longer. */

@@ -285,9 +285,9 @@ class RoundDrawTest {
 
   @Test
   void refusesMoreRoundsThanTheLedgerHolds() {
-    assertThat(loadOverrides("fault={count: 1139, varied: false}").fault().count()).isEqualTo(1139);
+    assertThat(loadOverrides("fault={count: 1287, varied: false}").fault().count()).isEqualTo(1287);
     assertRefused(
-        () -> loadOverrides("fault={count: 1140, varied: false}"), "fault.count", "at most 1139");
+        () -> loadOverrides("fault={count: 1288, varied: false}"), "fault.count", "at most 1287");
     assertRefused(() -> loadOverrides("fault.count=1000"), "several trials");
   }
 

@@ -29,9 +29,9 @@ class RoundScheduleTest {
     assertThat(schedule.estimateWriteCount()).isEqualTo(180_000_000);
   }
 
-  /** Rounds of eight steps took 16.9 KB each with 2 workers, and 23.5 KB with 20. */
+  /** Rounds of eight steps took 6.1 KB each with 2 workers, and 31 bytes per further one. */
   @ParameterizedTest
-  @CsvSource({"2, 16900", "20, 23500"})
+  @CsvSource({"2, 6100", "30, 7000", "1000, 37000"})
   void acceptedRoundsFitIntoTheLedger(int workerCount, long measuredRoundBytes) {
     List<String> steps =
         new ArrayList<>(Collections.nCopies(7, "{action: link-stall, target: primary}"));
@@ -39,9 +39,14 @@ class RoundScheduleTest {
     RoundSchedule schedule =
         new RoundSchedule(
             loadOverrides(
-                "load.workers=" + workerCount, "fault.steps=" + steps, "fault.count=120"));
+                "load.clients=1000",
+                "load.workers=" + workerCount,
+                "fault.steps=" + steps,
+                "fault.count=120"));
 
-    assertThat(schedule.estimateMaxCount() * measuredRoundBytes).isBetween(6L << 20, 7L << 20);
+    assertThat(schedule.estimateMaxCount() * measuredRoundBytes).isLessThanOrEqualTo(7L << 20);
+    assertThat(schedule.estimateMaxCount())
+        .isEqualTo(workerCount == 1000 ? 143 : (7L << 20) / (3 * 1_500 + 8 * 1_200));
   }
 
   @Test

@@ -9,6 +9,7 @@ import java.util.function.Supplier;
 import org.lossmeter.common.Json;
 import org.lossmeter.controller.async.LoadClock;
 import org.lossmeter.controller.port.LedgerPort;
+import org.lossmeter.ledger.DecisionCompression;
 import org.lossmeter.ledger.LedgerSession;
 
 /**
@@ -45,9 +46,7 @@ public final class ControllerLog {
                     (name, bytes) -> {
                       totalBytes += bytes.length;
                       if (name.startsWith(KEY_PREFIX)) {
-                        recovered.put(
-                            name.substring(KEY_PREFIX.length()),
-                            Json.fromBytes(bytes, Entry.class));
+                        recovered.put(name.substring(KEY_PREFIX.length()), decodeEntry(bytes));
                       }
                     }));
   }
@@ -65,11 +64,11 @@ public final class ControllerLog {
   /** The result differs from {@code proposal} if an earlier proposal won. */
   public <T> CompletableFuture<T> decideValue(LogKey<T> key, T proposal) {
     Entry entry = new Entry(clock.getMillis(), Json.getMapper().valueToTree(proposal));
-    byte[] encoded = Json.toBytes(entry);
+    byte[] encoded = DecisionCompression.compressValue(Json.toBytes(entry));
     totalBytes += encoded.length;
     return ledger
         .decideValue(KEY_PREFIX + key.name(), encoded)
-        .thenApply(bytes -> decodeValue(Json.fromBytes(bytes, Entry.class), key));
+        .thenApply(bytes -> decodeValue(decodeEntry(bytes), key));
   }
 
   /**
@@ -84,6 +83,10 @@ public final class ControllerLog {
   /** Returns whether the ledger's limit on all decisions may not allow another round. */
   public boolean isNearlyFull() {
     return totalBytes + RESERVED_BYTES > LedgerSession.MAX_TOTAL_DECISION_BYTES;
+  }
+
+  private static Entry decodeEntry(byte[] bytes) {
+    return Json.fromBytes(DecisionCompression.decompressValue(bytes), Entry.class);
   }
 
   private static <T> T decodeValue(Entry entry, LogKey<T> key) {
