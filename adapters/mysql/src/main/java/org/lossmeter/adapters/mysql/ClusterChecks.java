@@ -132,8 +132,13 @@ final class ClusterChecks implements AutoCloseable {
         node,
         STATUS_TIMEOUT,
         session -> {
+          if (isAttached()) {
+            return ServerVariables.querySystemVariables(session);
+          }
+          session.executeStatement(LoadSessions.LOCK_WAIT_POINT);
           ServerVariables variables = ServerVariables.querySystemVariables(session);
-          String suspended = isAttached() ? "" : new SourceFlag(session).querySuspendedValue();
+          session.executeStatement(LoadSessions.UNLOCK_WAIT_POINT);
+          String suspended = new SourceFlag(session).querySuspendedValue();
           return suspended.isEmpty()
               ? variables
               : variables.withValue(ServerVariables.SOURCE_ENABLED, suspended);

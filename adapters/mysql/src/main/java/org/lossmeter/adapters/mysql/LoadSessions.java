@@ -20,7 +20,31 @@ final class LoadSessions {
   /** The same without one. */
   private static final Duration MISSING_REPLICA_TIMEOUT = Duration.ofSeconds(2);
 
-  private static final String BLOCKED_COMMIT = "state LIKE '%semi-sync ACK%' AND time_ms > 200";
+  /** Keeps a reader of the variables from seeing the temporary wait point. */
+  static final String LOCK_WAIT_POINT = "DO GET_LOCK('lossmeter.wait_point', 3)";
+
+  static final String UNLOCK_WAIT_POINT = "DO RELEASE_LOCK('lossmeter.wait_point')";
+
+  /**
+   * Under AFTER_COMMIT, each member of a killed leader's group waits for a replica itself, so the
+   * order of the kills does not matter. The server completes this statement even without its
+   * client.
+   */
+  private static final String MARIADB_KILL_SQL =
+      """
+      BEGIN NOT ATOMIC
+        %2$s;
+        IF @@GLOBAL.rpl_semi_sync_master_wait_point = 'AFTER_SYNC' THEN
+          SET GLOBAL rpl_semi_sync_master_wait_point = 'AFTER_COMMIT';
+          KILL CONNECTION USER %1$s;
+          SET GLOBAL rpl_semi_sync_master_wait_point = 'AFTER_SYNC';
+        ELSE
+          KILL CONNECTION USER %1$s;
+        END IF;
+        %3$s;
+      END\
+      """
+          .formatted(NodeSchema.LOAD_USER, LOCK_WAIT_POINT, UNLOCK_WAIT_POINT);
 
   private LoadSessions() {}
 
@@ -63,39 +87,14 @@ final class LoadSessions {
   }
 
   /**
-   * Closes every connection of a started server's load account, registered or not. On MariaDB, a
-   * session can come to lead a commit group between a listing and its kill; see {@link
-   * #querySessions}. A global read lock prevents that, and so does a commit that blocks the lock.
+   * Closes every connection of a started server's load account, registered or not, and thereby
+   * acknowledges no commit that waits for a replica.
    */
   static void closeAccountConnections(SqlSession session, Flavor flavor) throws SQLException {
-    if (!(flavor instanceof MariadbFlavor)) {
+    if (flavor instanceof MariadbFlavor) {
+      session.executeStatement(MARIADB_KILL_SQL);
+    } else {
       killSessions(session, "user = ?", NodeSchema.LOAD_USER);
-      return;
-    }
-    try {
-      if (tryLockCommits(session)
-          || querySessions(session, "user = ? AND " + BLOCKED_COMMIT, NodeSchema.LOAD_USER)
-              .isEmpty()) {
-        session.executeStatement("KILL CONNECTION USER " + NodeSchema.LOAD_USER);
-      } else {
-        killSessions(session, "user = ?", NodeSchema.LOAD_USER);
-      }
-    } finally {
-      session.executeStatement("UNLOCK TABLES");
-    }
-  }
-
-  /** Returns whether the running commits have ended, and no other can start. */
-  private static boolean tryLockCommits(SqlSession session) throws SQLException {
-    try {
-      session.executeStatement(
-          "SET STATEMENT max_statement_time = 0.25 FOR FLUSH TABLES WITH READ LOCK");
-      return true;
-    } catch (SQLException e) {
-      if (e.getErrorCode() != MysqlErrors.STATEMENT_TIMEOUT) {
-        throw e;
-      }
-      return false;
     }
   }
 

@@ -9,7 +9,6 @@ final class MysqlErrors {
   static final int TABLE_ACCESS_DENIED = 1142;
   static final int NO_SUCH_TABLE = 1146;
   static final int MISSING_PRIVILEGE = 1227;
-  static final int STATEMENT_TIMEOUT = 1969;
 
   private static final Set<Integer> PERMANENT_CODES =
       Set.of(

@@ -12,6 +12,7 @@ import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -89,22 +90,66 @@ class MysqlFenceTest {
         session -> {
           InvocationHandler handler =
               (proxy, method, arguments) -> {
-                if (arguments != null && String.valueOf(arguments[0]).startsWith("KILL")) {
+                if (arguments != null && String.valueOf(arguments[0]).contains("KILL")) {
                   sendInOrder(senders);
                   // Lets the group start to wait, and the previous kill take its effect.
                   Thread.sleep(200);
                 }
                 return method.invoke(session.connection(), arguments);
               };
-          Object connection =
-              Proxy.newProxyInstance(
-                  getClass().getClassLoader(), new Class<?>[] {Connection.class}, handler);
-          new NodeSession(NODE_1, new SqlSession((Connection) connection), new MariadbFlavor())
-              .stopAcknowledging();
+          demoteNode(handler);
           return true;
         });
 
     assertThat(replies).map(ServerCluster::awaitReply).doesNotContain("ACKNOWLEDGED");
+  }
+
+  /**
+   * The server kills an account's sessions one after another. This test slows that down, and lets
+   * the group start to wait only after any check that precedes the first kill.
+   */
+  @Test
+  void demotionAcknowledgesNoCommitIfItKillsTheGroupLeaderFirst(@TempDir Path directory)
+      throws Exception {
+    cluster.startCluster(
+        directory, "mariadb", "database.settings.rpl_semi_sync_master_wait_point=AFTER_SYNC");
+    cluster.getAdmin().fence(NODE_2, 2);
+    cluster.getAdmin().fence(ServerCluster.NODE_3, 2);
+    List<RecordingListener> replies = new ArrayList<>();
+    Deque<Runnable> senders = prepareWrites(replies);
+    Runnable lastSender = senders.removeLast();
+    MysqlStatements.executeStatements(
+        cluster,
+        NODE_1,
+        "SET GLOBAL binlog_commit_wait_count = 16, GLOBAL binlog_commit_wait_usec = 60000000");
+    sendInOrder(senders);
+
+    MysqlStatements.runQuery(
+        cluster,
+        NODE_1,
+        session -> {
+          InvocationHandler handler =
+              (proxy, method, arguments) -> {
+                if (arguments != null
+                    && arguments[0] instanceof String sql
+                    && sql.contains("KILL")) {
+                  lastSender.run();
+                  arguments[0] =
+                      "BEGIN NOT ATOMIC %s; END"
+                          .formatted(
+                              sql.replace(
+                                  "KILL", "KILL " + awaitGroupLeader() + "; DO SLEEP(0.5); KILL"));
+                }
+                return method.invoke(session.connection(), arguments);
+              };
+          demoteNode(handler);
+          return true;
+        });
+
+    assertThat(replies).map(ServerCluster::awaitReply).doesNotContain("ACKNOWLEDGED");
+    assertThat(
+            MysqlStatements.queryText(cluster, NODE_1, "SELECT @@rpl_semi_sync_master_wait_point"))
+        .isEqualTo("AFTER_SYNC");
   }
 
   @Test
@@ -121,6 +166,23 @@ class MysqlFenceTest {
     admin.fence(ServerCluster.NODE_1, 2);
 
     assertThat(replies).map(ServerCluster::awaitReply).doesNotContain("ACKNOWLEDGED");
+  }
+
+  private void demoteNode(InvocationHandler connectionHandler) throws SQLException, IOException {
+    Object connection =
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(), new Class<?>[] {Connection.class}, connectionHandler);
+    new NodeSession(NODE_1, new SqlSession((Connection) connection), new MariadbFlavor())
+        .stopAcknowledging();
+  }
+
+  /** Returns the ID of the session that waits for a replica. */
+  private String awaitGroupLeader() {
+    String sql =
+        "SELECT MAX(id) FROM information_schema.processlist WHERE state LIKE '%semi-sync ACK%'";
+    return await()
+        .atMost(TIMEOUT)
+        .until(() -> MysqlStatements.queryText(cluster, NODE_1, sql), id -> !id.isEmpty());
   }
 
   private Deque<Runnable> prepareWrites(List<RecordingListener> replies) {
