@@ -1,13 +1,10 @@
 package org.lossmeter.adapters.mysql;
 
-import java.io.IOException;
-import java.net.Socket;
-import java.net.SocketAddress;
+import java.net.SocketTimeoutException;
 import java.sql.SQLException;
 import java.sql.SQLTimeoutException;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
-import org.lossmeter.adapters.sql.ProvidedSocketFactory;
 import org.lossmeter.adapters.sql.SqlDialect;
 
 /**
@@ -20,7 +17,7 @@ final class HandshakeLimiter {
   static final Duration PROBE_TIMEOUT = Duration.ofMinutes(2);
 
   /** Ends a probe of an unreachable server, which counts no handshake. */
-  private static final int TCP_CONNECT_TIMEOUT_MILLIS = 500;
+  private static final Duration TCP_CONNECT_TIMEOUT = Duration.ofMillis(500);
 
   /** Bounds the threads of callers whose clients have already timed out. */
   private static final Duration MAX_WAIT = Duration.ofSeconds(2);
@@ -63,23 +60,18 @@ final class HandshakeLimiter {
   }
 
   private void runProbe(SqlDialect.ConnectionSource probe) {
-    ProvidedSocketFactory.setThreadProvider(
-        () ->
-            new Socket() {
-              @Override
-              public void connect(SocketAddress address, int timeoutMillis) throws IOException {
-                super.connect(address, TCP_CONNECT_TIMEOUT_MILLIS);
-              }
-            });
+    AbortiveSocket socket = new AbortiveSocket(TCP_CONNECT_TIMEOUT);
     try {
-      probe.openConnection().close();
-    } catch (SQLException ignored) {
-      // The callers' own connections report the failure.
-    } finally {
-      synchronized (this) {
-        nextProbeNanos = System.nanoTime();
-        resetCount();
+      socket.openConnection(probe).close();
+    } catch (SQLException e) {
+      // The callers' own connections report any other failure.
+      if (socket.isConnected() && e.getCause() instanceof SocketTimeoutException) {
+        return;
       }
+    }
+    synchronized (this) {
+      nextProbeNanos = System.nanoTime();
+      resetCount();
     }
   }
 }

@@ -17,6 +17,7 @@ import org.lossmeter.adapters.sql.ProvidedTlsFactory;
 import org.lossmeter.adapters.sql.SqlConnector;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.FaultStep;
 
 /**
  * Connects through MariaDB Connector/J. With one host and no HA mode, it never replays a statement.
@@ -117,7 +118,13 @@ final class MysqlConnector implements SqlConnector {
         Math.max(2, MAX_UNANSWERED_HANDSHAKES / (plan.settings().load().workers() + 1)),
         timeout,
         () -> connectDriver(node, address, HandshakeLimiter.PROBE_TIMEOUT));
-    Connection connection = connectDriver(node, endpoints.apply(node), timeout);
+    // The relay that applies link faults would turn the reset into an orderly close.
+    Connection connection =
+        sessionSql.equals(ADMIN_SESSION_SQL)
+                && plan.settings().fault().steps().stream().noneMatch(FaultStep::affectsLinks)
+            ? new AbortiveSocket(timeout)
+                .openConnection(() -> connectDriver(node, address, timeout))
+            : connectDriver(node, endpoints.apply(node), timeout);
     limiter.resetCount();
     return connection;
   }

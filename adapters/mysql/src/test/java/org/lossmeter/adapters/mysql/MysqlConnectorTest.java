@@ -7,16 +7,22 @@ import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.sql.SQLTimeoutException;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.lossmeter.adapter.AdapterContext;
+import org.lossmeter.adapters.sql.ProvidedSocketFactory;
+import org.lossmeter.adapters.sql.SqlDialect;
 import org.lossmeter.common.KnownIssue;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.SettingsLoader;
@@ -57,7 +63,37 @@ class MysqlConnectorTest {
     assertThat(countHandshakesBeyondLimit(directory)).isGreaterThan(1);
   }
 
-  /** The server counts each probe that times out, or whose process exits, before it resumes. */
+  /** A server cannot get the address of a connection that was reset, so it blocks no host. */
+  @Test
+  void abandonedHandshakeEndsWithAReset(@TempDir Path directory) throws IOException {
+    try (ServerSocket pausedNode = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      MysqlConnector connector = createConnector(directory, pausedNode.getLocalPort());
+
+      assertThatThrownBy(() -> connector.openConnection("database-1", Duration.ofMillis(500)))
+          .isInstanceOf(SQLException.class);
+
+      try (Socket abandoned = pausedNode.accept()) {
+        assertThatThrownBy(abandoned.getInputStream()::read).hasMessage("Connection reset");
+      }
+    }
+  }
+
+  @Test
+  void probeThatTimesOutAdmitsNoFurtherHandshake() throws Exception {
+    try (ServerSocket pausedNode = new ServerSocket(0, 10, InetAddress.getLoopbackAddress())) {
+      String url =
+          "jdbc:mariadb://127.0.0.1:%s/?connectTimeout=200&socketFactory=%s"
+              .formatted(pausedNode.getLocalPort(), ProvidedSocketFactory.class.getName());
+      SqlDialect.ConnectionSource probe = () -> DriverManager.getConnection(url);
+      HandshakeLimiter limiter = new HandshakeLimiter();
+      limiter.startHandshake(1, Duration.ofSeconds(1), probe);
+
+      assertThatThrownBy(() -> limiter.startHandshake(1, Duration.ofSeconds(1), probe))
+          .isInstanceOf(SQLTimeoutException.class);
+    }
+  }
+
+  /** A TCP proxy turns each probe's reset into an orderly close, which the server counts. */
   @Test
   void handshakeCountDoesNotGrowWithThePause(@TempDir Path directory) throws IOException {
     int handshakeCount = countHandshakesBeyondLimit(directory);
