@@ -26,6 +26,13 @@ instrumentation, and an assignment after `SET ROLE`. A reported refusal of `sql_
 
 The first lists refused the ordinary `plugin-feedback = OFF` and a session's `max_execution_time`. Both are dropped again.
 
-**Cost.** Start-up SQL that sets any global variable or writes an audit row is now refused. A second file states the option and empties `init_file`.
+That also refused an audit `INSERT` in `init_connect` and a warm-up `SELECT`, which 0.2.0 ran. Both are dropped again, unless they call a
+function other than common built-in ones, write to the schema `mysql` or create a file. Five cases of `StartupSqlTest` failed before that.
+A trigger or view that changes a global variable is a run-time setting, like one on any application's table: no file shows it.
+
+An `INSERT` in `init_file` stays refused. A `read_only` MySQL 9.6 replica ran it at its start, and the primary's same row then stopped the
+applier with error 1062, while the receiver kept running.
+
+**Cost.** Start-up SQL that sets any global variable is refused. A second file states the option and empties `init_file`.
 
 **Tests.** `MysqlInspectionTest`, `StartupSqlTest`, `ReplicationFiltersTest`.

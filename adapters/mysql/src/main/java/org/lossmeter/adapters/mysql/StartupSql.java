@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.lossmeter.common.UsageException;
@@ -32,11 +33,29 @@ final class StartupSql {
   private static final Pattern INSTRUMENTATION_STATEMENT =
       Pattern.compile("(?is)update performance_schema ?\\. ?setup_\\w+ set .*");
 
-  /** A table, or a function other than these built-in ones. Either may run stored code. */
-  private static final Pattern STORED_CODE =
+  private static final String BUILTIN_FUNCTIONS =
+      "concat(_ws)?|replace|substring(_index)?|left|length|crc32|if(null)?|coalesce|cast|count|sum|avg|min|max"
+          + "|(current_|session_|system_)?user|connection_id|database|schema|version|uuid"
+          + "|now|sysdate|cur(date|time)|(current|unix|utc)_timestamp";
+
+  private static final String KEYWORDS =
+      "select|from|join|on|using|index|key|partition|where|and|or|not|in|exists|values?";
+
+  /** A call of any other function, which may be stored code, or the creation of a file. */
+  private static final Pattern SIDE_EFFECT =
       Pattern.compile(
-          "(?i)\\b(from|table)\\b|\\. ?[\\w$]+ ?\\("
-              + "|(?<![\\w$])(?!(concat|concat_ws|replace|if|(current_)?user|select|where|and|or|not|in) ?\\()[\\w$]+ ?\\(");
+          "(?i)\\b(out|dump)file\\b|(\\. ?[\\w$]+|''|\\P{ASCII}) ?\\("
+              + "|(?<![\\w$])(?!(%s|%s) ?\\()[\\w$]+ ?\\(".formatted(BUILTIN_FUNCTIONS, KEYWORDS));
+
+  private static final Pattern TABLE_ACCESS = Pattern.compile("(?i)\\b(from|table)\\b");
+
+  private static final Pattern READ_STATEMENT =
+      Pattern.compile("(?is)(select|(load|cache) index|use (?!mysql\\b))\\b.*");
+
+  /** An INSERT outside the system schema, up to the end of its table's name. */
+  private static final Pattern INSERT_TARGET =
+      Pattern.compile(
+          "(?i)insert(?: (?:low_priority|high_priority|delayed|ignore|into)\\b)*+ (?!mysql\\b)[\\w$]+( ?\\. ?[\\w$]+)?");
 
   /**
    * An assignment that only affects how one session reads or writes text, times or transactions, or
@@ -74,7 +93,7 @@ final class StartupSql {
                 });
     String[] statements = code.replaceAll("\\s+", " ").split(";", -1);
     for (int index = 0; index < statements.length; index++) {
-      if (!isIsolated(statements[index].strip())) {
+      if (!isIsolated(option, statements[index].strip())) {
         String remedy =
             PersistedVariables.isPersistedFile(option.origin())
                 ? "list a copy of %s without it as a server file".formatted(option.origin())
@@ -87,11 +106,22 @@ final class StartupSql {
     }
   }
 
-  private static boolean isIsolated(String statement) {
+  private static boolean isIsolated(ServerOption option, String statement) {
     if (ACCOUNT_STATEMENT.matcher(statement).matches()) {
       return true;
     }
-    if (STORED_CODE.matcher(statement).find()) {
+    // It is an application's write. Those of the other options would bypass a replica's read_only.
+    Matcher insert = INSERT_TARGET.matcher(statement);
+    if (option.getVariableName().equals("init_connect") && insert.lookingAt()) {
+      return !SIDE_EFFECT.matcher(statement.substring(insert.end())).find();
+    }
+    if (SIDE_EFFECT.matcher(statement).find()) {
+      return false;
+    }
+    if (READ_STATEMENT.matcher(statement).matches()) {
+      return true;
+    }
+    if (TABLE_ACCESS.matcher(statement).find()) {
       return false;
     }
     if (!statement.matches("(?is)set\\b.*")) {

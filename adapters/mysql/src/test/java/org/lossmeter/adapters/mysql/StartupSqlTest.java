@@ -3,7 +3,12 @@ package org.lossmeter.adapters.mysql;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.common.UsageException;
@@ -16,6 +21,10 @@ class StartupSqlTest {
         "SET SESSION sql_mode = CONCAT(@@sql_mode, ',ANSI'), @@session.time_zone = '+00:00'",
         "-- SET GLOBAL sync_binlog = 0;\nALTER USER root IDENTIFIED BY 'a;b'; FLUSH PRIVILEGES;",
         "SET SESSION max_execution_time = 1000, innodb_lock_wait_timeout = 5",
+        "INSERT INTO `audit`.`logins` VALUES (CONNECTION_ID(), NOW())",
+        "insert into auditlog.accesslog(id,time,name) values(connection_id(),now(),substring_index(user(),'@',1));",
+        "SELECT COUNT(*) FROM shop.orders FORCE INDEX (PRIMARY); SELECT * FROM shop.items ORDER BY id",
+        "SELECT 1; LOAD INDEX INTO CACHE shop.items",
         "UPDATE performance_schema.setup_instruments SET enabled = 'YES'",
         "SET sql_mode = (SELECT REPLACE(@@sql_mode, 'ONLY_FULL_GROUP_BY', ''))"
       })
@@ -39,7 +48,11 @@ class StartupSqlTest {
         "DO configure()",
         "SET ROLE writer, sql_log_bin = 0",
         "CREATE TABLE shop.orders (id INT) ENGINE = MEMORY",
-        "INSERT INTO `audit`.`logins` VALUES (CONNECTION_ID(), NOW())",
+        "INSERT INTO audit.logins (id) VALUES (configure())",
+        "INSERT INTO audit.logins SELECT admin.now()",
+        "INSERT `mysql` . `plugin` VALUES ('a', 'b')",
+        "SELECT `configure`()",
+        "SELECT * FROM shop.orders INTO OUTFILE '/etc/mysql/conf.d/a.cnf'",
         "SET @result = `admin`.`replace` ()",
         "SET @result = (SELECT result FROM admin.configuring_view)",
         "UPDATE performance_schema.setup_actors SET enabled = configure()",
@@ -52,6 +65,20 @@ class StartupSqlTest {
         .hasMessageContaining("my.cnf: init_connect changes")
         .hasMessageContaining("statement 2")
         .hasMessageNotContaining("hunter2");
+  }
+
+  /** A replica would run it despite read_only, and its applier can then stop at a duplicate key. */
+  @Test
+  void initFileMayReadButNotInsert(@TempDir Path directory) throws IOException {
+    Path script =
+        Files.writeString(
+            directory.resolve("start.sql"),
+            "SELECT COUNT(*) FROM shop.orders;\nINSERT INTO audit.starts VALUES (NULL);");
+    List<ServerOption> options =
+        List.of(new ServerOption("init_file", script.toString(), "my.cnf"));
+
+    assertThatThrownBy(() -> StartupSql.requireIsolated(options))
+        .hasMessageContaining("statement 2");
   }
 
   private static void checkSql(String sql) {
