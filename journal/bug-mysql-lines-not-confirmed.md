@@ -12,7 +12,12 @@ Comparing values alone refuses ordinary files. MySQL 9.6 ran a buffer pool of 30
 and both servers lowered `innodb_io_capacity` and `innodb_open_files`. The origin alone fails too: each server reported about ten
 variables from the file as compiled in. Together they accepted files of about 500 options on both servers.
 
-**Limit.** An option without a variable of its name, such as `master_retry_count`, and an alias of a character set, collation or
-engine are confirmed only by the server's having started with them.
+Character sets, collations and engines were at first exempt, because the server resolves their aliases. Their values are now compared
+after resolving those; `UserVariablesTest` failed on both servers without that.
+
+An option without a variable of its name, such as `memlock`, is confirmed by the server's start. The server reads only the generated file,
+and exits for an option that it does not know, unless that is `loose` and so marked as ignored. Its new data directory has no persisted
+variables. We listed these options of MySQL 9.6 and MariaDB 10.11, and only `master_retry_count` belongs to something that set-up
+configures later. The test shows that MySQL's channel has it. MariaDB 10.11 was not checked for that.
 
 **Tests.** `UserVariablesTest`, `MysqlInspectionTest.overriddenLinesAreNotListedInAnySpelling`.

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.sql.SQLException;
 import java.util.HexFormat;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -19,8 +20,19 @@ final class UserVariables {
   /** The server took such a value from its option file, and may have rounded or limited it. */
   private static final Set<String> FILE_ORIGINS = Set.of("EXPLICIT", "CONFIG", "AUTO");
 
-  /** A server records no origin for these. It resolves an alias, and exits for an unknown value. */
-  private static final String ALIASED_NAMES = "(character_set|collation)_.*|.*_storage_engine";
+  /** Storage engines by their aliases. {@link ServerProgram} reports an unset value as OFF. */
+  private static final Map<String, String> ENGINES_BY_ALIAS =
+      Map.of(
+          "innobase",
+          "innodb",
+          "heap",
+          "memory",
+          "merge",
+          "mrg_myisam",
+          "maria",
+          "aria",
+          "off",
+          "");
 
   private UserVariables() {}
 
@@ -50,11 +62,25 @@ final class UserVariables {
       if (running.hasVariable(name)
           && !running.getText(name).equalsIgnoreCase(expected.getText("value"))
           && !FILE_ORIGINS.contains(origins.getText(name))
-          && !name.matches(ALIASED_NAMES)) {
+          && !isAlias(name, expected.getText("value"), running.getText(name))) {
         throw new PermanentSetupException(
             "%s does not run the configured value of %s; the origin of its value is %s"
                 .formatted(node, running.getServerName(name), origins.getText(name)));
       }
     }
+  }
+
+  /**
+   * A server resolves the aliases of engines, character sets and collations, and records no origin.
+   */
+  private static boolean isAlias(String name, String expectedValue, String runningValue) {
+    String expected = expectedValue.toLowerCase(Locale.ROOT);
+    String running = runningValue.toLowerCase(Locale.ROOT);
+    if (name.endsWith("_storage_engine")) {
+      return running.equals(ENGINES_BY_ALIAS.get(expected));
+    }
+    return name.matches("(character_set|collation)_.*")
+        && (running.replaceFirst("^utf8mb[34]", "utf8").equals(expected)
+            || running.endsWith("_" + expected));
   }
 }

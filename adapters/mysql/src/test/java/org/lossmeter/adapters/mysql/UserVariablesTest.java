@@ -37,8 +37,12 @@ class UserVariablesTest {
         transaction-isolation = read-committed
         performance_schema = OFF
         read_only
+        master_retry_count = 7
+        character_set_filesystem = latin1
+        default_tmp_storage_engine = heap
         [mariadb]
         character-set-server = utf8
+        collation-server = utf8_unicode_ci
         slave_parallel_mode = aggressive
         """);
     Path local =
@@ -53,6 +57,21 @@ class UserVariablesTest {
         "failover.require_quorum=false");
     assertThat(MysqlStatements.queryText(cluster, NODE_2, "SELECT @@innodb_io_capacity"))
         .isEqualTo("1000");
+    if (type.equals("mysql")) {
+      // No variable has this option's name.
+      assertThat(
+              MysqlStatements.runQuery(
+                      cluster, NODE_2, session -> session.queryRow("SHOW REPLICA STATUS"))
+                  .values())
+          .containsEntry("Source_Retry_Count", "7");
+    }
+
+    MysqlStatements.executeStatements(
+        cluster, NODE_2, "SET GLOBAL character_set_filesystem = ascii");
+    assertThatThrownBy(cluster.getAdmin()::initializeCluster)
+        .hasMessageContainingAll(NODE_2, "character_set_filesystem");
+    MysqlStatements.executeStatements(
+        cluster, NODE_2, "SET GLOBAL character_set_filesystem = latin1");
 
     MysqlStatements.executeStatements(
         cluster, NODE_2, "SET GLOBAL innodb_flush_log_at_trx_commit = 1");
