@@ -10,11 +10,14 @@ members, whose connections were still open.
 **First fix.** One `KILL CONNECTION USER` closed them all. The server handles that statement's sessions one after another, and the test
 later failed once on a busy machine, with 2 of 16 commits acknowledged.
 
-**Fix.** The demotion first takes a global read lock, so no commit runs during the kill. If a commit that waits for a replica blocks the lock
-for 250 ms, no other group can start to wait behind it, and the sessions are killed in order, that one last.
+**Second fix.** A global read lock kept commits from running during the kill. The race remained if something else blocked the lock, or
+if a waiting commit was confirmed during the kills.
 
-**Cost.** Such a demotion takes 250 ms longer.
+**Fix.** The demotion sets the wait point to `AFTER_COMMIT` for the duration of the kill. A member whose leader is killed then waits for a
+replica itself, so the order no longer matters. One compound statement sets, kills and restores, so a lost manager cannot leave the value
+changed. A named lock keeps the temporary value out of the recorded settings. The read lock and its 250 ms are gone.
 
-**Limit.** The race remains if something else blocks the lock, or if the waiting commit is confirmed during the kills. Neither was seen.
+**Cost.** Two more statements for each reading of a started server's variables.
 
-**Test.** `MysqlFenceTest.demotionAcknowledgesNoCommitOfAGroupThatFormsAfterItsListing`.
+**Tests.** `MysqlFenceTest.demotionAcknowledgesNoCommitIfItKillsTheGroupLeaderFirst` forces the worst order. It failed with the second
+fix. On MariaDB 10.11.19, five switchovers and four split-brains under `AFTER_SYNC` were `zero_loss`.

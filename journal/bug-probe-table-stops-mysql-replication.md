@@ -19,14 +19,19 @@ The first check of the applier's account accepted grants on the schema alone. A 
 
 **Cost.** Eight bytes per row, and an index on the identity.
 
-**Limit.** `PRIVILEGE_CHECKS_USER` is visible only with `SELECT` on `performance_schema`. Without that, an applier that may not
-write to `lossmeter` still stops. Set-up then ends at once with the applier's error. This is the open issue
-`unchecked-applier-privileges`, which `AttachedSetupTest.restrictedApplierKeepsRunningIfTheAccountCannotSeeIt` reproduces.
+## An applier that the account cannot see
 
-We compared all that an account with the documented privileges can read on two MySQL 9.6 replicas, one of them restricted: the
-replica status, the variables and every visible table. Only identities, times and activity counters differed. No trial statement is
-safe either, because its failure is the damage. The one remaining fix refuses every account that cannot read
-`replication_applier_configuration`. We built it, and the applier kept running. It was not adopted, because it also refuses every
-unrestricted MySQL cluster whose account follows the manual.
+The grants of 0.2.0 do not show `PRIVILEGE_CHECKS_USER`, so a restricted applier still stopped. On MySQL 9.6, such an account tried
+all 340 tables and 12 `SHOW` statements of a restricted replica, and no result named the applier's account. An earlier comparison with an
+unrestricted replica found no other difference. No trial statement is safe either, because its failure is the damage. An older probe
+table proves nothing, because the restriction may be newer.
+
+**Fix.** A MySQL replica whose `replication_applier_configuration` is unreadable is refused before any write. The table has its rows
+even with `performance_schema=OFF`. The message gives the exact `GRANT` with `sql_log_bin = 0`, so that no applier has to run it.
+Every supported MySQL version has the feature; MariaDB needs no grant.
+
+**Cost.** Accounts made for 0.2.0 need that one grant. We first rejected the fix for that reason, but the damage is worse.
+
+`restrictedApplierKeepsRunningIfTheAccountCannotSeeIt` failed without the fix.
 
 **Tests.** `AttachedSetupTest`. `AttachedMysqlTest` now repeats its duplicate row in a second statement, as a client would.
