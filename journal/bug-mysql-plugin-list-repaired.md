@@ -13,6 +13,11 @@ because the user's servers may have the library.
 
 A `plugin_dir` without the semi-sync libraries was repaired likewise, and is refused.
 
-**Limit.** A `plugin_dir` that does not exist on this machine is still dropped, because it may be right on the user's.
+A `plugin_dir` that does not exist on this machine may be a typing error, or right on the user's. A server exits for a semi-sync
+option without `loose-` if it lacks the plug-in, so such an option shows that the directory is right, and the line is dropped.
+Otherwise it is refused. Both new rows of the test failed before that. `basedir` stays an identity: it names the installation, which
+`binary_directories` replaces.
+
+**Cost.** A file with only `loose-` flags and another machine's `plugin_dir` needs an empty `plugin_dir` in a second file.
 
 **Tests.** `MysqlInspectionTest`: `unusableFileIsRefusedWithoutStartingAServer`, `pluginDirectoryWithoutTheSemiSyncLibrariesIsRefused`.

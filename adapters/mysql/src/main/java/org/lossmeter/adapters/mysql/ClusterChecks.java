@@ -205,11 +205,12 @@ final class ClusterChecks implements AutoCloseable {
 
   private void confirmChannel(String node, List<SqlRow> channels) throws IOException {
     String message = node + ": not replicating.";
-    boolean applierFailed = false;
+    boolean threadFailed = false;
     try {
       for (SqlRow channel : channels) {
         boolean applying = ReplicationState.isApplying(channel, flavor);
-        if (applying && channel.getText(flavor.translateName("Replica_IO_Running")).equals("Yes")) {
+        String receiverState = channel.getText(flavor.translateName("Replica_IO_Running"));
+        if (applying && receiverState.equals("Yes")) {
           if (!flavor.usesGtids(channel)) {
             throw new PermanentSetupException(
                 node + " replicates by file position; expected GTIDs");
@@ -217,13 +218,16 @@ final class ClusterChecks implements AutoCloseable {
           return;
         }
         message += " " + ReplicationState.formatErrors(channel);
-        applierFailed |= !applying && channel.getLong("Last_SQL_Errno") != 0;
+        threadFailed |= !applying && channel.getLong("Last_SQL_Errno") != 0;
+        // A network error (2xxx) stops no receiver, but remains visible while a tool repoints it.
+        threadFailed |=
+            receiverState.equals("No") && !channel.getText("Last_IO_Errno").matches("0|2\\d{3}");
       }
     } catch (SQLException e) {
       throw new IOException(node + ": " + e.getMessage(), e);
     }
-    // Nothing restarts the failed applier of an attached node.
-    throw applierFailed && isAttached()
+    // Nothing restarts the failed applier or receiver of an attached node.
+    throw threadFailed && isAttached()
         ? new PermanentSetupException(message)
         : new IOException(message);
   }

@@ -120,7 +120,7 @@ final class OptionResolver {
   private List<ServerOption> addFiles(ConfigurationFiles files) {
     List<ServerOption> fileOptions = new ArrayList<>(OptionFiles.readOptions(server, files));
     if (flavor instanceof MysqlFlavor) {
-      fileOptions.addAll(PersistedVariables.readOptions(server, files, fileOptions));
+      fileOptions.addAll(PersistedVariables.readOptions(server, files, fileOptions, changes));
     }
     List<ServerOption> expanded = fileOptions.stream().map(isolation::expandName).toList();
     for (ClusterPlugin plugin : ClusterPlugin.values()) {
@@ -176,6 +176,11 @@ final class OptionResolver {
     }
     if (configured.isEnabled("innodb_read_only")) {
       throw new UsageException("innodb_read_only is ON, so the server can store no write");
+    }
+    if (flavor instanceof MariadbFlavor && configured.getText("max_join_size").matches("\\d|10")) {
+      throw new UsageException(
+          configured.describeVariable("max_join_size")
+              + ", so the primary rejects each replica's first query; expected more than 10");
     }
     Map<String, String> required = new TreeMap<>(flavor.getRequiredOptions());
     if (!semiSyncFiles) {

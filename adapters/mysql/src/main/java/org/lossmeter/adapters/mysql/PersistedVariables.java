@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.lossmeter.common.Json;
 import org.lossmeter.common.UsageException;
+import org.lossmeter.recording.observation.SettingChange;
 import org.lossmeter.settings.ConfigurationFiles;
 
 /** Reads what SET PERSIST has stored, which MySQL applies after its option files. */
@@ -23,14 +24,22 @@ final class PersistedVariables {
     return Path.of(path).endsWith(FILE_NAME);
   }
 
+  /** Adds an entry to {@code changes} if the data directory's file is unreadable. */
   static List<ServerOption> readOptions(
-      ServerProgram server, ConfigurationFiles files, List<ServerOption> fileOptions) {
+      ServerProgram server,
+      ConfigurationFiles files,
+      List<ServerOption> fileOptions,
+      List<SettingChange> changes) {
     Optional<Path> file = findCopy(files).or(() -> findInDataDirectory(fileOptions));
     String switchName = "persisted_globals_load";
     if (file.isEmpty()
         || !server
             .resolveVariables(ServerOption.findLast(fileOptions, switchName).stream().toList())
             .isEnabled(switchName)) {
+      return List.of();
+    }
+    if (findCopy(files).isEmpty() && !Files.isReadable(file.get())) {
+      changes.add(SettingChange.createUnread(FILE_NAME));
       return List.of();
     }
     try {

@@ -61,16 +61,39 @@ final class PluginLists {
     return SEMI_SYNC_LIBRARY.matcher(entry).matches();
   }
 
-  /** A directory that does not exist here belongs to the user's machines, and proves nothing. */
-  private static void refuseWrongDirectory(ServerOption directoryOption, String library) {
-    Path directory = Path.of(Objects.requireNonNullElse(directoryOption.value(), ""));
-    if (directory.isAbsolute()
-        && Files.isDirectory(directory)
-        && Files.notExists(directory.resolve(library))) {
-      throw new UsageException(
-          "%s lacks %s, so the server would not load it; if your servers have it, set an empty plugin_dir in a second file"
-              .formatted(directoryOption, library));
+  /**
+   * A directory that does not exist here may exist on the user's machines. It must if their servers
+   * would exit without the library, because one of its options is not loose.
+   */
+  private static void refuseWrongDirectory(
+      List<ServerOption> options, ServerOption directoryOption, String library) {
+    String value = Objects.requireNonNullElse(directoryOption.value(), "");
+    if (value.isEmpty()) {
+      return;
     }
+    Path directory =
+        Path.of(ServerOption.findLast(options, "basedir").map(ServerOption::value).orElse(""))
+            .resolve(value);
+    boolean exists = directory.isAbsolute() && Files.isDirectory(directory);
+    if (exists ? Files.notExists(directory.resolve(library)) : !isRequired(options, library)) {
+      throw new UsageException(
+          "%s %s; if your servers load it, set an empty plugin_dir in a second file"
+              .formatted(
+                  directoryOption,
+                  exists
+                      ? "lacks " + library
+                      : "does not exist here, and without "
+                          + library
+                          + " a server would start async"));
+    }
+  }
+
+  private static boolean isRequired(List<ServerOption> options, String library) {
+    String prefix =
+        ServerVariables.normalizeName(library)
+            .replaceFirst("semisync_(\\w+).*", "rpl_semi_sync_$1_");
+    return options.stream()
+        .anyMatch(option -> ServerVariables.normalizeName(option.name()).startsWith(prefix));
   }
 
   /**
@@ -99,7 +122,7 @@ final class PluginLists {
         if (isSemiSync(entry)) {
           ServerOption.findLast(options, "plugin_dir")
               .filter(option -> plugin.isInstalled(pluginDirectory))
-              .ifPresent(option -> refuseWrongDirectory(option, plugin.library()));
+              .ifPresent(option -> refuseWrongDirectory(options, option, plugin.library()));
         } else if (!abandoned && !entry.isEmpty()) {
           abandoned =
               loaded.stream().anyMatch(plugin::overlapsWith)

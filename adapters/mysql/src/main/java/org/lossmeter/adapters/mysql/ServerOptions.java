@@ -39,9 +39,20 @@ record ServerOptions(
             variables.getCount("innodb_redo_log_capacity"),
             variables.getCount("innodb_log_file_size")
                 * Math.max(1, variables.getCount("innodb_log_files_in_group")));
+    long cacheBytes = variables.getCount("innodb_buffer_pool_size");
+    if (isAutomatic("innodb_buffer_pool_size")) {
+      cacheBytes = DedicatedServerSizes.estimateBufferPoolBytes();
+    }
+    if (isAutomatic("innodb_redo_log_capacity") && isAutomatic("innodb_log_file_size")) {
+      logBytes = DedicatedServerSizes.estimateRedoLogBytes(variables);
+    }
     return new ServerSizes(
-        Math.max(0, variables.getCount("innodb_buffer_pool_size") - DEFAULT_SIZE_BYTES),
-        Math.max(0, logBytes - DEFAULT_SIZE_BYTES));
+        Math.max(0, cacheBytes - DEFAULT_SIZE_BYTES), Math.max(0, logBytes - DEFAULT_SIZE_BYTES));
+  }
+
+  private boolean isAutomatic(String sizeName) {
+    return variables.isEnabled("innodb_dedicated_server")
+        && ServerOption.findLast(allOptions, sizeName).isEmpty();
   }
 
   ConfigurationObservation describeConfiguration() {

@@ -91,6 +91,19 @@ class AttachedSetupTest {
   }
 
   @Test
+  void receiverThatStoppedWithAnErrorIsRefusedAtOnce(@TempDir Path directory) throws IOException {
+    cluster.startCluster(directory, "mariadb");
+    executeStatements(NODE_1, "SET GLOBAL max_join_size = 10");
+    executeStatements(NODE_3, "STOP REPLICA", "START REPLICA");
+
+    runWithRetries(
+        () ->
+            assertThatThrownBy(this::attachCluster)
+                .isInstanceOf(PermanentSetupException.class)
+                .hasMessageContainingAll(NODE_3, "MAX_JOIN_SIZE"));
+  }
+
+  @Test
   void probeTableReplicatesUnderEveryPrimaryKeyCheck(@TempDir Path directory) throws IOException {
     cluster.startCluster(directory, "mysql");
     String change = "CHANGE REPLICATION SOURCE TO REQUIRE_TABLE_PRIMARY_KEY_CHECK = ";

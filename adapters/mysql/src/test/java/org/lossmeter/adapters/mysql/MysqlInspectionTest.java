@@ -107,6 +107,11 @@ class MysqlInspectionTest {
         "mysql > plugin_load=auth_socket.so|plugin_load_add=auth_socket.so;semisync_source.so > line 3: plugin_load_add has an entry",
         "mysql > plugin_load=component_validate_password.so;semisync_source.so > line 2: plugin_load has an entry",
         "mysql > password_history=5|password=hunter2 > password is refused",
+        "mariadb > max_join_size=10 > max_join_size is 10, so",
+        "mysql > "
+            + MYSQL_PLUGINS
+            + "|loose-rpl_semi_sync_source_enabled|plugin_dir=/absent > line 5: plugin_dir does not exist",
+        "mysql > plugin_load=semisync_replica.so|plugin_dir=absent > line 3: plugin_dir does not exist",
         "mysql > innodb_read_only > innodb_read_only is ON",
         "mysql > "
             + MYSQL_PLUGINS
@@ -254,8 +259,10 @@ class MysqlInspectionTest {
     ServerCluster.resolveSettings(LocalConfiguration.load(null), "mysql");
     Path data = Files.createDirectory(directory.resolve("data"));
     Files.createSymbolicLink(data.resolve("mysqld-auto.cnf"), data.resolve("mysqld-auto.cnf"));
-    assertThatThrownBy(() -> inspectFile("mysql", "datadir=" + data))
-        .hasMessageContainingAll("cannot read", "mysqld-auto.cnf", "or an empty file");
+    assertThat(inspectFile("mysql", "datadir=" + data).nodes().values())
+        .allSatisfy(
+            node ->
+                assertThat(node.changes()).contains(SettingChange.createUnread("mysqld-auto.cnf")));
 
     String files = "server: [my.cnf, mysqld-auto.cnf]";
     Path copy = directory.resolve("mysqld-auto.cnf");
@@ -288,6 +295,29 @@ class MysqlInspectionTest {
     assertThatThrownBy(() -> inspectFile("mysql", MYSQL_PLUGINS + "|plugin_dir=" + directory))
         .isInstanceOf(UsageException.class)
         .hasMessageContaining("line 4: plugin_dir lacks semisync_source.so");
+  }
+
+  @Test
+  void absentPluginDirectoryIsDroppedIfTheServerCannotStartWithoutThePlugins() throws IOException {
+    String lines = MYSQL_PLUGINS + "|rpl_semi_sync_source_enabled|plugin_dir=/absent";
+
+    assertThat(formatReplication(inspectFile("mysql", lines))).isEqualTo("1 10s receive");
+  }
+
+  @Test
+  void estimateIncludesTheAutomaticSizesOfADedicatedServer() throws IOException {
+    String dedicated = "innodb_dedicated_server=ON";
+    ServerSizes sizes = inspectFile("mysql", dedicated).sizes();
+
+    assertThat(sizes).isNotNull();
+    assertThat(sizes.cacheBytes()).isPositive();
+    assertThat(sizes.preallocatedBytes()).isPositive();
+    assertThat(
+            inspectFile(
+                    "mysql",
+                    dedicated + "|innodb_buffer_pool_size=128M|innodb_redo_log_capacity=100M")
+                .sizes())
+        .isNull();
   }
 
   @Test
