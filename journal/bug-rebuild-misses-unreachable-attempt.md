@@ -39,3 +39,5 @@ a first night with dead machines. No rule can distinguish them, so it starts a n
 
 **Tests.** `CampaignRebuildTest.rebuildFromStaleMarkersIsPendingUntilEveryAgentHasReplied`,
 `rebuildKnowsAnAttemptThatNoReachableAgentKnows` and `deadAgentDelaysARebuildOnlyWithoutTheStateDirectory`. Each failed without the fix.
+
+With two real agents, the rebuild from the stale one stayed pending and named the other. After that one's return, it counted 455 lost writes.

@@ -15,3 +15,6 @@ the workers, at 20 bytes plus 3 per step each. Only about 100 workers or more lo
 
 Tests: `RoundScheduleTest.acceptedRoundsFitIntoTheLedger`, `RoundDrawTest.refusesMoreRoundsThanTheLedgerHolds` and
 `RoundsTest.decisionsGrowLinearlyWithTheRounds`. Each failed without the fix.
+
+A real trial of 1,287 plain `kill-9` rounds with 2 workers was stopped after 135 clean ones. Each took 3,293 bytes instead of 6,380,
+so all would take about 4 MiB. That is 58% of the estimate, so the margin near 100 workers is small.
