@@ -15,6 +15,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.EventKinds;
+import org.lossmeter.common.KnownIssue;
+import org.lossmeter.common.fact.ActionProperties;
 import org.lossmeter.controller.EvidenceSummaries;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Outcomes;
@@ -30,6 +32,7 @@ import org.lossmeter.recording.observation.ReadObservation;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.recording.observation.StepObservation;
+import org.lossmeter.recording.observation.UnplannedFault;
 import org.lossmeter.report.view.TrialView;
 import org.lossmeter.result.Diagnosis;
 import org.lossmeter.result.TrialResult;
@@ -44,6 +47,8 @@ class DiagnosisTest {
   private final List<Event> events = new ArrayList<>();
   private final List<RoleObservation> roles = new ArrayList<>();
   private final List<StepObservation> steps = new ArrayList<>();
+  private final List<StepObservation> harnessSteps = new ArrayList<>();
+  private final List<UnplannedFault> unplannedFaults = new ArrayList<>();
   private boolean rateMeasured;
 
   @BeforeEach
@@ -62,6 +67,66 @@ class DiagnosisTest {
         new Event("agent", EventKinds.PROCESS_EXIT, "worker-2", Map.of()).withMillis(11_000));
 
     assertThat(diagnoseTrial().writeDowntimeMillis()).containsExactly(4_100L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 25000, 5100", "false, 25000, 5100", "true, 9550, 0", "false, 9550, 0"})
+  void stoppedWorkerReceivesNoAcksUntilItsKill(
+      boolean planned, long pauseEndMillis, long expectedMillis) {
+    failOver(10_000, "first");
+    events.add(new Event("worker-2", EventKinds.ACKS_STARTED, OLD, Map.of()).withMillis(9_000));
+    events.add(
+        new Event("agent", EventKinds.PROCESS_EXIT, "worker-2", Map.of()).withMillis(25_000));
+    if (planned) {
+      harnessSteps.add(
+          new StepObservation(
+              "stop",
+              "signal",
+              List.of("worker-2"),
+              List.of(),
+              9_500,
+              pauseEndMillis,
+              StepObservation.Status.APPLIED,
+              "",
+              List.of(),
+              new ActionProperties(
+                  ActionProperties.Impact.PAUSE, ActionProperties.Evidence.PROCESSES)));
+    } else {
+      unplannedFaults.add(
+          new UnplannedFault(UnplannedFault.Kind.STOPPED, "worker-2", "", 7_500L, pauseEndMillis));
+    }
+
+    assertThat(diagnoseTrial().writeDowntimeMillis()).containsExactly(expectedMillis);
+  }
+
+  /** The only worker is stopped at 10 s, and the controller's previous poll was at 4 s. */
+  @Test
+  void datesTheLastAckBeforeAnUnplannedStop() {
+    events.add(new Event("worker-2", EventKinds.ACKS_STARTED, OLD, Map.of()).withMillis(0));
+    unplannedFaults.add(
+        new UnplannedFault(UnplannedFault.Kind.STOPPED, "worker-2", "", 4_000L, 14_000L));
+    events.add(
+        new Event("agent", EventKinds.PROCESS_EXIT, "worker-2", Map.of()).withMillis(14_500));
+    addAcks(NEW, 15_100, 30_000);
+
+    Long downtimeMillis = diagnoseTrial().writeDowntimeMillis().get(0);
+    assertThat(downtimeMillis).isNotNull();
+    KnownIssue.expectFailure(
+        "undated-worker-stop", () -> assertThat(downtimeMillis).isBetween(5_000L, 5_200L));
+  }
+
+  @Test
+  void givesNoDowntimeAcrossATakeover() {
+    failOver(10_000, "first");
+    events.add(createEvent(EventKinds.CONTROLLER_TAKEOVER, "controller", 4_000));
+    events.add(createEvent(EventKinds.CONTROLLER_TAKEOVER, "controller", 30_500));
+    assertThat(diagnoseTrial().totalDowntimeMillis()).containsExactly(5_100L);
+
+    events.add(createEvent(EventKinds.CONTROLLER_TAKEOVER, "controller", 12_000));
+
+    assertThat(diagnoseTrial().writeDowntimeMillis()).containsOnlyNulls();
+    assertThat(diagnoseTrial().totalDowntimeMillis()).containsOnlyNulls();
+    assertThat(diagnoseTrial().unrecoveredRounds()).isEmpty();
   }
 
   @Test
@@ -455,8 +520,8 @@ class DiagnosisTest {
         new Observations(
             roles,
             List.of(round),
-            List.of(),
-            List.of(),
+            harnessSteps,
+            unplannedFaults,
             List.of(),
             List.of(),
             rateMeasured,

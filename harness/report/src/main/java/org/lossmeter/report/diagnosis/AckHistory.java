@@ -48,8 +48,10 @@ public final class AckHistory {
   private record Run(String node, long startMillis, long endMillis, long afterCancelCount) {}
 
   private final List<Run> runs = new ArrayList<>();
+  private final WorkerPauses pauses;
 
-  AckHistory(List<Event> events) {
+  AckHistory(List<Event> events, WorkerPauses pauses) {
+    this.pauses = pauses;
     List<Event> starts = new ArrayList<>();
     for (Event event : events) {
       if (!event.details().containsKey(Event.MILLIS)) {
@@ -67,8 +69,7 @@ public final class AckHistory {
         default -> {}
       }
     }
-    starts.forEach(
-        start -> runs.add(new Run(start.node(), RoundFacts.getMillis(start), Long.MAX_VALUE, 0)));
+    starts.forEach(start -> addUnfinishedRun(start, Long.MAX_VALUE));
     runs.sort(Comparator.comparingLong(Run::startMillis));
   }
 
@@ -141,14 +142,22 @@ public final class AckHistory {
 
   private void endRuns(List<Event> starts, Predicate<Event> ended, Event end) {
     for (Event start : starts.stream().filter(ended).toList()) {
-      long startMillis = RoundFacts.getMillis(start);
-      runs.add(
-          new Run(
-              start.node(),
-              startMillis,
-              Math.max(startMillis, RoundFacts.getMillis(end)),
-              end.readNumber("after_cancel", 0)));
+      if (end.kind().equals(EventKinds.ACKS_STOPPED)) {
+        addRun(start, RoundFacts.getMillis(end), end.readNumber("after_cancel", 0));
+      } else {
+        addUnfinishedRun(start, RoundFacts.getMillis(end));
+      }
     }
     starts.removeIf(ended);
+  }
+
+  private void addUnfinishedRun(Event start, long exitMillis) {
+    addRun(start, pauses.findRunEnd(start.source(), RoundFacts.getMillis(start), exitMillis), 0);
+  }
+
+  private void addRun(Event start, long endMillis, long afterCancelCount) {
+    long startMillis = RoundFacts.getMillis(start);
+    runs.add(
+        new Run(start.node(), startMillis, Math.max(startMillis, endMillis), afterCancelCount));
   }
 }

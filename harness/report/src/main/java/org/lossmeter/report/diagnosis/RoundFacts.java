@@ -51,7 +51,7 @@ public record RoundFacts(
   public static Map<Integer, RoundFacts> indexRounds(TrialRecord trial, List<Event> events) {
     Observations observed = Objects.requireNonNullElse(trial.observations(), Observations.NONE);
     RoleHistory history = new RoleHistory(observed.roles());
-    AckHistory acks = new AckHistory(events);
+    AckHistory acks = new AckHistory(events, new WorkerPauses(observed));
     NavigableMap<Long, List<Event>> eventsByMillis =
         events.stream()
             .collect(
@@ -98,11 +98,21 @@ public record RoundFacts(
 
   /** Returns the gaps in acks from the fault to the read; empty if acks were not observed. */
   public Optional<List<AckHistory.Interval>> findOutages() {
+    return acks.findOutages(faultMillis, findLoadEndMillis());
+  }
+
+  /** The load's clock loses time at a takeover, so an outage can be longer than it appears. */
+  boolean hasTakeoverAfterFault() {
+    // An event in the lost time is dated one millisecond before the successor's first observation.
+    return streamEvents(EventKinds.CONTROLLER_TAKEOVER)
+        .mapToLong(RoundFacts::getMillis)
+        .anyMatch(millis -> millis >= faultMillis - 1 && millis < findLoadEndMillis());
+  }
+
+  private long findLoadEndMillis() {
     ReadObservation read = getObservations().getRound(number).read();
-    return acks.findOutages(
-        faultMillis,
-        Math.min(
-            getObservations().totalLoad().millis(), read == null ? endMillis : read.startMillis()));
+    return Math.min(
+        getObservations().totalLoad().millis(), read == null ? endMillis : read.startMillis());
   }
 
   /** Returns the round's drawn variants and steps, or else the fault's settings. */

@@ -54,6 +54,8 @@ public final class TrialDiagnosis {
       if (outages != null && outages.stream().anyMatch(AckHistory.Interval::isOpen)) {
         unrecovered.add(number);
         outages = null;
+      } else if (round.filter(RoundFacts::hasTakeoverAfterFault).isPresent()) {
+        outages = null;
       }
       downtimes.add(outages == null ? null : AckHistory.Interval.findMaxMillis(outages));
       totalDowntimes.add(outages == null ? null : AckHistory.Interval.sumMillis(outages));
