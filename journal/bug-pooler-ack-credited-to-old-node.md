@@ -10,7 +10,11 @@ primary, 3 s after its exit. With retries, the clean round was unresolved.
 **Fix.** Behind an endpoint, PostgreSQL's INSERT returns the server's identity, so the credit needs no further round trip.
 MySQL has no such clause, and asks after a reply that took over 250 ms. The connection ends after an ack from another node.
 
-**Limit.** A duplicate-key error returns no identity on PostgreSQL, and keeps the node of the last check.
+**Two remainders,** found by a reading of the code (by a model). A duplicate-key error returns no identity, and kept the node of the
+last check. A server that restarted behind a pooler kept its earlier process identity, so its acks looked verified. A connection now
+compares the process too. It asks after a duplicate key and, without an identity clause, once after each gap of 250 ms in its
+worker's acks. **Cost:** two queries in those cases. `duplicateKeyBehindAnEndpointIsCreditedToTheServerThatReportedIt` and the
+second test's case for the same node failed without that. Neither remainder was run with a real pooler.
 
 **Tests.** `PostgresqlDialectTest.ackBehindAnEndpointIsCreditedToTheServerOfItsInsert`,
 `SqlWriteConnectionTest.creditsAHeldCommitToTheNodeThatThePoolerSentItTo`.

@@ -25,6 +25,7 @@ import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.DatabaseLogin;
 import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapter.RowReader;
+import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.adapters.testkit.LoadSession;
 import org.lossmeter.adapters.testkit.RecordingListener;
@@ -143,6 +144,37 @@ class PostgresqlDialectTest {
 
     try (LoadSession pooled = new LoadSession(attached)) {
       RecordingListener listener = pooled.sendWrite(NODE_1, "moved");
+
+      await().atMost(TIMEOUT).until(() -> listener.getCalls().contains("ACKNOWLEDGED"));
+      assertThat(listener.getCalls()).startsWith(NODE_2, "ACKNOWLEDGED");
+    }
+  }
+
+  /** From its INSERT on, the session has another server's identity. */
+  @Test
+  void duplicateKeyBehindAnEndpointIsCreditedToTheServerThatReportedIt() throws Exception {
+    DatabaseLogin login =
+        new DatabaseLogin(PostgresqlConnector.USER, cluster.getContext().plan().token());
+    AdapterContext attached =
+        cluster.createAttachedContext(login, "database.endpoint=" + NODE_1, "load.retries=1");
+    primary.executeStatement(PostgresqlDialect.formatCreateTable(attached.plan()));
+    primary.executeStatement(
+        """
+        INSERT INTO %1$s VALUES ('retried', 'retried');
+        CREATE SEQUENCE public.inserts;
+        ALTER TABLE %1$s ADD insert_number bigint;
+        ALTER TABLE %1$s ALTER insert_number SET DEFAULT nextval('public.inserts');
+        CREATE FUNCTION public.pg_postmaster_start_time() RETURNS timestamptz RETURN
+          CASE WHEN (SELECT is_called FROM public.inserts) THEN 'epoch'::timestamptz + '%2$s seconds'
+          ELSE pg_catalog.pg_postmaster_start_time() END;
+        ALTER ROLE lossmeter SET search_path = public, pg_catalog
+        """
+            .formatted(
+                ProbeTable.forAttempt(attached.plan().attemptId()).name(),
+                cluster.getAdmin().getStatus(NODE_2).processIdentity()));
+
+    try (LoadSession pooled = new LoadSession(attached)) {
+      RecordingListener listener = pooled.sendWrite(NODE_1, "retried");
 
       await().atMost(TIMEOUT).until(() -> listener.getCalls().contains("ACKNOWLEDGED"));
       assertThat(listener.getCalls()).startsWith(NODE_2, "ACKNOWLEDGED");

@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
  * hold a statement for any length of time and then send it to another server. Not thread-safe.
  */
 final class NodeTracker {
-  private static final long CHECK_INTERVAL_NANOS = 250_000_000;
+  static final long CHECK_INTERVAL_NANOS = 250_000_000;
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeTracker.class);
 
   /** Returns the name of the node that has a {@link SqlDialect#queryServerIdentity}. */
@@ -25,7 +25,10 @@ final class NodeTracker {
   private final SqlSession session;
   private final SqlDialect dialect;
   private final @Nullable IdentityResolver resolver;
+  private final AckGapCounter ackGaps;
   private final String firstNode;
+  private final String firstProcess;
+  private long gapCount;
   private long checkedNanos = System.nanoTime();
   private @Nullable String returnedIdentity;
 
@@ -34,11 +37,15 @@ final class NodeTracker {
       SqlSession session,
       SqlDialect dialect,
       @Nullable IdentityResolver resolver,
-      String firstNode) {
+      AckGapCounter ackGaps,
+      String firstNode,
+      String firstProcess) {
     this.session = session;
     this.dialect = dialect;
     this.resolver = resolver;
+    this.ackGaps = ackGaps;
     this.firstNode = firstNode;
+    this.firstProcess = firstProcess;
   }
 
   /** Throws if the connection has moved. It asks at most once per check interval. */
@@ -68,20 +75,37 @@ final class NodeTracker {
   }
 
   /**
-   * Returns the node that acknowledged the last commit, if it is not the first one. Without an
-   * identity clause it asks after a slow reply. A failure must not withhold the ack.
+   * Returns the node that acknowledged the last commit, if it is not the first one or has
+   * restarted. A failure must not withhold the ack.
    */
-  Optional<String> findNewNode(long commitNanos) {
-    boolean mustAsk = dialect.getIdentityClause() == null && commitNanos > CHECK_INTERVAL_NANOS;
-    try {
-      String identity =
-          resolver != null && mustAsk ? dialect.queryServerIdentity(session) : returnedIdentity;
-      return resolver == null || identity == null
-          ? Optional.empty()
-          : Optional.of(resolver.resolveIdentity(identity)).filter(node -> !node.equals(firstNode));
-    } catch (SQLException | IOException e) {
-      LOGGER.debug("Cannot identify the node that acknowledged a commit", e);
+  Optional<String> findNewNode(long commitNanos, boolean duplicateKey) {
+    if (resolver == null) {
       return Optional.empty();
     }
+    boolean newProcess = false;
+    String node = firstNode;
+    try {
+      if (returnedIdentity != null) {
+        newProcess = !returnedIdentity.equals(firstProcess);
+        node = resolver.resolveIdentity(returnedIdentity);
+      } else if (recordAckAndCheckGap() || duplicateKey || commitNanos > CHECK_INTERVAL_NANOS) {
+        if (duplicateKey && dialect.isInTransaction(session.connection())) {
+          // A failed transaction runs no query. The chained one keeps a pooler on the same server.
+          session.executeStatement("ROLLBACK AND CHAIN");
+        }
+        newProcess = !firstProcess.equals(dialect.queryProcessIdentity(session));
+        node = resolver.resolveIdentity(dialect.queryServerIdentity(session));
+      }
+    } catch (SQLException | IOException e) {
+      LOGGER.debug("Cannot identify the node that acknowledged a commit", e);
+    }
+    return newProcess || !node.equals(firstNode) ? Optional.of(node) : Optional.empty();
+  }
+
+  /** Returns whether the worker's acks had a gap since this connection's previous call. */
+  private boolean recordAckAndCheckGap() {
+    long previousCount = gapCount;
+    gapCount = ackGaps.recordAck();
+    return gapCount != previousCount;
   }
 }

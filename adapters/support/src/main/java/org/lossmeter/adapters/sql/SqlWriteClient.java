@@ -38,6 +38,7 @@ public final class SqlWriteClient implements WriteClient {
 
   private final EventLoopGroup socketLoops = EventLoops.createGroup(1, "sql-sockets");
   private final Set<SqlWriteConnection> openConnections = ConcurrentHashMap.newKeySet();
+  private final AckGapCounter ackGaps = new AckGapCounter();
   private final Dialer dialer;
   private final SqlConnector connector;
   private final SqlDialect dialect;
@@ -88,6 +89,7 @@ public final class SqlWriteClient implements WriteClient {
               node,
               session -> locateNode(node, session),
               this::resolveIdentity,
+              ackGaps,
               dialer.getPlan().settings(),
               connected);
           openConnections.remove(connection);

@@ -152,6 +152,7 @@ final class SqlWriteConnection implements WriteConnection {
       String node,
       NodeLocator locator,
       NodeTracker.IdentityResolver resolver,
+      AckGapCounter ackGaps,
       TrialSettings settings,
       CompletableFuture<WriteConnection> connected) {
     ProvidedSocketFactory.setThreadProvider(loadConnection);
@@ -168,14 +169,16 @@ final class SqlWriteConnection implements WriteConnection {
       }
       String firstNode = locator.locateNode(session);
       answeringNode = firstNode;
+      dialect.prepareLoadSession(session, settings);
+      processIdentity = dialect.queryProcessIdentity(session);
       NodeTracker tracker =
           new NodeTracker(
               session,
               dialect,
               settings.database().endpoint() == null ? null : resolver,
-              firstNode);
-      dialect.prepareLoadSession(session, settings);
-      processIdentity = dialect.queryProcessIdentity(session);
+              ackGaps,
+              firstNode,
+              processIdentity);
       canceller = dialect.createCanceller(session, connectionSource);
       // The worker enforces load.timeout.
       connection.setNetworkTimeout(Runnable::run, 0);
@@ -227,7 +230,9 @@ final class SqlWriteConnection implements WriteConnection {
       long startNanos = System.nanoTime();
       outcome = executeSteps(statement, workload.listSteps(writes), socket, tracker);
       if (outcome == Outcome.ACKNOWLEDGED) {
-        tracker.findNewNode(System.nanoTime() - startNanos).ifPresent(this::reportNodeChange);
+        tracker
+            .findNewNode(System.nanoTime() - startNanos, duplicateKey)
+            .ifPresent(this::reportNodeChange);
       }
     } finally {
       if (outcome != Outcome.ACKNOWLEDGED) {

@@ -23,6 +23,8 @@ import org.agrona.CloseHelper;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.adapter.WriteConnection;
 import org.lossmeter.adapters.testkit.RecordingListener;
 import org.lossmeter.common.Endpoint;
@@ -52,6 +54,7 @@ class SqlWriteConnectionTest {
   private SqlWriteConnection connection;
   private volatile boolean inTransaction;
   private volatile String servingNode = NODE;
+  private volatile String servingProcess = "first";
   private TrialSettings settings = SETTINGS;
 
   @AfterEach
@@ -152,8 +155,10 @@ class SqlWriteConnectionTest {
     assertCalls("UNCOVERED", "closed");
   }
 
-  @Test
-  void creditsAHeldCommitToTheNodeThatThePoolerSentItTo() throws Exception {
+  /** On the same node, the pooler has sent it to a restarted process. */
+  @ParameterizedTest
+  @ValueSource(strings = {"database-2", NODE})
+  void creditsAHeldCommitToTheNodeThatThePoolerSentItTo(String node) throws Exception {
     settings =
         SettingsLoader.load(
             null,
@@ -166,10 +171,11 @@ class SqlWriteConnectionTest {
     startInsert(this::createDialedSocket);
 
     Thread.sleep(300);
-    servingNode = "database-2";
+    servingNode = node;
+    servingProcess = node.equals(NODE) ? "second" : "first";
     server.getOutputStream().write(1);
 
-    assertCalls("database-2", "ACKNOWLEDGED", "closed");
+    assertCalls(node, "ACKNOWLEDGED", "closed");
   }
 
   private void assertCalls(String... expectedCalls) {
@@ -192,7 +198,12 @@ class SqlWriteConnectionTest {
     new Thread(
             () ->
                 connection.runSession(
-                    NODE, session -> NODE, identity -> identity, settings, connected))
+                    NODE,
+                    session -> NODE,
+                    identity -> identity,
+                    new AckGapCounter(),
+                    settings,
+                    connected))
         .start();
     connected.get();
     server = serverSocket.accept();
@@ -263,6 +274,8 @@ class SqlWriteConnectionTest {
             () -> true,
             "queryServerIdentity",
             () -> servingNode,
+            "queryProcessIdentity",
+            () -> servingProcess,
             "createCanceller",
             () -> canceller,
             "isRejection",
