@@ -22,6 +22,11 @@ public interface WriteConnection {
     return Long.MAX_VALUE;
   }
 
+  /** Returns whether a limit of lossmeter's own, not the database, makes it unwritable. */
+  default boolean isThrottled() {
+    return false;
+  }
+
   /**
    * Returns whether {@code conditions.timeout_share} has begun to withhold this connection's
    * replies. It stays true after the close.

@@ -12,6 +12,11 @@ record BudgetedConnection(WriteConnection connection, MemoryBudget budget)
   }
 
   @Override
+  public boolean isThrottled() {
+    return budget.isExhausted();
+  }
+
+  @Override
   public void send(byte[] key, int keyLength, byte[] value, int valueLength) {
     budget.recordWrite(valueLength);
     connection.send(key, keyLength, value, valueLength);

@@ -110,6 +110,7 @@ class RedisAttachTest {
 
       assertThat(connector.queryInfo(NODE_1).getText("evicted_keys")).isEqualTo("0");
       assertThat(listener.getCalls()).containsOnly("ACKNOWLEDGED").hasSizeGreaterThan(16);
+      assertThat(connection.isThrottled()).isTrue();
     } finally {
       EventLoops.shutDownGroup(loops);
     }

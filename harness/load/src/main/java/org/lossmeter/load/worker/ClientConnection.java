@@ -84,6 +84,10 @@ final class ClientConnection implements WriteListener {
     return connection != null && isOpen() && connection.isWritable();
   }
 
+  boolean isThrottled() {
+    return connection != null && connection.isThrottled();
+  }
+
   boolean isStalled() {
     return connection != null && connection.isStalled();
   }

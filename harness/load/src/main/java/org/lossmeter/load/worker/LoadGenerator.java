@@ -168,6 +168,11 @@ final class LoadGenerator {
 
   private void offerSlot(int clientIndex, long nowMicros) {
     ClientConnection connection = pool.findConnection(clientIndex);
+    if (connection != null && connection.isThrottled()) {
+      // Like a late slot, it was not offered to the database.
+      lateCount++;
+      return;
+    }
     if (connection == null || !connection.isWritable()) {
       if (connection != null && connection.isOpen()) {
         backpressureCount++;

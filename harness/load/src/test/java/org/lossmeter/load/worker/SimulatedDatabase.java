@@ -60,6 +60,7 @@ final class SimulatedDatabase implements WriteClient {
     private final Deque<Write> queued = new ArrayDeque<>();
     private final Deque<Write> transmitted = new ArrayDeque<>();
     boolean writable = true;
+    boolean throttled;
     boolean socketFull;
     boolean closing;
     boolean cancelled;
@@ -73,7 +74,12 @@ final class SimulatedDatabase implements WriteClient {
 
     @Override
     public boolean isWritable() {
-      return writable && !closing;
+      return writable && !closing && !throttled;
+    }
+
+    @Override
+    public boolean isThrottled() {
+      return throttled;
     }
 
     @Override

@@ -50,6 +50,16 @@ class SlotCountersTest {
   }
 
   @Test
+  void throttledSlotsAreDroppedByTheHarness() {
+    simulated.database.connections.forEach(connection -> connection.throttled = true);
+    simulated.runTicks(100);
+
+    SlotCounters slots = simulated.getStatus().slots();
+    assertThat(slots.skippedBackpressure()).isZero();
+    assertThat(slots.droppedLate()).isCloseTo(100, within(1L));
+  }
+
+  @Test
   void deliberateStallAndItsReconnectExplainEveryMissingAck() {
     simulated.database.connections.get(0).stalled = true;
 
