@@ -67,6 +67,8 @@ final class PatroniConfiguration {
         .put("data_dir", directory.resolveServerPath(PostgresqlSetup.DATA_DIRECTORY))
         .put("custom_conf", "../" + PostgresqlSetup.CONFIGURATION_FILE)
         .put("pgpass", directory.resolveServerPath("pgpass"));
+    // Under load, a copy would wait minutes for a spread checkpoint.
+    root.withObject("/postgresql/basebackup").put("checkpoint", "fast");
     addIdentity(root, node.plan(), node.plan().getProcess(node.name()));
     // A watchdog would reset the whole machine.
     root.putObject("watchdog").put("mode", "off");

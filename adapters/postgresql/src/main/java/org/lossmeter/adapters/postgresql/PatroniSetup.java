@@ -3,6 +3,7 @@ package org.lossmeter.adapters.postgresql;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -33,6 +34,9 @@ final class PatroniSetup {
 
   private static final int ETCD_PEER_PORT = 2380;
   private static final String ALTERED_FILE = "altered.conf";
+  private static final String OWN_TIMELINE_LINE =
+      ServerParameters.formatLine("recovery_target_timeline", "current");
+  private static final Duration OWN_TIMELINE_TIMEOUT = Duration.ofSeconds(30);
   private static final String ROUTER_FILE = "haproxy.cfg";
   private static final int HEALTH_CHECKS_PER_TTL = 10;
 
@@ -148,8 +152,7 @@ final class PatroniSetup {
         .writable()) {
       throw new IOException(request.primary() + " is no longer the primary");
     }
-    boolean readable = isAnswering(pool, request.node().name());
-    if (readable) {
+    if (isAnswering(pool, request.node().name()) || startOnOwnTimeline(request, directory, pool)) {
       RestoreCheck.reportDamage(request);
     } else {
       request.reportObservation(
@@ -159,7 +162,25 @@ final class PatroniSetup {
     }
     request.stopForRebuild(new IOException("Patroni did not make it a standby"));
     directory.deleteRecursively(PostgresqlSetup.DATA_DIRECTORY);
+    directory.writeFile(ALTERED_FILE, readAlteredFile(directory).replace(OWN_TIMELINE_LINE, ""));
     request.process().startOrThrow();
+  }
+
+  /**
+   * Returns whether the server starts on its own timeline. Patroni starts it on the latest one,
+   * which an intact server refuses if it has a checkpoint after the fork.
+   */
+  private static boolean startOnOwnTimeline(
+      RestoreRequest request, ServerDirectory directory, SqlSessionPool pool) throws IOException {
+    request.process().killProcess();
+    directory.writeFile(ALTERED_FILE, readAlteredFile(directory) + OWN_TIMELINE_LINE);
+    return request.process().startProcess()
+        && Polling.<IOException>waitUntil(
+            OWN_TIMELINE_TIMEOUT, () -> isAnswering(pool, request.node().name()));
+  }
+
+  private static String readAlteredFile(ServerDirectory directory) throws IOException {
+    return Files.readString(directory.resolveLocalPath(ALTERED_FILE));
   }
 
   private static boolean isAnswering(SqlSessionPool pool, String node) {

@@ -39,6 +39,50 @@ class PatroniRestoreTest {
     }
   }
 
+  /**
+   * Without use_pg_rewind, a demoted leader does not start on its successor's timeline. Its copy
+   * must not wait for a spread checkpoint.
+   */
+  @Test
+  void restoreCopiesADivergedLeaderWithoutReportingDamage() throws Exception {
+    String stack =
+        "database.type=postgresql failover.manager=patroni failover.detection_timeout=6s";
+    AdapterContractTest.assumeRunnable(List.of(stack.split(" ")));
+    Files.writeString(
+        directory.resolve("patroni.yml"),
+        "bootstrap: {dcs: {ttl: 6, loop_wait: 2, retry_timeout: 2}}\ntags: {clonefrom: true}");
+    Path localFile =
+        Files.writeString(
+            directory.resolve("own.yaml"), "configurations: {own: {failover_tool: patroni.yml}}");
+    List<String> settings =
+        new ArrayList<>(
+            List.of(
+                (stack
+                        + " database.configuration=own failover.deadline=20s load.rate=100 load.duration=10s fault.count=2")
+                    .split(" ")));
+    settings.add(
+        """
+        fault.steps=[{name: fault, action: link-stall, target: primary, peers: peers},
+          {action: wait, until: promotion}, {action: heal}, {action: wait, duration: 8s},
+          {action: signal, signal: kill, target: primary}]
+        """);
+    settings.add("--local-config=" + localFile);
+    try (RunningTrial trial = new RunningTrial(directory, settings.toArray(String[]::new))) {
+      trial.process.awaitStderr("round 2 of 2");
+      trial.process.interruptGroup();
+
+      assertThat(
+              trial
+                  .awaitResult(3)
+                  .at("/trial/observations/rounds/0/restore")
+                  .findValuesAsText("kind"))
+          .containsOnly("rebuilt");
+      assertThat(trial.outputDirectory.resolve("logs/database-1/output.log"))
+          .content()
+          .doesNotContain("checkpoint starting: force wait");
+    }
+  }
+
   @Test
   void restoreReportsANodeThatPatroniCannotStart() throws Exception {
     String[] settings =
