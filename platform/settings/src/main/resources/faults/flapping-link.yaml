@@ -4,6 +4,7 @@
   - {action: wait, duration: "${detection:0.5}"}
   - {action: heal}
   - {action: wait, duration: "${detection:0.3}"}
+  - {action: wait, duration: "${past_reconnect}"}
 - *flap
 - {name: fault, action: link-stall, target: current-primary, peers: peers}
 - {name: promotion, action: wait, until: promotion}

@@ -3,6 +3,7 @@
       - steps: {action: link-stall, target: current-primary, peers: peers}
       - {name: connections-reset, steps: {action: link-reset, target: current-primary, peers: peers}}
   - *recovery
+  - {action: wait, duration: "${past_reconnect}"}
 - *brief-flap
 - one_of: [{weight: 1}, {name: third-flap, steps: *brief-flap}]
 - {name: fault, action: link-stall, target: current-primary, peers: peers}

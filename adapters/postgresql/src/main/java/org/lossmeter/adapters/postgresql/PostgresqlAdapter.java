@@ -1,6 +1,7 @@
 package org.lossmeter.adapters.postgresql;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -66,6 +67,12 @@ public final class PostgresqlAdapter implements DatabaseAdapter {
   @Override
   public List<FailoverTool> listFailoverTools() {
     return List.of(FailoverTool.createBuiltin(), new PatroniTool(), FailoverTool.createExternal());
+  }
+
+  /** The default of {@code wal_retrieve_retry_interval}. */
+  @Override
+  public Duration getReconnectInterval() {
+    return Duration.ofSeconds(5);
   }
 
   @Override

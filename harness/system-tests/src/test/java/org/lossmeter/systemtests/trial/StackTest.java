@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
@@ -16,7 +17,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.adapter.Adapters;
 import org.lossmeter.common.UsageException;
+import org.lossmeter.settings.FaultStep;
+import org.lossmeter.settings.RoundDraw;
 import org.lossmeter.settings.SettingsLoader;
+import org.lossmeter.settings.TrialSettings;
 import org.lossmeter.settings.reader.FaultReader;
 
 /** Trials under the failover tools whose processes find their peers themselves. */
@@ -90,6 +94,28 @@ class StackTest {
     assertThat(
             SettingsLoader.load(null, List.of(settings.split(" ")), 2).fault().requiresFailover())
         .isEqualTo(expected);
+  }
+
+  /** A standby retries its connection every 5 s, and a leader may first have demoted itself. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void patronisStandbysCanReconnectBetweenFlaps(boolean varied) {
+    String settings =
+        "database.type=postgresql failover.manager=patroni failover.detection_timeout=6s fault.type=flapping-link fault.count=12 seed=1 fault.varied="
+            + varied;
+    TrialSettings trial = SettingsLoader.load(null, List.of(settings.split(" ")), 2);
+
+    for (int round = 1; round <= 12; round++) {
+      List<FaultStep> flapSteps =
+          RoundDraw.drawRound(trial, round).steps().stream()
+              .takeWhile(step -> !step.name().equals("fault"))
+              .toList();
+      assertThat(flapSteps)
+          .filteredOn(step -> Duration.ofSeconds(8).equals(step.duration()))
+          .isNotEmpty()
+          .hasSameSizeAs(
+              flapSteps.stream().filter(step -> step.name().startsWith("link-")).toList());
+    }
   }
 
   private static void validateSettings(String settings) {

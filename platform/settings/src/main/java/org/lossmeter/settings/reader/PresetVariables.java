@@ -57,6 +57,13 @@ final class PresetVariables {
     }
     addDetectionValues(database, failover.detectionTimeout());
     values.put(failover.hasBuiltinManager() ? "builtin_manager" : "other_manager", "");
+    Duration reconnect = database.resolveType().getReconnectInterval();
+    if (!failover.hasBuiltinManager() && !reconnect.isZero()) {
+      // A primary that the tool has demoted needs another loop of the tool to return.
+      values.put(
+          "past_reconnect",
+          Durations.format(reconnect.plus(failover.detectionTimeout().dividedBy(2))));
+    }
     addFallbackValues(replication.fallbackTimeout());
     addLoadValues(database, load);
     addReturnValues(database, replication);

@@ -1,5 +1,6 @@
 package org.lossmeter.settings.topology;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.ServiceLoader;
@@ -29,6 +30,11 @@ public interface DatabaseType {
   /** Returns true if {@code load.rate} defaults to a fixed rate instead of {@code auto}. */
   default boolean sustainsDefaultRate() {
     return false;
+  }
+
+  /** Returns how long presets let a replica retry a lost connection under another failover tool. */
+  default Duration getReconnectInterval() {
+    return Duration.ZERO;
   }
 
   /**
