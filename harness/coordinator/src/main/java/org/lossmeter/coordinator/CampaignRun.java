@@ -55,6 +55,7 @@ public final class CampaignRun {
   /** Describes the cores, disk and time needed. Starts no process and writes no file. */
   public List<String> estimateCampaign() throws IOException {
     plan.listRowSettings().forEach(Adapters::validateSettings);
+    Preflight.warnOfUnreadFiles(plan.listRowSettings(), options.log());
     if (options.fleet().isLocal()) {
       return new CampaignEstimate(plan, List.of(Fleet.measureLocalMachine(directory)), limits)
           .formatLines();

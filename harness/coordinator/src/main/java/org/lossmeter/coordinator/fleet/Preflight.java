@@ -62,9 +62,7 @@ public final class Preflight {
     }
   }
 
-  /** Checks that each trial fits, and warns of unread files and of machines that are too small. */
-  public static void checkMachines(
-      Collection<TrialSettings> trials, List<MachineLoad> machines, Consumer<String> log) {
+  public static void warnOfUnreadFiles(Collection<TrialSettings> trials, Consumer<String> log) {
     trials.stream()
         .flatMap(settings -> settings.database().listUnreadFiles().stream())
         .distinct()
@@ -72,6 +70,12 @@ public final class Preflight {
             "Warning: cannot read %s in your data directory, which rules out zero_loss. List a copy as a server file, or an empty file of that name if it sets nothing."
                 ::formatted)
         .forEach(log);
+  }
+
+  /** Checks that each trial fits, and warns of unread files and of machines that are too small. */
+  public static void checkMachines(
+      Collection<TrialSettings> trials, List<MachineLoad> machines, Consumer<String> log) {
+    warnOfUnreadFiles(trials, log);
     List<TrialDemand> demands =
         trials.stream().map(ResourceModel::estimateDemand).distinct().toList();
     for (TrialDemand demand : demands) {
