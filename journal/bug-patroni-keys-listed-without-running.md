@@ -14,9 +14,12 @@ The first version also refused a stated default that the first node omits, which
 A key that Patroni's loader replaces is neither listed nor compared. A tester suspected that of the timeouts on newer versions,
 which were not run.
 
-**Not compared.** Patroni's tags and node-local keys, the directives of a Sentinel's own process, Redis's `maxclients`, and the
-parameters that pgJDBC sets or `pg_settings` omits. They are passed on as written. A Sentinel confirms each group option by its reply
-to `SENTINEL SET`.
+**Tags.** Set-up also compares the listed tags with each node's REST API. `refusesAnotherTagOfARunningPatroni` tests the
+comparison, which did not exist before. A Sentinel confirms each group option by its reply to `SENTINEL SET`.
+
+**Open** as `unconfirmed-tool-lines`. No query returns Patroni's node-local keys or the directives of a Sentinel's own process.
+Redis's `maxclients`, and the parameters that pgJDBC sets or `pg_settings` omits, are not compared either. All are passed on as
+written, and no trial was seen to run another value. `SentinelAdminTest.setupRefusesASentinelThatRunsAnotherValue` is expected to fail.
 
 **Tests.** `ConfigurationInspectorTest.everyNodeRunsTheDynamicSectionOfTheFirst` and `listsOnlyThePatroniKeyThatHasPrecedence`,
 `ParameterCheckTest.refusesAnotherValueInPatronisDynamicConfiguration`.

@@ -12,16 +12,18 @@ import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapters.sql.SqlRow;
 import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.adapters.sql.SqlSessionPool;
+import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.TrialSettings;
 
 /** Confirms that the started servers run the user's parameters that the report lists. */
-record ParameterCheck(SqlSessionPool pool, TrialSettings settings, LocalConfiguration machine) {
+record ParameterCheck(SqlSessionPool pool, AttemptPlan plan, LocalConfiguration machine) {
   /** Omits the values that the driver has sent, and those that the server derives from -1 or 0. */
   private static final String QUERY =
       "SELECT lower(name) AS name, reset_val FROM pg_settings WHERE source NOT IN ('client', 'override')";
 
   void confirmParameters(List<String> nodes) throws IOException {
+    TrialSettings settings = plan.settings();
     if (settings.database().configuration() == null && settings.database().settings().isEmpty()) {
       return;
     }
@@ -36,6 +38,9 @@ record ParameterCheck(SqlSessionPool pool, TrialSettings settings, LocalConfigur
     ServerProgram server = ServerProgram.findProgram(machine);
     Map<Parameter, String> evaluated = new HashMap<>();
     for (NodeConfiguration node : NodeConfiguration.resolveNodes(settings, machine)) {
+      if (node.user.patroni() != null && node.user.patroni().content().has("tags")) {
+        node.user.patroni().confirmTags(new PatroniClient(plan).queryTags(node.name));
+      }
       if (node.user.patroni() != null && !node.user.patroni().dynamic().isEmpty()) {
         node.user.patroni().confirmDynamicSection(settings, queryDynamicSection(nodes.get(0)));
       }

@@ -86,6 +86,10 @@ final class PatroniClient implements ManagerClient {
         });
   }
 
+  JsonNode queryTags(String node) throws IOException {
+    return queryJson(plan.getProcess(node), "patroni").path("tags");
+  }
+
   private JsonNode queryJson(ProcessPlan node, String path) throws IOException {
     return Json.getMapper().readTree(sendRequest(createRequest(node, path)));
   }

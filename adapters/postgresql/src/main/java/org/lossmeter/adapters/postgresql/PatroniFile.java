@@ -195,6 +195,24 @@ record PatroniFile(
     }
   }
 
+  /** Throws unless {@code running} has each listed tag. Patroni omits a tag that is false. */
+  void confirmTags(JsonNode running) throws IOException {
+    for (Map.Entry<String, JsonNode> tag : content.path("tags").properties()) {
+      String pointer = "/tags/" + tag.getKey();
+      JsonNode value = running.path(tag.getKey());
+      boolean matches =
+          value.isMissingNode()
+              ? !enabledTags.contains(tag.getKey())
+              : value.asText().equals(tag.getValue().asText());
+      if (!matches && isApplied(pointer, tag.getValue())) {
+        throw new IOException(
+            "%s: %s is %s, but Patroni runs '%s'"
+                .formatted(
+                    getLocation(pointer), formatKey(pointer), tag.getValue(), value.asText()));
+      }
+    }
+  }
+
   List<Parameter> listParameters() {
     List<Parameter> result = new ArrayList<>();
     parameters.forEach(

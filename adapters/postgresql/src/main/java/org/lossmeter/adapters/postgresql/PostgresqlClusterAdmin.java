@@ -34,7 +34,7 @@ class PostgresqlClusterAdmin extends PostgresqlObserver implements ClusterAdmin 
 
   PostgresqlClusterAdmin(AdapterContext context) {
     super(context);
-    parameterCheck = new ParameterCheck(pool, plan.settings(), context.localConfiguration());
+    parameterCheck = new ParameterCheck(pool, plan, context.localConfiguration());
   }
 
   @Override

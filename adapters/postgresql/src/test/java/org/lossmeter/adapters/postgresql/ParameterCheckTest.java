@@ -56,6 +56,24 @@ class ParameterCheckTest {
   }
 
   @Test
+  void refusesAnotherTagOfARunningPatroni(@TempDir Path directory) throws IOException {
+    LocalConfiguration machine = LocalConfiguration.load(null);
+    assumeThatCode(() -> PatroniFile.findInterpreter(machine)).doesNotThrowAnyException();
+    List<String> files =
+        List.of(
+            Files.writeString(
+                    directory.resolve("a.yml"), "tags: {nosync: true, nofailover: false, rack: a}")
+                .toString());
+    ObjectNode running = Json.getMapper().createObjectNode();
+    PatroniFile file = PatroniFile.loadFiles(files, files, running, 150000, machine);
+
+    assertThatThrownBy(() -> file.confirmTags(running)).hasMessageContaining("tags.nosync is true");
+    file.confirmTags(running.put("nosync", true));
+    assertThatThrownBy(() -> file.confirmTags(running.put("nofailover", true)))
+        .hasMessageContaining("tags.nofailover is false");
+  }
+
+  @Test
   void refusesAnotherValueInPatronisDynamicConfiguration(@TempDir Path directory)
       throws IOException {
     LocalConfiguration machine = LocalConfiguration.load(null);

@@ -8,6 +8,7 @@ import static org.lossmeter.adapters.testkit.ServerCluster.NODE_1;
 import static org.lossmeter.adapters.testkit.ServerCluster.TIMEOUT;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
@@ -18,6 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.adapter.Adapters;
 import org.lossmeter.adapters.testkit.ServerCluster;
+import org.lossmeter.common.KnownIssue;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.settings.SettingsLoader;
 
@@ -37,6 +39,35 @@ class SentinelAdminTest {
 
     cluster.startNode(NODE_1);
     await().atMost(TIMEOUT).until(() -> !cluster.getManager().isElectionUnderWay());
+  }
+
+  /** A Sentinel has no CONFIG GET. */
+  @Tag("extended")
+  @Test
+  void setupRefusesASentinelThatRunsAnotherValue(@TempDir Path directory) throws IOException {
+    Files.writeString(
+        directory.resolve("sentinel.conf"),
+        "sentinel monitor shop 127.0.0.1 6379 1\ntcp-keepalive 60");
+    Path localFile =
+        Files.writeString(
+            directory.resolve("local.yaml"),
+            "configurations: {own: {failover_tool: sentinel.conf}}");
+    cluster.startConfiguredCluster(
+        directory, localFile, "redis", "failover.manager=sentinel", "database.configuration=own");
+
+    cluster.killNode(Sentinel.PROCESS_NAME);
+    cluster.startProcess(Sentinel.PROCESS_NAME, "--tcp-keepalive", "61");
+    RedisConnector connector = new RedisConnector(cluster.getContext());
+    await()
+        .atMost(TIMEOUT)
+        .ignoreException(IOException.class)
+        .untilAsserted(() -> connector.queryInfo(Sentinel.PROCESS_NAME));
+
+    KnownIssue.expectFailure(
+        "unconfirmed-tool-lines",
+        () ->
+            assertThatThrownBy(cluster.getManager()::startMonitoring)
+                .hasMessageContaining("tcp-keepalive"));
   }
 
   @ParameterizedTest
