@@ -50,6 +50,9 @@ public enum ReasonDetail {
   LOAD_DROPPED_AT_STEP(
       Reason.UNDER_LOAD,
       "the harness was not seen to offer %,d ms of the load just before step '%s'"),
+  REPLIES_STALLED(
+      Reason.UNDER_LOAD,
+      "conditions.timeout_share stalled every connection to the primary at once, at or after step '%s'"),
   LOAD_OUTAGE(
       Reason.UNDER_LOAD,
       "the harness did not offer %,d ms of the load at once while the fault lasted"),

@@ -3,7 +3,9 @@ package org.lossmeter.recording.observation;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import io.soabase.recordbuilder.core.RecordBuilder;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -14,13 +16,19 @@ import java.util.TreeMap;
  * @param offered those of them for which the harness was ready
  * @param outageMillis the most load that it did not offer in about 2 s after the first injection
  * @param delays the steps that ran over 500 ms late, by name
+ * @param stalledSteps the steps at or after which {@code conditions} discarded the replies of every
+ *     client that reached the primary
  */
+@RecordBuilder
 public record HarnessObservation(
     long scheduled,
     long offered,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long outageMillis,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        Map<String, Delay> delays) {
+        Map<String, Delay> delays,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<String> stalledSteps)
+    implements HarnessObservationBuilder.With {
   /**
    * A step was due at {@code dueMillis}, and had reached its targets' machines by {@code millis}.
    */
@@ -28,5 +36,6 @@ public record HarnessObservation(
 
   public HarnessObservation {
     delays = Collections.unmodifiableMap(new TreeMap<>(delays));
+    stalledSteps = List.copyOf(stalledSteps);
   }
 }

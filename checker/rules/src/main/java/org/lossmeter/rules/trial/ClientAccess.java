@@ -8,12 +8,17 @@ import org.lossmeter.common.fact.ProcessKind;
 import org.lossmeter.recording.observation.StepObservation;
 
 /** Decides which steps lie on the paths from the workers to {@code primary}. */
-record ClientAccess(ProcessGraph topology, String primary) {
+public record ClientAccess(ProcessGraph topology, String primary) {
+  /** Returns the workers whose paths have none of {@code steps} on them. */
+  public List<String> listUnaffectedWorkers(List<StepObservation> steps) {
+    return streamWorkers()
+        .filter(worker -> steps.stream().noneMatch(step -> affectsPath(step, worker)))
+        .toList();
+  }
+
   /** Returns whether the path of every worker has one of {@code steps} on it. */
   boolean affectsAllWorkers(List<StepObservation> steps) {
-    return !steps.isEmpty()
-        && streamWorkers()
-            .allMatch(worker -> steps.stream().anyMatch(step -> affectsPath(step, worker)));
+    return !steps.isEmpty() && listUnaffectedWorkers(steps).isEmpty();
   }
 
   boolean affectsAnyWorker(StepObservation step) {

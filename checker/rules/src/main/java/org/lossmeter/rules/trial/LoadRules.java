@@ -207,7 +207,10 @@ public record LoadRules(RoundRules round, TrialFacts facts, Reasons reasons) {
     boolean unmarked =
         round.getMarkers(step.name()).isEmpty()
             && !round.observed().findFirstInjection().equals(Optional.of(step));
-    if (droppedMillis != null && droppedMillis > MAX_DROPPED_MILLIS) {
+    HarnessObservation harness = round.observed().harness();
+    if (harness != null && harness.stalledSteps().contains(step.name())) {
+      reasons.add(ReasonDetail.REPLIES_STALLED, step.name());
+    } else if (droppedMillis != null && droppedMillis > MAX_DROPPED_MILLIS) {
       reasons.add(ReasonDetail.LOAD_DROPPED_AT_STEP, droppedMillis, step.name());
     } else if (droppedMillis == null || unmarked) {
       reasons.add(ReasonDetail.STEP_LOAD_UNOBSERVED, step.name());

@@ -403,9 +403,18 @@ class EvidenceRulesTest {
   @CsvSource({"9700, 1000, false", "9699, 0, true", "10000, 1001, true"})
   void harnessMustOfferTheLoadUntilTheEffectsEnd(
       long offeredCount, long outageMillis, boolean expected) {
-    harness = new HarnessObservation(10_000, offeredCount, outageMillis, Map.of());
+    harness = new HarnessObservation(10_000, offeredCount, outageMillis, Map.of(), List.of());
 
     assertThat(findReasons().containsKey(Reason.UNDER_LOAD)).isEqualTo(expected);
+  }
+
+  @Test
+  void stallOfEveryReplyIsUnderLoad() {
+    harness = new HarnessObservation(10_000, 10_000, 0, Map.of(), List.of("fault"));
+
+    assertThat(findReasons()).containsOnlyKeys(Reason.UNDER_LOAD);
+    assertThat(findReasons().toString())
+        .contains("stalled every connection", "at or after step 'fault'");
   }
 
   @ParameterizedTest
@@ -426,7 +435,7 @@ class EvidenceRulesTest {
     steps.add(createStep("late", "restart", millis, List.of(), StepEffect.ofProcess(OLD, 1)));
     harness =
         new HarnessObservation(
-            1, 1, 0, Map.of("late", new HarnessObservation.Delay(dueMillis, millis)));
+            1, 1, 0, Map.of("late", new HarnessObservation.Delay(dueMillis, millis)), List.of());
 
     assertThat(findReasons().containsKey(Reason.FAULT_INTERRUPTED)).isEqualTo(expected);
   }
@@ -454,7 +463,8 @@ class EvidenceRulesTest {
             0,
             responseMillis == 0
                 ? Map.of()
-                : Map.of("last", new HarnessObservation.Delay(6_200, responseMillis)));
+                : Map.of("last", new HarnessObservation.Delay(6_200, responseMillis)),
+            List.of());
 
     assertThat(findReasons().containsKey(Reason.FAULT_INTERRUPTED)).isEqualTo(expected);
   }

@@ -338,7 +338,7 @@ public final class WorkerGroup {
         acknowledgedByNode);
   }
 
-  private long countDueSlots(long millis) {
+  long countDueSlots(long millis) {
     return countSlots(schedule, millis);
   }
 

@@ -63,16 +63,12 @@ final class ExternalWindows {
                         step -> findWindow(step, LoadRules.STEP_WINDOW_MILLIS))));
   }
 
-  /** Counts the load before an external step as dropped if all of its replies were discarded. */
-  RoundObservation addStalls(RoundObservation round) {
-    Map<String, Long> droppedMillis = new HashMap<>(Objects.requireNonNull(round.droppedMillis()));
-    for (StepObservation step : round.steps()) {
-      ExternalEffectWatch watch = watchByExternalStep.get(step.name());
-      if (watch != null && watch.wereRepliesStalled(step)) {
-        droppedMillis.merge(step.name(), LoadRules.MAX_IDLE_MILLIS, Math::max);
-      }
-    }
-    return round.withDroppedMillis(droppedMillis);
+  /**
+   * Returns whether {@code step} is external and all replies were discarded at or after its effect.
+   */
+  boolean wereRepliesStalled(StepObservation step) {
+    ExternalEffectWatch watch = watchByExternalStep.get(step.name());
+    return watch != null && watch.wereRepliesStalled(step);
   }
 
   private void stopSampling() {

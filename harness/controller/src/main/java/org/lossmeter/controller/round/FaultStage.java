@@ -12,6 +12,7 @@ import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.fault.FaultRun;
 import org.lossmeter.controller.fault.HarnessFaults;
 import org.lossmeter.controller.load.OutageWatch;
+import org.lossmeter.controller.load.PrimarySideWatch;
 import org.lossmeter.controller.log.LogKey;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.observation.HarnessObservation;
@@ -41,6 +42,7 @@ final class FaultStage {
   private final ExternalWindows externalWindows;
   private final InjectionWatch injections;
   private final OutageWatch outages;
+  private final PrimarySideWatch primarySide;
   private boolean stepsRunning;
   private boolean effectsLasting;
   private WindowCounters counters = new WindowCounters(null, null);
@@ -61,7 +63,9 @@ final class FaultStage {
     this.window = new LoadWindow(context, round.number());
     this.windowKey = round.createKey("window", WindowCounters.class);
     this.externalWindows = new ExternalWindows(context);
-    this.injections = new InjectionWatch(context);
+    this.primarySide =
+        new PrimarySideWatch(context.workers(), context.plan().settings().createProcessGraph());
+    this.injections = new InjectionWatch(context, primarySide);
     this.outages = new OutageWatch(context.plan().settings().load().workers());
     this.injectionListener = injectionListener;
     this.run =
@@ -255,9 +259,13 @@ final class FaultStage {
                     null))
         .thenApply(externalWindows::addWindows)
         .thenCompose(injections::addObservations)
-        .thenApply(externalWindows::addStalls)
         .thenCombine(
-            harness, (observation, observed) -> observation.withHarness(observed.orElse(null)))
+            harness,
+            (observation, observed) ->
+                observation.withHarness(
+                    observed
+                        .map(load -> load.withStalledSteps(listStalledSteps(observation)))
+                        .orElse(null)))
         .thenApply(observation -> new RoundReport(observation, false, List.of(), List.of()));
   }
 
@@ -280,14 +288,30 @@ final class FaultStage {
     return (sufficient ? CompletableFuture.completedFuture(last) : context.workers().observeLoad())
         .thenApply(
             end -> {
-              outages.recordSample(end);
+              recordOffers(end);
               return Optional.of(
                   new HarnessObservation(
                       end.scheduled() - start.scheduled(),
                       end.countOffered() - start.countOffered(),
-                      outages.computeOutageMillis(),
-                      run.getDelays()));
+                      Math.max(outages.computeOutageMillis(), primarySide.computeOutageMillis()),
+                      run.getDelays(),
+                      List.of()));
             });
+  }
+
+  private List<String> listStalledSteps(RoundObservation observation) {
+    return observation.steps().stream()
+        .filter(
+            step ->
+                injections.wereRepliesStalled(step.name())
+                    || externalWindows.wereRepliesStalled(step))
+        .map(StepObservation::name)
+        .toList();
+  }
+
+  private void recordOffers(LoadObservation sample) {
+    outages.recordSample(sample);
+    primarySide.recordSample(sample.millis(), run.listStepsSoFar(), context.monitor().getHistory());
   }
 
   private void recordInjection(FaultStep step, LoadObservation marked) {
@@ -300,7 +324,7 @@ final class FaultStage {
           .workers()
           .setSampleListener(
               sample -> {
-                outages.recordSample(sample);
+                recordOffers(sample);
                 injections.recordStall();
               });
     }

@@ -3,11 +3,14 @@ package org.lossmeter.controller.round;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.lossmeter.controller.TrialContext;
 import org.lossmeter.controller.async.Futures;
+import org.lossmeter.controller.load.PrimarySideWatch;
 import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.rules.trial.LoadRules;
@@ -28,6 +31,8 @@ final class InjectionWatch {
   private static final long MAX_FIRST_RESPONSE_MILLIS = 250;
 
   private final TrialContext context;
+  private final PrimarySideWatch primarySide;
+  private final Set<String> stalledSteps = new HashSet<>();
   private final Map<String, Long> droppedMillisByStep = new HashMap<>();
   private final Map<String, Long> deliveryMillisByStep = new HashMap<>();
   private final List<CompletableFuture<Void>> samples = new ArrayList<>();
@@ -35,7 +40,8 @@ final class InjectionWatch {
   private LoadObservation marked = LoadObservation.ZERO;
   private boolean injected;
 
-  InjectionWatch(TrialContext context) {
+  InjectionWatch(TrialContext context, PrimarySideWatch primarySide) {
+    this.primarySide = primarySide;
     this.context = context;
   }
 
@@ -76,10 +82,13 @@ final class InjectionWatch {
    * until the fault ends, because a deposed primary can still acknowledge.
    */
   void recordStall() {
-    if (context.workers().getHistory().areRepliesStalled()) {
-      injectedSteps.forEach(
-          name -> droppedMillisByStep.merge(name, LoadRules.MAX_IDLE_MILLIS, Math::max));
+    if (context.workers().getHistory().areRepliesStalled() || primarySide.areRepliesStalled()) {
+      stalledSteps.addAll(injectedSteps);
     }
+  }
+
+  boolean wereRepliesStalled(String step) {
+    return stalledSteps.contains(step);
   }
 
   private void recordDroppedLoad(FaultStep step, LoadObservation end) {

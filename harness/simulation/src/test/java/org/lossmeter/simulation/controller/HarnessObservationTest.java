@@ -109,7 +109,7 @@ class HarnessObservationTest {
     trial.runAt(stallMillis + 300, () -> trial.worker.repliesStalled = false);
     trial.runAt(12_000, () -> trial.cluster.removeNode("database-1"));
 
-    assertThat(trial.runRound().droppedMillis().get("fault") >= 500).isEqualTo(dropped);
+    assertThat(trial.runRound().harness().stalledSteps().contains("fault")).isEqualTo(dropped);
   }
 
   /** Unlike a killed primary, a partitioned one can still acknowledge. */
@@ -123,7 +123,7 @@ class HarnessObservationTest {
     trial.runAt(11_700, () -> trial.worker.repliesStalled = stalled);
     trial.runAt(12_300, () -> trial.worker.repliesStalled = false);
 
-    assertThat(trial.runRound().droppedMillis().get("fault") >= 500).isEqualTo(stalled);
+    assertThat(trial.runRound().harness().stalledSteps().contains("fault")).isEqualTo(stalled);
   }
 
   private static FakeTrial createTrial(String... steps) {

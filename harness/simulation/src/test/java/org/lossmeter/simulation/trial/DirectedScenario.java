@@ -17,6 +17,8 @@ enum DirectedScenario {
   PAUSE_AT_STEP,
   /** The workers stop between the marker of a kill and the end of its trigger's offset. */
   OUTAGE_AFTER_MARKER,
+  /** The only worker that a partition leaves with the primary stops late in a long fault. */
+  OUTAGE_ON_PRIMARY_SIDE,
   /** The machine of the controller and the workers pauses until the controller has moved. */
   CONTROLLER_MOVE;
 
@@ -45,6 +47,7 @@ enum DirectedScenario {
               List.of(
                   "load.duration=6s",
                   "fault.steps=[{name: fault, action: signal, signal: kill, target: primary}]");
+          case OUTAGE_ON_PRIMARY_SIDE -> drawOutageOnPrimarySide(random);
           case OUTAGE_AT_LATE_STEP -> drawLateOutage(simulator);
           case OUTAGE_AFTER_MARKER -> drawOutageAfterMarker(random);
           case CONTROLLER_MOVE ->
@@ -58,7 +61,7 @@ enum DirectedScenario {
         });
     Scenario scenario = new Scenario(overrides, Scenario.loadSettings(overrides), List.of(), false);
     return switch (this) {
-      case SECOND_FAILOVER, OUTAGE_AT_LATE_STEP, OUTAGE_AFTER_MARKER ->
+      case SECOND_FAILOVER, OUTAGE_AT_LATE_STEP, OUTAGE_AFTER_MARKER, OUTAGE_ON_PRIMARY_SIDE ->
           scenario.withDatabase(
               simulator.drawElement(List.of(DatabaseModel.BUILTIN, DatabaseModel.GTID)));
       case FAILOVER_BETWEEN_ROUNDS ->
@@ -121,6 +124,19 @@ enum DirectedScenario {
         harness_faults=[{at: fault, steps: [{action: wait, duration: %dms},\
         {action: signal, signal: stop, target: clients, duration: 1s}]}]"""
             .formatted(random.nextInt(150, 400)));
+  }
+
+  private static List<String> drawOutageOnPrimarySide(Random random) {
+    return List.of(
+        "load.workers=4",
+        "load.clients=4",
+        "load.client_skew=0",
+        "load.duration=60s",
+        """
+        fault.steps=[{name: fault, action: link-stall, targets: [primary, worker-1],\
+        peers: [peers, worker-2, worker-3, worker-4], duration: 55s}]""",
+        "harness_faults=[{at: 54s, steps: [{action: signal, signal: stop, target: worker-1, duration: %dms}]}]"
+            .formatted(random.nextInt(2_000, 3_000)));
   }
 
   private static List<String> drawLateOutage(Simulator simulator) {

@@ -26,7 +26,7 @@ class DirectedSimulationTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"OUTAGE_AT_LATE_STEP", "OUTAGE_AFTER_MARKER"})
+  @EnumSource(names = {"OUTAGE_AT_LATE_STEP", "OUTAGE_AFTER_MARKER", "OUTAGE_ON_PRIMARY_SIDE"})
   void outageOfEveryWorkerAtAStepIsUnderLoad(DirectedScenario scenario) {
     assertThat(runTrials(scenario))
         .allMatch(result -> result.reasons().contains(Reason.UNDER_LOAD));
