@@ -56,20 +56,34 @@ record StepTimingRules(RoundObservation round, List<RoleObservation> roles, Role
         .takeWhile(step -> !step.action().equals("wait"))
         .filter(step -> step.action().equals("restart") && step.countEffects(primary) > 0)
         .findFirst()
-        .filter(restart -> hasSlowStart(primary, reference.startMillis(), restart.startMillis()))
+        .filter(restart -> hasSlowStart(primary, reference.startMillis(), restart))
         .ifPresent(restart -> reasons.add(ReasonDetail.SLOW_START, primary, restart.name()));
   }
 
-  private boolean hasSlowStart(String node, long faultMillis, long restartMillis) {
+  /**
+   * The start can prove slow only after the promotion, unless a later step on the node delays it.
+   */
+  private boolean hasSlowStart(String node, long faultMillis, StepObservation restart) {
+    long restartMillis = restart.startMillis();
     long promotionMillis =
         history.listPromotions(faultMillis, round.findEndMillis()).stream()
             .mapToLong(RoleObservation::millis)
             .min()
             .orElse(restartMillis);
-    return promotionMillis - restartMillis > MAX_START_MILLIS
+    long dueMillis = restartMillis + MAX_START_MILLIS;
+    boolean interrupted =
+        round.steps().stream()
+            .skip(round.steps().indexOf(restart) + 1L)
+            .anyMatch(
+                step ->
+                    step.injectsFault()
+                        && step.targets().contains(node)
+                        && step.startMillis() <= dueMillis);
+    long untilMillis = Math.max(promotionMillis, dueMillis);
+    return promotionMillis > (interrupted ? dueMillis : restartMillis)
         && roles.stream()
             .filter(role -> role.node().equals(node))
-            .filter(role -> role.millis() > restartMillis && role.millis() <= promotionMillis)
+            .filter(role -> role.millis() > restartMillis && role.millis() <= untilMillis)
             .noneMatch(role -> role.role() == NodeRole.PRIMARY || role.role() == NodeRole.REPLICA);
   }
 

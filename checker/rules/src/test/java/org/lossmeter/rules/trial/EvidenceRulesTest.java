@@ -500,7 +500,9 @@ class EvidenceRulesTest {
   @CsvSource({
     "builtin, true, false, 6200, 9500, true",
     "builtin, true, false, 6200, 8000, false",
-    "builtin, true, false, 7000, 9500, false",
+    "builtin, true, false, 7000, 9500, true",
+    "builtin, true, false, 8000, 10001, true",
+    "builtin, true, false, 8000, 10000, false",
     "builtin, true, true, 6200, 9500, false",
     "builtin, false, false, 6200, 9500, false",
     "postgresql, true, false, 6200, 9500, false"

@@ -147,8 +147,16 @@ public final class RoleMonitor {
   }
 
   public boolean hasRepliedAfter(String node, long millis) {
+    return getLastReplyMillis(node) > millis;
+  }
+
+  /** Returns 0 before the first reply of {@code node}. */
+  public long getLastReplyMillis(String node) {
     return nodes.stream()
-        .anyMatch(state -> state.name.equals(node) && state.lastReplyMillis > millis);
+        .filter(state -> state.name.equals(node))
+        .mapToLong(state -> state.lastReplyMillis)
+        .findFirst()
+        .orElse(0);
   }
 
   public boolean isElectionUnderWay() {

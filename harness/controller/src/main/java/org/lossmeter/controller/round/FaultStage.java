@@ -75,7 +75,9 @@ final class FaultStage {
             round.draw(),
             round.primary(),
             this::injectBetweenMarkers);
-    run.setInjectionListener(injections::watchInjection);
+    run.setInjectionListener(
+        (step, confirmation) ->
+            injections.watchInjection(step, run.listStepsSoFar(), confirmation));
     run.recoverSteps();
   }
 

@@ -12,7 +12,9 @@ import org.lossmeter.controller.TrialContext;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.load.PrimarySideWatch;
 import org.lossmeter.recording.observation.LoadObservation;
+import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.RoundObservation;
+import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.rules.trial.LoadRules;
 import org.lossmeter.settings.FaultStep;
 
@@ -53,7 +55,8 @@ final class InjectionWatch {
   /**
    * Must run when {@code step} is sent, which a trigger or a slow worker delays after its marker.
    */
-  void watchInjection(FaultStep step, CompletableFuture<?> confirmation) {
+  void watchInjection(
+      FaultStep step, List<StepObservation> begunSteps, CompletableFuture<?> confirmation) {
     if (!step.describeAction().injectsFault()) {
       return;
     }
@@ -63,7 +66,7 @@ final class InjectionWatch {
             : context.workers().observeLoad();
     samples.add(counters.thenAccept(end -> recordDroppedLoad(step, end)));
     if (!step.describeAction().external()) {
-      watchDelivery(step, !injected, confirmation);
+      watchDelivery(step, !injected, measurePauseMillis(step, begunSteps), confirmation);
     }
     injected = true;
   }
@@ -101,17 +104,50 @@ final class InjectionWatch {
     }
   }
 
+  /**
+   * Returns how long the primary had answered neither the controller nor the load at the marker.
+   */
+  private long measurePauseMillis(FaultStep step, List<StepObservation> begunSteps) {
+    String primary =
+        context
+            .monitor()
+            .getHistory()
+            .findLastPrimary(marked.millis())
+            .map(RoleObservation::node)
+            .orElse(null);
+    if (primary == null
+        || begunSteps.stream()
+            .takeWhile(earlier -> !earlier.name().equals(step.name()))
+            .anyMatch(earlier -> mayDelayStatus(earlier, primary))) {
+      return 0;
+    }
+    long silenceMillis = marked.millis() - context.monitor().getLastReplyMillis(primary);
+    long idleMillis = context.workers().findRecentInterval(marked).computeIdleMillis(primary);
+    return Math.max(0, Math.min(silenceMillis, idleMillis));
+  }
+
+  private static boolean mayDelayStatus(StepObservation step, String node) {
+    return step.injectsFault()
+        && !step.resolveProperties().affectsLinks()
+        && (step.targets().isEmpty() ? step.mayCauseElection() : step.targets().contains(node));
+  }
+
   /** A late confirmation alone shows no pause, because a shutdown or a power cut takes its time. */
-  private void watchDelivery(FaultStep step, boolean first, CompletableFuture<?> confirmation) {
-    long markerMillis = marked.millis();
+  private void watchDelivery(
+      FaultStep step, boolean first, long pauseMillis, CompletableFuture<?> confirmation) {
+    // The load window already counts a pause before the first injection.
+    long originMillis = marked.millis() - (first ? 0 : pauseMillis);
     long startMillis = context.clock().getMillis();
-    long maxResponseMillis = first ? MAX_FIRST_RESPONSE_MILLIS : LoadRules.MAX_IDLE_MILLIS;
+    long maxResponseMillis =
+        Math.min(
+            first ? MAX_FIRST_RESPONSE_MILLIS : LoadRules.MAX_IDLE_MILLIS,
+            LoadRules.MAX_IDLE_MILLIS - pauseMillis);
     CompletableFuture<Void> response = new CompletableFuture<>();
     response.thenRun(
         () -> {
           long nowMillis = context.clock().getMillis();
           if (nowMillis - startMillis > maxResponseMillis) {
-            deliveryMillisByStep.put(step.name(), nowMillis - markerMillis);
+            deliveryMillisByStep.put(step.name(), nowMillis - originMillis);
           }
         });
     confirmation.whenComplete((confirmed, failure) -> response.complete(null));

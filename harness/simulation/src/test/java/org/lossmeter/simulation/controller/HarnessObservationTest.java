@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -76,6 +77,48 @@ class HarnessObservationTest {
         .extractingByKey("heal")
         .satisfies(
             delay -> assertThat(delay.millis() - delay.dueMillis()).isCloseTo(2_000, within(50L)));
+  }
+
+  /** The primary's machine pauses from {@code leadMillis} before the kill until 200 ms after it. */
+  @ParameterizedTest
+  @CsvSource({
+    "none, 400, true",
+    "none, 100, false",
+    "link, 400, true",
+    "link, 100, false",
+    "stop, 400, false"
+  })
+  void recordsAPauseThatBeganBeforeTheMarker(
+      String earlierStep, long leadMillis, boolean expected) {
+    boolean first = earlierStep.equals("none");
+    FakeTrial trial =
+        first
+            ? createTrial(FakeTrial.KILL)
+            : createTrial(
+                earlierStep.equals("link")
+                    ? STALL
+                    : "{action: signal, signal: stop, target: primary}",
+                "{action: wait, duration: 2s}",
+                FakeTrial.KILL);
+    long killMillis = first ? 10_000 : 12_000;
+    trial.runAt(
+        killMillis - leadMillis,
+        () -> {
+          trial.worker.capacity = 0;
+          trial.cluster.silentNodes.add("database-1");
+          trial.agent.stepReplyDelayMillis = 200;
+        });
+    trial.runAt(killMillis + 50, () -> trial.agent.eventDelayMillis = 100);
+    trial.runAt(
+        killMillis + 200,
+        () -> {
+          trial.worker.capacity = 1_000;
+          trial.agent.eventDelayMillis = 0;
+        });
+
+    Map<String, Long> deliveryMillis = trial.runRound().deliveryMillis();
+    assertThat(deliveryMillis.getOrDefault("fault", 0L))
+        .isCloseTo(expected ? (first ? 200 : 600) : 0, within(100L));
   }
 
   @Test
