@@ -10,6 +10,8 @@
 
 **Cost.** A round with such a late response is also inconclusive if its window's shortfall had another cause.
 
-**Limits.** A pause that ends within 250 ms of the injection is bounded only by the window's 90%. For later injections, this rule measures only the part after the marker.
+**Second fix.** That missed a pause that ended within 250 ms of the first injection, and the part before the marker of a later one. The controller now measures that part at every injection,
+as the time in which the primary answered neither it nor the load. Acks alone cannot show it, because an earlier step may withhold them. Silence after an earlier step on the
+primary's process or disk is planned, and does not count. This was shown only in virtual time. It costs a round whose overloaded primary is that silent at a step.
 
-**Test.** The seed in `ShortSimulationTest`.
+**Test.** The seed in `ShortSimulationTest`, and `HarnessObservationTest.recordsAPauseThatBeganBeforeTheMarker`, seen to fail without the second fix.

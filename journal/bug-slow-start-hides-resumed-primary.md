@@ -10,7 +10,10 @@
 **Fix.** Under `restart_as_primary`, a round is `fault_interrupted` if its primary restarted without a `wait` step, and was still
 silent at a promotion over 2 s later. Both starved trials now are.
 
-**Not covered.** A real server's start time is its own, so its rounds stay conclusive. So do those in which the promotion comes within
-2 s of the restart.
+**Second fix.** That missed a promotion within 2 s of the restart. A developer (a model) got `zero_loss` twice on one core with `failover.detection_timeout: 1500ms`, where
+the start took 9 and 11 s. The 2 s now limit the start itself, until the node's first reply, whenever the promotion came. Both reruns are `fault_interrupted`.
 
-**Test.** `EvidenceRulesTest.slowStartMustNotCostAPrimaryItsRole`.
+**Cost.** On an overloaded machine, such a round is also inconclusive if an ordinary start would have been too late. A start within 2 s is ordinary, and a real server's
+start time is its own, so those rounds stay conclusive.
+
+**Test.** `EvidenceRulesTest.slowStartMustNotCostAPrimaryItsRole`. Two of its cases were seen to fail without the second fix.

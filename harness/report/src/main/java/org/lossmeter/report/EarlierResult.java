@@ -54,7 +54,7 @@ final class EarlierResult {
               Reason.FAULT_MISSED,
               "a step needs an effect on each target and live peer, and a hook's exit code is none",
               Reason.FAULT_INTERRUPTED,
-              "the controller must not pause between two steps",
+              "the controller must not pause between two steps, nor a built-in node start slowly",
               Reason.NO_FAILOVER,
               "a node counts as a new primary once it has acknowledged a write",
               Reason.UNPLANNED_DATABASE_FAULT,
