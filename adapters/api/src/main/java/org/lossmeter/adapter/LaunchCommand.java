@@ -2,6 +2,8 @@ package org.lossmeter.adapter;
 
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** How the agent starts a database node. */
 public sealed interface LaunchCommand {
@@ -10,6 +12,14 @@ public sealed interface LaunchCommand {
 
   /**
    * Any other program. It is ready once its port accepts, and signals reach its whole process tree.
+   *
+   * @param crashPattern for a supervisor, matches the output that shows a crash of its server
    */
-  record Native(List<String> arguments, Map<String, String> environment) implements LaunchCommand {}
+  record Native(
+      List<String> arguments, Map<String, String> environment, @Nullable Pattern crashPattern)
+      implements LaunchCommand {
+    public Native(List<String> arguments, Map<String, String> environment) {
+      this(arguments, environment, null);
+    }
+  }
 }

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.lossmeter.adapter.RestoreRequest;
 import org.lossmeter.adapters.server.ServerDirectory;
@@ -31,6 +32,15 @@ final class PatroniSetup {
    * trial's namespaces reach them. Its main port serves metrics.
    */
   static final int ETCD_CLIENT_PORT = 2379;
+
+  /**
+   * The death of a server's child, or of the postmaster. The startup process aborts on damaged WAL,
+   * which the restore judges.
+   */
+  static final Pattern SERVER_CRASH =
+      Pattern.compile(
+          "LOG:  (?!startup process .* signal 6:).*\\(PID \\d+\\) was terminated by signal"
+              + "|FATAL:  .*due to unexpected postmaster exit");
 
   private static final int ETCD_PEER_PORT = 2380;
   private static final String ALTERED_FILE = "altered.conf";

@@ -7,7 +7,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.RestoreRequest;
 import org.lossmeter.adapters.server.ServerDirectory;
 import org.lossmeter.adapters.server.ServerPrograms;
@@ -186,6 +188,14 @@ final class PostgresqlSetup implements ServerSetup {
             PARAMETER_FILE, Files.readString(file).replaceAll("(?mi)^" + name + " = .*\n", ""));
       }
     }
+  }
+
+  @Override
+  public @Nullable Pattern findCrashPattern(ProcessConfiguration node) {
+    return PatroniTool.isSelected(node.plan().settings())
+            && node.plan().getProcess(node.name()).role() == Role.DATABASE
+        ? PatroniSetup.SERVER_CRASH
+        : null;
   }
 
   @Override

@@ -48,7 +48,8 @@ public final class ServerLauncher implements NodeLauncher {
       // A power cut must not take the installation with it.
       directory.syncImage();
     }
-    return new LaunchCommand.Native(directory.wrapCommand(command), Map.of());
+    return new LaunchCommand.Native(
+        directory.wrapCommand(command), Map.of(), setup.findCrashPattern(node));
   }
 
   @Override

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.RestoreRequest;
 import org.lossmeter.settings.ProcessConfiguration;
 
@@ -16,6 +18,11 @@ public interface ServerSetup {
    */
   List<String> prepareServer(ProcessConfiguration node, ServerDirectory directory)
       throws IOException;
+
+  /** See {@link org.lossmeter.adapter.LaunchCommand.Native#crashPattern}. */
+  default @Nullable Pattern findCrashPattern(ProcessConfiguration node) {
+    return null;
+  }
 
   /** See {@link org.lossmeter.adapter.NodeLauncher#restoreNode}. */
   default void restoreServer(RestoreRequest request, ServerDirectory directory) throws IOException {

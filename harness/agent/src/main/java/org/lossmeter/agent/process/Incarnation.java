@@ -30,6 +30,7 @@ public final class Incarnation {
   private final Process process;
   private final @Nullable RoleProcessHandle control;
   private final BooleanSupplier portCheck;
+  private final @Nullable SupervisorLog supervisorLog;
   private final long startNanos = System.nanoTime();
   private final AtomicLong cpuNanos = new AtomicLong();
   private final AtomicLong peakResidentBytes = new AtomicLong();
@@ -42,11 +43,16 @@ public final class Incarnation {
   /** True from before a fault step's SIGSTOP until after its SIGCONT. */
   private volatile boolean stopPlanned;
 
-  Incarnation(ProcessTree tree, @Nullable RoleProcessHandle control, BooleanSupplier portCheck) {
+  Incarnation(
+      ProcessTree tree,
+      @Nullable RoleProcessHandle control,
+      BooleanSupplier portCheck,
+      @Nullable SupervisorLog supervisorLog) {
     this.tree = tree;
     this.process = tree.getRoot();
     this.control = control;
     this.portCheck = portCheck;
+    this.supervisorLog = supervisorLog;
     if (control != null) {
       control.awaitReady().thenRun(() -> ready = true);
     }
@@ -182,7 +188,25 @@ public final class Incarnation {
 
   void sampleState() {
     boolean plannedBefore = stopPlanned;
-    stops.recordSample(isStopped(), plannedBefore || stopPlanned, System.nanoTime());
+    boolean stopped =
+        supervisorLog == null
+            ? isStopped()
+            : tree.sampleHandles().stream().anyMatch(OsProcesses::isStopped);
+    stops.recordSample(stopped, plannedBefore || stopPlanned, System.nanoTime());
+    readSupervisorLog();
+  }
+
+  /** Returns how often a supervised server has crashed before a planned exit. */
+  long countServerCrashes() {
+    readSupervisorLog();
+    return supervisorLog == null ? 0 : supervisorLog.getCrashCount();
+  }
+
+  /** Synchronized with {@link #planExit}, because a planned kill also logs a crash. */
+  private synchronized void readSupervisorLog() {
+    if (supervisorLog != null && !exitPlanned && isAlive()) {
+      supervisorLog.readNewLines();
+    }
   }
 
   StopTracker getStops() {
@@ -206,8 +230,9 @@ public final class Incarnation {
     stopPlanned = true;
   }
 
-  void planExit() {
+  synchronized void planExit() {
     sampleUsage();
+    readSupervisorLog();
     exitPlanned = true;
   }
 }

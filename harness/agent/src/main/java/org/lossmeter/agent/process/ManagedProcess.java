@@ -266,7 +266,8 @@ public final class ManagedProcess {
   private Map<UnplannedFault.Kind, Long> countUnplannedFaults() {
     return Map.of(
         UnplannedFault.Kind.EXITED,
-        unplannedExits.get(),
+        unplannedExits.get()
+            + incarnations.stream().mapToLong(Incarnation::countServerCrashes).sum(),
         UnplannedFault.Kind.STOPPED,
         countUnplannedStopSamples(),
         UnplannedFault.Kind.AGENT_RESTARTED,

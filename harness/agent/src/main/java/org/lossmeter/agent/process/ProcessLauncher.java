@@ -59,6 +59,7 @@ public record ProcessLauncher(
     LaunchCommand launch = prepareCommand(configuration);
     Redirect log = Redirect.appendTo(files.getLogFile().toFile());
     ProcessBuilder builder = new ProcessBuilder().redirectError(log);
+    SupervisorLog supervisorLog = null;
     if (launch instanceof LaunchCommand.JavaMain main) {
       JitMode jitMode = RoleCommands.selectJitMode(process.role(), plan.settings());
       builder.command().addAll(JavaCommands.buildCommand(main, jitMode));
@@ -66,6 +67,9 @@ public record ProcessLauncher(
     } else if (launch instanceof LaunchCommand.Native program) {
       builder.command().addAll(program.arguments());
       builder.redirectOutput(log).environment().putAll(program.environment());
+      if (program.crashPattern() != null) {
+        supervisorLog = new SupervisorLog(files.getLogFile(), program.crashPattern());
+      }
     }
     builder.command(network.wrapCommand(process, builder.command()));
     boolean isNative = launch instanceof LaunchCommand.Native;
@@ -73,7 +77,8 @@ public record ProcessLauncher(
     return new Incarnation(
         tree,
         isNative ? null : new RoleProcessHandle(tree.getRoot()),
-        () -> network.acceptsConnections(process.address()));
+        () -> network.acceptsConnections(process.address()),
+        supervisorLog);
   }
 
   /** Returns whether the local configuration may supply the process's program or adapter. */

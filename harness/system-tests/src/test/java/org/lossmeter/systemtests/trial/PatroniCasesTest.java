@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -14,6 +18,34 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Tag("extended")
 @Tag("postgresql")
 class PatroniCasesTest {
+  /** Patroni outlives its server, and restarts it. */
+  @Test
+  void crashOfTheServerIsAnUnplannedFault(@TempDir Path directory) throws Exception {
+    String[] settings =
+        "database.type=postgresql failover.manager=patroni failover.detection_timeout=6s load.rate=100 load.on_timeout=close"
+            .split(" ");
+    AdapterContractTest.assumeRunnable(List.of(settings));
+    try (RunningTrial trial = new RunningTrial(directory, settings)) {
+      ProcessHandle standby = Objects.requireNonNull(trial.awaitLoad().get("database-3"));
+      standby
+          .descendants()
+          .filter(
+              process ->
+                  isServer(process)
+                      && process.parent().filter(PatroniCasesTest::isServer).isPresent())
+          .min(Comparator.comparing(process -> process.info().startInstant().orElse(Instant.MAX)))
+          .orElseThrow()
+          .destroyForcibly();
+
+      assertThat(trial.awaitResult(5).get("reason_details").toString())
+          .contains("database-3 exited without a fault step");
+    }
+  }
+
+  private static boolean isServer(ProcessHandle process) {
+    return process.info().command().orElse("").endsWith("/postgres");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
