@@ -21,6 +21,12 @@ public interface WriteClient extends AutoCloseable {
     return Duration.ZERO;
   }
 
+  /**
+   * Called when the load starts. From then on, a node's weaker durability is an effect of the
+   * fault, and must not prevent a connection.
+   */
+  default void endSetup() {}
+
   @Override
   void close();
 }

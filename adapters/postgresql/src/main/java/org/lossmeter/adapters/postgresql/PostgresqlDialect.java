@@ -75,8 +75,10 @@ final class PostgresqlDialect implements SqlDialect {
   @Override
   public void prepareLoadSession(SqlSession session, TrialSettings settings)
       throws SQLException, PermanentSetupException {
-    checkCommitLevel(session, settings);
-    checkFreeConnections(session, settings.load());
+    // At a weaker level, a commit can be acknowledged while the abandoned ones still wait.
+    if (!isWeakerLevel(queryCommitLevel(session), settings.replication())) {
+      checkFreeConnections(session, settings.load());
+    }
   }
 
   /**
@@ -96,33 +98,32 @@ final class PostgresqlDialect implements SqlDialect {
     }
   }
 
-  /**
-   * The load keeps the server's {@code synchronous_commit}, which a pooler or a default of the role
-   * must not weaken. A step that changes it is the fault under test.
-   */
-  private static void checkCommitLevel(SqlSession session, TrialSettings settings)
+  /** A pooler or a default of the role must not weaken the server's {@code synchronous_commit}. */
+  @Override
+  public void checkDurability(SqlSession session, TrialSettings settings)
       throws SQLException, PermanentSetupException {
-    if (PostgresqlFormat.INSTANCE
-        .listChangedNames(settings)
-        .contains(ServerParameters.SYNCHRONOUS_COMMIT)) {
-      return;
-    }
     ReplicationSettings expected = settings.replication();
-    boolean awaitsStandby = expected.mode() != ReplicationMode.ASYNC;
-    boolean awaitsFsync = expected.ackPoint() == AckPoint.FSYNC;
-    String level = session.queryText("SHOW synchronous_commit");
-    boolean weaker =
-        switch (level) {
-          case "off" -> awaitsStandby || awaitsFsync;
-          case "local" -> awaitsStandby;
-          case "remote_write" -> awaitsStandby && awaitsFsync;
-          default -> false;
-        };
-    if (weaker) {
+    String level = queryCommitLevel(session);
+    if (isWeakerLevel(level, expected)) {
       throw new PermanentSetupException(
           "synchronous_commit is %s on a load connection, but the trial has replication.mode %s and ack_point %s"
               .formatted(level, expected.mode().getLabel(), expected.ackPoint().getLabel()));
     }
+  }
+
+  private static String queryCommitLevel(SqlSession session) throws SQLException {
+    return session.queryText("SHOW synchronous_commit");
+  }
+
+  private static boolean isWeakerLevel(String level, ReplicationSettings expected) {
+    boolean awaitsStandby = expected.mode() != ReplicationMode.ASYNC;
+    boolean awaitsFsync = expected.ackPoint() == AckPoint.FSYNC;
+    return switch (level) {
+      case "off" -> awaitsStandby || awaitsFsync;
+      case "local" -> awaitsStandby;
+      case "remote_write" -> awaitsStandby && awaitsFsync;
+      default -> false;
+    };
   }
 
   /** A cancel request carries the session's secret key. */

@@ -102,6 +102,14 @@ class PostgresqlDialectTest {
   }
 
   @Test
+  void loadContinuesAtAWeakerCommitLevelAfterSetup() throws Exception {
+    load.endSetup();
+    primary.executeStatement("ALTER ROLE lossmeter SET synchronous_commit = local");
+
+    assertThat(awaitReply(load.sendWrite(NODE_1, "weak"))).isEqualTo("ACKNOWLEDGED");
+  }
+
+  @Test
   void abandonedCommitsLeaveConnectionsForTheRead() throws Exception {
     cluster.getAdmin().fence(NODE_2, 2);
     cluster.getAdmin().fence(NODE_3, 2);
@@ -124,6 +132,12 @@ class PostgresqlDialectTest {
       reader.readState(
           NODE_1, () -> (key, keyOffset, keyLength, value, valueOffset, valueLength) -> {});
     }
+
+    // A commit that awaits no standby cannot be abandoned, so the load must send it.
+    load.endSetup();
+    primary.executeStatement(
+        "SET synchronous_commit = local; ALTER ROLE lossmeter SET synchronous_commit = local");
+    assertThat(awaitReply(load.sendWrite(NODE_1, "weak"))).isEqualTo("ACKNOWLEDGED");
   }
 
   /** A function of the same name gives the INSERT another server's identity, as a pooler would. */

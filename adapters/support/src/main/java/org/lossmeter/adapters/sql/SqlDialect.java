@@ -33,6 +33,10 @@ public interface SqlDialect {
   void prepareLoadSession(SqlSession session, TrialSettings settings)
       throws SQLException, PermanentSetupException;
 
+  /** Throws if a load session of the set-up commits less durably than {@code settings} state. */
+  default void checkDurability(SqlSession session, TrialSettings settings)
+      throws SQLException, PermanentSetupException {}
+
   /** Returns the address at which the server accepted the session. Called behind a router only. */
   default Endpoint queryServerAddress(SqlSession session) throws SQLException {
     throw new SQLFeatureNotSupportedException(

@@ -45,6 +45,7 @@ public final class SqlWriteClient implements WriteClient {
   private final SqlWorkload workload;
   private final SqlSessionPool nodeSessions;
   private final NodeResolver resolver;
+  private volatile boolean setupEnded;
 
   /** {@code connectors} creates a connector that logs in as the load's user. */
   public SqlWriteClient(
@@ -87,7 +88,12 @@ public final class SqlWriteClient implements WriteClient {
         () -> {
           connection.runSession(
               node,
-              session -> locateNode(node, session),
+              session -> {
+                if (!setupEnded) {
+                  dialect.checkDurability(session, dialer.getPlan().settings());
+                }
+                return locateNode(node, session);
+              },
               this::resolveIdentity,
               ackGaps,
               dialer.getPlan().settings(),
@@ -95,6 +101,11 @@ public final class SqlWriteClient implements WriteClient {
           openConnections.remove(connection);
         });
     return connected;
+  }
+
+  @Override
+  public void endSetup() {
+    setupEnded = true;
   }
 
   private String locateNode(String peer, SqlSession session) throws SQLException, IOException {

@@ -38,6 +38,10 @@ public final class LoadSession implements AutoCloseable {
     return listener;
   }
 
+  public void endSetup() {
+    client.endSetup();
+  }
+
   public boolean cancelWrite() throws Exception {
     return group.submit(Objects.requireNonNull(connection, "no write was sent")::cancel).get();
   }

@@ -47,6 +47,7 @@ final class ConnectionPool {
   private final long[] stallEndMicros;
 
   private final Set<String> probedNodes = new HashSet<>();
+  private final Set<String> refusedNodes = new HashSet<>();
   private long fullStallExpiryMicros = Long.MIN_VALUE;
   private boolean repliesStalled;
   private boolean draining;
@@ -139,6 +140,15 @@ final class ConnectionPool {
     Arrays.stream(connections).filter(Objects::nonNull).forEach(ClientConnection::startDraining);
   }
 
+  void endSetup() {
+    writeClient.endSetup();
+  }
+
+  /** Returns whether the latest connection to some node failed a check of lossmeter's own. */
+  boolean hasRefusedNode() {
+    return !refusedNodes.isEmpty();
+  }
+
   @Nullable String findSetupFailure() {
     return setupFailure;
   }
@@ -202,6 +212,9 @@ final class ConnectionPool {
           timer.cancel(false);
           if (failure instanceof PermanentSetupException) {
             setupFailure = "the load connection to " + node + " failed: " + failure.getMessage();
+            refusedNodes.add(node);
+          } else {
+            refusedNodes.remove(node);
           }
           callback.accept(connection);
         });

@@ -168,7 +168,7 @@ final class LoadGenerator {
 
   private void offerSlot(int clientIndex, long nowMicros) {
     ClientConnection connection = pool.findConnection(clientIndex);
-    if (connection != null && connection.isThrottled()) {
+    if (connection == null ? pool.hasRefusedNode() : connection.isThrottled()) {
       // Like a late slot, it was not offered to the database.
       lateCount++;
       return;

@@ -177,6 +177,7 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
       elapsedMicros = TimeUnit.MILLISECONDS.toMicros(elapsedMillis);
       loadStartMicros = readClockMicros() - elapsedMicros;
       generator.joinSchedule(elapsedMicros);
+      pool.endSetup();
       state = WorkerStatus.State.RUNNING;
     }
     return CompletableFuture.completedFuture(null);

@@ -17,6 +17,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapter.WriteClient;
 import org.lossmeter.adapter.WriteConnection;
 import org.lossmeter.adapter.WriteListener;
@@ -27,6 +28,8 @@ final class SimulatedDatabase implements WriteClient {
   final List<Write> writes = new ArrayList<>();
   final List<Connection> connections = new CopyOnWriteArrayList<>();
   final Set<String> silentNodes = new HashSet<>();
+  boolean refusing;
+  boolean setupEnded;
   String primary = "database-1";
   boolean supportsCancel;
 
@@ -158,9 +161,17 @@ final class SimulatedDatabase implements WriteClient {
     if (!node.equals(primary)) {
       return CompletableFuture.failedFuture(new IOException(node + " is not the primary"));
     }
+    if (refusing) {
+      return CompletableFuture.failedFuture(new PermanentSetupException("sql_log_bin is OFF"));
+    }
     Connection connection = new Connection(proxiedNode.orElse(node), listener);
     connections.add(connection);
     return CompletableFuture.completedFuture(connection);
+  }
+
+  @Override
+  public void endSetup() {
+    setupEnded = true;
   }
 
   void acknowledgeWrites() {

@@ -60,6 +60,24 @@ class SlotCountersTest {
   }
 
   @Test
+  void startOfTheLoadEndsTheSetupOfTheClient() {
+    assertThat(simulated.database.setupEnded).isTrue();
+  }
+
+  @Test
+  void slotsAreDroppedWhileTheHarnessRefusesThePrimary() {
+    simulated.database.refusing = true;
+    simulated.database.close();
+    simulated.runTicks(1_000);
+    assertThat(simulated.getStatus().slots().droppedLate()).isGreaterThan(900);
+
+    simulated.database.primary = "none";
+    simulated.runTicks(1_000);
+
+    assertThat(simulated.getStatus().slots().skippedDisconnected()).isGreaterThan(900);
+  }
+
+  @Test
   void deliberateStallAndItsReconnectExplainEveryMissingAck() {
     simulated.database.connections.get(0).stalled = true;
 
