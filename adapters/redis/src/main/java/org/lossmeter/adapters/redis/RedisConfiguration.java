@@ -98,8 +98,6 @@ record RedisConfiguration(SortedMap<String, String> parameters) {
       return new SettingConflict(
           unsynced, getValue(unsynced), "replication.ack_point must be receive");
     }
-    return unsynced == null && settings.replication().ackPoint() == AckPoint.RECEIVE
-        ? new SettingConflict(APPEND_FSYNC, "always", "replication.ack_point must be fsync")
-        : findUnsupportedParameter(settings);
+    return findUnsupportedParameter(settings);
   }
 }

@@ -12,6 +12,7 @@ import org.lossmeter.adapter.Position;
 import org.lossmeter.adapters.SettingConflict;
 import org.lossmeter.recording.ProbeCodec;
 import org.lossmeter.recording.observation.ServerObservation;
+import org.lossmeter.settings.AckPoint;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.ProcessPlan;
@@ -183,17 +184,26 @@ class RedisObserver implements ClusterObserver {
         node, RedisConnector.STATUS_TIMEOUT, RedisConfiguration::queryConfiguration);
   }
 
-  private void confirmSettings(String node) throws IOException {
-    SettingConflict conflict = queryConfiguration(node).findConflict(plan.settings());
-    if (conflict != null) {
-      throw conflict.toSetupException(node);
+  /** The weakest node decides the ack point. */
+  private void confirmSettings(String primary) throws IOException {
+    boolean allSynced = true;
+    for (String node : nodes) {
+      RedisConfiguration configuration = queryConfiguration(node);
+      SettingConflict conflict = configuration.findConflict(plan.settings());
+      if (conflict != null) {
+        throw conflict.toSetupException(node);
+      }
+      allSynced &= configuration.findUnsyncedParameter(plan.settings()) == null;
+    }
+    if (allSynced && plan.settings().replication().ackPoint() == AckPoint.RECEIVE) {
+      throw new SettingConflict(
+              RedisConfiguration.APPEND_FSYNC, "always", "replication.ack_point must be fsync")
+          .toSetupException(primary);
     }
   }
 
   private void confirmPrimary(String primary) throws IOException {
-    for (String node : nodes) {
-      confirmSettings(node);
-    }
+    confirmSettings(primary);
     ServerInfo info = connector.queryInfo(primary);
     if (!info.isPrimary() || info.countOnlineReplicas() < nodes.size() - 1) {
       throw new IOException(

@@ -206,6 +206,8 @@ class RedisReplicationTest {
     cluster.assertAttachRefused("ack_point must be fsync", login, "replication.ack_point=receive");
     connector.runQuery(NODE_3, TIMEOUT, jedis -> jedis.configSet("appendonly", "no"));
     cluster.assertAttachRefused("database-3 has appendonly=no", login);
+    // The weakest node decides.
+    cluster.attachCluster(login, "replication.ack_point=receive");
     connector.runQuery(NODE_2, TIMEOUT, jedis -> jedis.aclSetUser("default", "-config"));
     cluster.assertAttachRefused("database-2 has appendfsync=unknown", login);
   }
