@@ -10,3 +10,18 @@
 the same or a later generation has ended it and lists all its uncounted attempts. A running campaign stays pending.
 
 **Test.** `CampaignRebuildTest.onlyALaterCopyEndsThePendingTrialsOfAKilledCampaign`.
+
+## A resumed backup ended a trial that it never knew
+
+**Found by** an independent tester (a model) of the campaigns.
+
+**Symptom.** A killed night's remote attempt lost 785 writes. Pooled with a clean night, the answer was "not yet". Adding an earlier
+backup that had been resumed elsewhere made it "yes".
+
+**Cause.** The check above left the trial pending, but `TrialSummary.mergeCopies` still took the flag from the copy with most recordings.
+
+**Fix.** A trial that is pending in any copy after that check stays pending.
+
+**Cost.** A pending copy without `progress.json` has no generation, so it must be left out of the report.
+
+**Test.** `PoolingTest.copyWithMoreRecordingsEndsNoPendingTrial`, which failed without the fix.

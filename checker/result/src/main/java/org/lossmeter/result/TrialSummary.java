@@ -3,8 +3,6 @@ package org.lossmeter.result;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.soabase.recordbuilder.core.RecordBuilder;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -111,7 +109,8 @@ public record TrialSummary(
 
   /**
    * Merges the copies of each trial. {@code selector} chooses between two copies of an attempt,
-   * which only the first trial that lists it keeps.
+   * which only the first trial that lists it keeps. A trial is pending if any copy is, because the
+   * others may never have known its unfinished attempt.
    */
   public static List<TrialSummary> mergeCopies(
       List<TrialSummary> trials, BinaryOperator<AttemptSummary> selector) {
@@ -125,19 +124,10 @@ public record TrialSummary(
       for (AttemptSummary copy : listAttempts(copies)) {
         Optional.ofNullable(unassigned.remove(getIdentifier(copy))).ifPresent(attempts::add);
       }
-      // Of two copies with as many recordings, the pending one may be the later.
-      TrialSummary latest =
-          Collections.max(
-              copies,
-              Comparator.comparingLong(TrialSummary::countRecordings)
-                  .thenComparing(TrialSummary::pending));
-      merged.add(latest.withAttempts(attempts));
+      boolean pending = copies.stream().anyMatch(TrialSummary::pending);
+      merged.add(copies.get(0).withAttempts(attempts).withPending(pending));
     }
     return merged;
-  }
-
-  private long countRecordings() {
-    return attempts.stream().filter(attempt -> attempt.recordingDigest() != null).count();
   }
 
   private static String getIdentifier(AttemptSummary attempt) {

@@ -45,6 +45,16 @@ class PoolingTest {
   }
 
   @Test
+  void copyWithMoreRecordingsEndsNoPendingTrial() {
+    campaign.addCleanTrial();
+    TrialSummary resumed = campaign.trials.get(0);
+    TrialSummary killed = resumed.withAttempts(List.of()).withPending(true);
+
+    assertThat(Pooling.mergeCopies(List.of(killed, resumed)))
+        .containsExactly(resumed.withPending(true));
+  }
+
+  @Test
   void serversBuildsAndSettingsEachMakeAVariant() {
     assertThat(campaign.addCleanTrial().listProfiles().get(0).variant()).isNull();
     campaign
