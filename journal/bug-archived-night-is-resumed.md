@@ -26,3 +26,20 @@ attempts once a later campaign has ended.
 parent directory after such a night now continues it, unless it omits `--resume`.
 
 **Test.** `NightlyCampaignTest.nightThatReachedItsDeadlineIsRebuiltOnlyAfterTheLossOfItsDisk`, which failed without the fix.
+
+## That fix continued the night of a wiped workspace
+
+**Found by** a developer (a model) who reviewed that cost.
+
+**Symptom.** After a night had reached its deadline and its parent directory was deleted, the documented nightly command resumed it.
+Version 0.2.0 started a new campaign.
+
+**Cause.** A wiped workspace leaves the same files as a lost disk.
+
+**Fix.** The manual asks for an empty directory for a rebuild, whereas the nightly command creates its own. Such a night is now rebuilt
+only in a directory that already exists.
+
+**Cost.** The operator must create that directory. A job that wipes its workspace and creates the output directory itself asks for a
+rebuild, so it must omit that step or `--resume`.
+
+**Test.** The same test has three more cases. The two with a deleted parent failed without the fix.

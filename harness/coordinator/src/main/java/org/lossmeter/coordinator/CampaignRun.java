@@ -89,7 +89,12 @@ public final class CampaignRun {
             saved.isPresent() || !resume
                 ? saved.orElse(fresh)
                 : UnfinishedCampaigns.selectCampaign(
-                        fleet, stored, planDigest, directory, options.log())
+                        fleet,
+                        stored,
+                        planDigest,
+                        directory,
+                        lock.hasCreatedDirectory(),
+                        options.log())
                     .orElse(fresh);
         StoredAttempt.requireInactive(
             stored.stream().filter(attempt -> !identity.ownsAttempt(attempt)));

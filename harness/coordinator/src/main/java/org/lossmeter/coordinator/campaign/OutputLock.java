@@ -10,6 +10,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -27,9 +28,13 @@ public final class OutputLock implements Closeable {
   private static final long PROBE_OFFSET = 1;
 
   private final FileChannel channel;
+  private final Path directory;
+  private final boolean directoryCreated;
 
-  private OutputLock(FileChannel channel) {
+  private OutputLock(FileChannel channel, Path directory, boolean directoryCreated) {
     this.channel = channel;
+    this.directory = directory;
+    this.directoryCreated = directoryCreated;
   }
 
   /**
@@ -39,8 +44,9 @@ public final class OutputLock implements Closeable {
    */
   public static OutputLock acquire(Path directory) throws IOException {
     FileChannel channel;
+    boolean directoryCreated = !Files.isDirectory(directory);
     try {
-      if (!Files.isDirectory(directory)) {
+      if (directoryCreated) {
         createDurably(directory.toAbsolutePath());
       }
       channel = FileChannel.open(directory.resolve(FILE_NAME), CREATE, WRITE);
@@ -50,12 +56,18 @@ public final class OutputLock implements Closeable {
               .formatted(directory, e.getClass().getSimpleName(), e.getMessage()),
           e);
     }
-    if (channel.tryLock(OWNER_OFFSET, 1, /* shared= */ false) == null) {
+    // The previous holder may have deleted the file after it was opened here.
+    if (channel.tryLock(OWNER_OFFSET, 1, /* shared= */ false) == null
+        || !Files.exists(directory.resolve(FILE_NAME))) {
       channel.close();
       throw createLockedException(directory);
     }
     channel.lock(PROBE_OFFSET, 1, /* shared= */ false);
-    return new OutputLock(channel);
+    return new OutputLock(channel, directory, directoryCreated);
+  }
+
+  public boolean hasCreatedDirectory() {
+    return directoryCreated;
   }
 
   /** Must not be called by the lock's holder: closing any channel releases a POSIX lock. */
@@ -96,9 +108,15 @@ public final class OutputLock implements Closeable {
     }
   }
 
+  /** Deletes a directory that {@link #acquire} created if it holds only the lock file. */
   @Override
   public void close() throws IOException {
-    channel.close();
+    try (channel) {
+      if (directoryCreated && Arrays.equals(directory.toFile().list(), new String[] {FILE_NAME})) {
+        Files.delete(directory.resolve(FILE_NAME));
+        Files.delete(directory.toRealPath());
+      }
+    }
   }
 
   private static UsageException createLockedException(Path directory) {

@@ -30,12 +30,17 @@ public final class UnfinishedCampaigns {
    * Returns the latest campaign of {@code outputDirectory} if it has not ended. Otherwise returns
    * the latest of all if it is open and has lost its own directory; a nightly job must not continue
    * the previous night.
+   *
+   * @param directoryCreated whether this run created {@code outputDirectory}. A deleted workspace
+   *     is indistinguishable from a lost disk, so only an existing directory selects a campaign
+   *     that reached its deadline
    */
   public static Optional<CampaignIdentity> selectCampaign(
       Fleet fleet,
       Collection<StoredAttempt> attempts,
       String planDigest,
       Path outputDirectory,
+      boolean directoryCreated,
       Consumer<String> log)
       throws IOException {
     Map<String, CampaignMarker> markers =
@@ -79,7 +84,7 @@ public final class UnfinishedCampaigns {
     }
     CampaignIdentity identity = CampaignIdentity.parseLabels(marker.labels());
     if (marker.status() == CampaignMarker.Status.DEADLINE_REACHED
-        && isEarlierNight(marker, identity)) {
+        && (directoryCreated || isEarlierNight(marker, identity))) {
       return Optional.empty();
     }
     if (own.isEmpty() && isEarlierNight(marker, identity)) {

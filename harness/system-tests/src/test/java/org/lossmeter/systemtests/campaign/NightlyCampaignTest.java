@@ -117,9 +117,16 @@ class NightlyCampaignTest extends SimulatedCampaignFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"disk,disk/night,3", "disk,other,3", "disk/night,disk/night,5"})
+  @CsvSource({
+    "disk,disk/night,true,3",
+    "disk,other,true,3",
+    "disk/night,disk/night,true,5",
+    "disk/night,disk/night,false,5",
+    "disk,disk/night,false,5",
+    "disk,disk/next,false,5"
+  })
   void nightThatReachedItsDeadlineIsRebuiltOnlyAfterTheLossOfItsDisk(
-      String deleted, String output, int expectedExitCode) throws Exception {
+      String deleted, String output, boolean outputExists, int expectedExitCode) throws Exception {
     fixture.writeCampaign(2, 0, LOAD);
     LossmeterProcess first = startNight("disk/night");
     awaitNextController().finishAttempt(7);
@@ -128,8 +135,25 @@ class NightlyCampaignTest extends SimulatedCampaignFixture {
     first.awaitExit(3);
     fixture.startCampaign("disk/night", "--resume", "--deadline=1s").awaitExit(3);
     deleteDirectory(deleted);
+    if (outputExists) {
+      Files.createDirectories(directory.resolve(output));
+    }
 
     fixture.startCampaign(output, "--resume", "--deadline=1s").awaitExit(expectedExitCode);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void refusedNightDeletesOnlyADirectoryThatItCreated(boolean outputExists) throws Exception {
+    fixture.writeCampaign(1, 0, LOAD);
+    if (outputExists) {
+      Files.createDirectories(directory.resolve("nights/tuesday"));
+    }
+    fleet.listAgents().forEach(fleet::disconnectAgent);
+
+    startNight("nights/tuesday").awaitExit(2);
+
+    assertThat(Files.exists(directory.resolve("nights/tuesday"))).isEqualTo(outputExists);
   }
 
   @ParameterizedTest
