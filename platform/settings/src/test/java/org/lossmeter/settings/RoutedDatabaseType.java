@@ -22,6 +22,11 @@ public final class RoutedDatabaseType implements DatabaseType, DatabaseType.Regi
   }
 
   @Override
+  public boolean hasTransactions() {
+    return true;
+  }
+
+  @Override
   public Topology describeTopology(TrialSettings settings) {
     int nodeCount = settings.database().nodes();
     Topology topology = Topology.ofServers(nodeCount);

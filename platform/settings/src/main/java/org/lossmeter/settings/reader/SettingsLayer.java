@@ -21,7 +21,8 @@ public final class SettingsLayer {
 
   /** A layer that sets one name of a set replaces all names of that set. */
   private static final List<Set<String>> ALTERNATIVES =
-      List.of(LOAD_LENGTHS, Set.of("fault.type", "fault.steps"));
+      List.of(
+          LOAD_LENGTHS, Set.of("fault.type", "fault.steps"), Set.of("load.rate", "load.auto_rate"));
 
   /** The names that contain other settings; the empty name is the root. */
   private static final Set<String> GROUPS =

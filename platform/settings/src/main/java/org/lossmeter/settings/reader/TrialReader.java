@@ -159,6 +159,8 @@ public final class TrialReader {
   }
 
   private static DatabaseSettings readDatabase(Section section) {
+    // Recorded settings contain these observations. The resolver repeats them.
+    section.ignoreNames("database.sizes", "database.unread_files");
     return new DatabaseSettings(
         section
             .findValue("database.type")
@@ -330,10 +332,13 @@ public final class TrialReader {
     if (rateValue.isPresent() && fixedRate.isEmpty() && !stages.isEmpty()) {
       throw rateValue.get().createMismatch("a number, because load.stages sets the rates");
     }
+    // Recorded settings have load.auto_rate, with its upper limit in load.rate.
     boolean autoRate =
-        fixedRate.isEmpty()
-            && stages.isEmpty()
-            && (rateValue.isPresent() || !database.resolveType().sustainsDefaultRate());
+        section.getBoolean(
+                "load.auto_rate",
+                fixedRate.isEmpty()
+                    && (rateValue.isPresent() || !database.resolveType().sustainsDefaultRate()))
+            && stages.isEmpty();
     // One worker thread sustains well over 30,000 writes/s.
     long peakRate = stages.stream().mapToLong(LoadStage::rate).max().orElse(rate);
     int defaultWorkers = (int) Math.min(clients, Math.max(2, Math.min(8, peakRate / 30_000)));

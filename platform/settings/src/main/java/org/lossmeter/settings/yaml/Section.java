@@ -35,6 +35,11 @@ public final class Section {
     return Optional.ofNullable(values.get(name));
   }
 
+  /** Accepts {@code names} with any value. */
+  public void ignoreNames(String... names) {
+    List.of(names).forEach(values::remove);
+  }
+
   /** Returns the value of {@code name}, which the mapping {@code parent} must contain. */
   public Value requireValue(String name, Value parent) {
     return findValue(name)
