@@ -7,7 +7,7 @@ its [lease](bug-stale-cleanup-hook.md), so two attempts could have used one exis
 
 **Cause.** The list was only in memory.
 
-**Fix.** The agent stores it in `lease-holders.json`, with each lease's [term](bug-lease-stops-unattended-attempt.md).
+**Fix.** The agent stores it in `lease-holders.json`.
 
 **Cost.** Two durable writes per agent and attempt on an existing cluster.
 

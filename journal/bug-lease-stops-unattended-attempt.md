@@ -38,3 +38,14 @@ Both failed with the fix disabled.
 
 On a real Redis cluster with six agents, the coordinator and an idle agent were ended after 30 s. The attempt finished its 320 s of
 load, and a rebuild collected its 32,001 acks. The next attempt announced a wait of 1,429 s for that agent.
+
+## The term was reverted
+
+That overlap on a user's cluster is worse than an attempt that stops early and keeps its findings. The terms, their tests and the
+longer wait are gone, so an unreachable agent again delays a run by 400 s.
+
+**Rejected.** A term only if every agent has stored it: an agent that was replaced or lost its disk still knows none, and one dead
+agent would break the promise as before. A fixed maximum term: every dead agent would cost that wait, and longer attempts would still stop.
+
+**Open.** With a dead coordinator and an unreachable agent, the attempt stops after 4 minutes (`unattended-lease-expires`, in
+`ClusterLeaseTest.unreachableApproverPreventsTheRenewal`).

@@ -22,12 +22,6 @@
     </dependency>
     <dependency>
       <groupId>org.lossmeter</groupId>
-      <artifactId>lossmeter-common</artifactId>
-      <type>test-jar</type>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>org.lossmeter</groupId>
       <artifactId>lossmeter-adapter-builtin</artifactId>
       <scope>test</scope>
     </dependency>

@@ -17,9 +17,9 @@ import org.junit.jupiter.api.Test;
 import org.lossmeter.common.DurableFiles;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Json;
+import org.lossmeter.common.KnownIssue;
 import org.lossmeter.control.ClusterLeaseLimits;
 import org.lossmeter.control.Credentials;
-import org.lossmeter.control.LeaseHolder;
 import org.lossmeter.network.LoopbackPlans;
 import org.lossmeter.process.Uptime;
 import org.lossmeter.settings.AttemptPlan;
@@ -87,15 +87,14 @@ class ClusterLeaseTest extends AgentFixture {
   void listsLeaseHoldersUntilTheirRemoval() throws IOException {
     Endpoint first = new Endpoint("127.0.0.1", 1);
     Endpoint second = new Endpoint("127.0.0.1", 2);
-    api.addLeaseHolders(GENERATION, List.of(first, second), Duration.ofHours(1)).join();
+    api.addLeaseHolders(GENERATION, List.of(first, second)).join();
 
     api.removeLeaseHolders(GENERATION, List.of(first)).join();
 
     server.close();
     startConfiguredAgent();
 
-    assertThat(api.listLeaseHolders().join())
-        .containsExactly(new LeaseHolder(second, Duration.ofHours(1)));
+    assertThat(api.listLeaseHolders().join()).containsExactly(second);
   }
 
   @Test
@@ -111,8 +110,7 @@ class ClusterLeaseTest extends AgentFixture {
   void renewsItsLeaseOnceNoApproverHasACoordinator() throws IOException {
     api.renewClaim(GENERATION, "run").join();
     assertThat(api.approveLeaseRenewal().join()).isFalse();
-    api.setLeaseApprovers(GENERATION, ATTEMPT_ID, List.of(server.getEndpoint()), new Uptime("", 0))
-        .join();
+    api.setLeaseApprovers(GENERATION, ATTEMPT_ID, List.of(server.getEndpoint())).join();
     setLeaseAge(Duration.ofMinutes(2));
     String previousLease = Files.readString(getLeaseFile());
 
@@ -123,28 +121,12 @@ class ClusterLeaseTest extends AgentFixture {
   }
 
   @Test
-  void renewsItsLeaseWithoutApprovalDuringItsTerm() throws IOException {
-    try (Socket unconnected = new Socket()) {
-      unconnected.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
-      Endpoint unreachable = new Endpoint(AgentOptions.LOOPBACK_HOST, unconnected.getLocalPort());
-      Uptime start = setLeaseAge(Duration.ofMinutes(2));
-      String previousLease = Files.readString(getLeaseFile());
-      Uptime termEnd = new Uptime(start.bootId(), start.millis() + Duration.ofHours(1).toMillis());
-
-      api.setLeaseApprovers(GENERATION, ATTEMPT_ID, List.of(unreachable), termEnd).join();
-
-      waitUntil(() -> !Files.readString(getLeaseFile()).equals(previousLease));
-    }
-  }
-
-  @Test
   void unreachableApproverPreventsTheRenewal() throws IOException {
     try (Socket unconnected = new Socket()) {
       unconnected.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
       Endpoint unreachable = new Endpoint(AgentOptions.LOOPBACK_HOST, unconnected.getLocalPort());
       Uptime start = setLeaseAge(Duration.ofMinutes(2));
-      api.setLeaseApprovers(
-              GENERATION, ATTEMPT_ID, List.of(server.getEndpoint(), unreachable), start)
+      api.setLeaseApprovers(GENERATION, ATTEMPT_ID, List.of(server.getEndpoint(), unreachable))
           .join();
 
       for (int requestCount = 0; requestCount < 2; requestCount++) {
@@ -154,6 +136,10 @@ class ClusterLeaseTest extends AgentFixture {
       }
 
       assertThat(getLeaseFile()).hasBinaryContent(Json.toBytes(start));
+      // Without a renewal, the attempt does not outlive its coordinator by more than MAX_RUN_AGE.
+      byte[] lease = Files.readAllBytes(getLeaseFile());
+      KnownIssue.expectFailure(
+          "unattended-lease-expires", () -> assertThat(lease).isNotEqualTo(Json.toBytes(start)));
     }
   }
 

@@ -62,11 +62,11 @@ public interface AgentApi {
   CompletableFuture<Void> renewClusterLease(long generation, String attemptId, Uptime start);
 
   /**
-   * Lets the agent renew the attempt's lease itself until {@code termEnd}, and afterwards while
-   * every agent of {@code inventory} approves.
+   * Lets the agent renew the attempt's lease itself while every agent of {@code inventory}
+   * approves.
    */
   CompletableFuture<Void> setLeaseApprovers(
-      long generation, String attemptId, List<Endpoint> inventory, Uptime termEnd);
+      long generation, String attemptId, List<Endpoint> inventory);
 
   /** Approves a renewal without a coordinator, unless one is in contact with this agent. */
   CompletableFuture<Boolean> approveLeaseRenewal();
@@ -74,12 +74,12 @@ public interface AgentApi {
   /** Returns the time since the last approval, or since this agent's start. */
   CompletableFuture<Duration> getLeaseApprovalAge();
 
-  /** Durably stores which agents may hold a lease, for a later coordinator. */
-  CompletableFuture<Void> addLeaseHolders(long generation, List<Endpoint> holders, Duration term);
+  /** Stores in memory which agents may hold a lease, for a coordinator with another inventory. */
+  CompletableFuture<Void> addLeaseHolders(long generation, List<Endpoint> holders);
 
   CompletableFuture<Void> removeLeaseHolders(long generation, List<Endpoint> holders);
 
-  CompletableFuture<List<LeaseHolder>> listLeaseHolders();
+  CompletableFuture<List<Endpoint>> listLeaseHolders();
 
   /** Returns the attempts that got a lease on an attached cluster and are not cleaned up yet. */
   CompletableFuture<List<String>> listClusterLeases();

@@ -7,9 +7,6 @@ import java.time.Duration;
  * reading that the coordinator sent with the last renewal.
  */
 public final class ClusterLeaseLimits {
-  /** At this age, the agent tries to renew the lease itself. */
-  public static final Duration RENEWAL_AGE = Duration.ofMinutes(1);
-
   /** At this age, the agent stops the attempt and refuses its hooks. */
   public static final Duration MAX_RUN_AGE = Duration.ofMinutes(4);
 

@@ -10,7 +10,6 @@ import org.lossmeter.common.Numbers;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.control.AttemptProgress;
 import org.lossmeter.coordinator.attempt.AttemptContext;
-import org.lossmeter.coordinator.attempt.AttemptDeadline;
 import org.lossmeter.coordinator.attempt.AttemptInfo;
 import org.lossmeter.coordinator.attempt.AttemptPlans;
 import org.lossmeter.coordinator.attempt.AttemptRunner;
@@ -115,7 +114,7 @@ public final class TrialRun {
   /** A cancellation ends the wait, and then interrupts the attempt at its first poll. */
   private void awaitCluster(Fleet fleet) throws IOException, InterruptedException {
     while (settings.database().cluster() != null
-        && !fleet.getClusterLeases().tryAcquireCluster(AttemptDeadline.computeLeaseTerm(settings))
+        && !fleet.getClusterLeases().tryAcquireCluster()
         && !options.cancellation().await(CLUSTER_POLL_INTERVAL)) {
       fleet.requireControl();
     }

@@ -220,9 +220,8 @@ public final class Attempt {
     clusterLease.renewLease(start);
   }
 
-  public void startLeaseRenewal(List<Endpoint> approvers, Uptime termEnd) {
-    new UnattendedLeaseRenewal(clusterLease, approvers, termEnd, context, this::isActive)
-        .scheduleRenewal();
+  public void startLeaseRenewal(List<Endpoint> approvers) {
+    new UnattendedLeaseRenewal(clusterLease, approvers, context, this::isActive).scheduleRenewal();
   }
 
   public boolean hasClusterLease() {

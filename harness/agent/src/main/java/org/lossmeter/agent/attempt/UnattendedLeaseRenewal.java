@@ -9,23 +9,18 @@ import java.util.function.BooleanSupplier;
 import org.lossmeter.agent.service.AgentContext;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.control.AgentClient;
-import org.lossmeter.control.ClusterLeaseLimits;
 import org.lossmeter.control.Credentials;
 import org.lossmeter.process.BlockingTasks;
 import org.lossmeter.process.Uptime;
 
 /**
- * Renews {@code lease} after the coordinator's death. After {@code termEnd}, every agent of the
- * inventory must approve, so a later coordinator learns of each renewal from any agent that it
- * reaches.
+ * Renews {@code lease} after the coordinator's death. Every agent of the inventory must approve, so
+ * a later coordinator learns of each renewal from any agent that it reaches.
  */
 record UnattendedLeaseRenewal(
-    ClusterLease lease,
-    List<Endpoint> approvers,
-    Uptime termEnd,
-    AgentContext context,
-    BooleanSupplier active) {
+    ClusterLease lease, List<Endpoint> approvers, AgentContext context, BooleanSupplier active) {
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration RENEWAL_AGE = Duration.ofMinutes(1);
   private static final long APPROVAL_TIMEOUT_SECONDS = 30;
 
   void scheduleRenewal() {
@@ -36,10 +31,10 @@ record UnattendedLeaseRenewal(
 
   private void renewLease() throws IOException {
     try {
-      if (!lease.isYoungerThan(ClusterLeaseLimits.RENEWAL_AGE) && lease.allowsRun()) {
+      if (!lease.isYoungerThan(RENEWAL_AGE) && lease.allowsRun()) {
         // The lease must not start after any of the approvals.
         Uptime start = Uptime.readClock();
-        if (start.millis() <= termEnd.millis() || collectApprovals()) {
+        if (collectApprovals()) {
           lease.renewLease(start);
         }
       }

@@ -33,7 +33,6 @@ import org.lossmeter.control.CampaignMarker;
 import org.lossmeter.control.CampaignMarkerStore;
 import org.lossmeter.control.FileArea;
 import org.lossmeter.control.KeptData;
-import org.lossmeter.control.LeaseHolder;
 import org.lossmeter.control.MachineInfo;
 import org.lossmeter.control.RunClaim;
 import org.lossmeter.process.BlockingTasks;
@@ -174,12 +173,9 @@ public final class AgentService implements AgentApi {
 
   @Override
   public CompletableFuture<Void> setLeaseApprovers(
-      long generation, String attemptId, List<Endpoint> inventory, Uptime termEnd) {
+      long generation, String attemptId, List<Endpoint> inventory) {
     return runAsync(
-        () ->
-            checkGeneration(generation)
-                .getAttempt(attemptId)
-                .startLeaseRenewal(inventory, termEnd));
+        () -> checkGeneration(generation).getAttempt(attemptId).startLeaseRenewal(inventory));
   }
 
   @Override
@@ -193,12 +189,11 @@ public final class AgentService implements AgentApi {
   }
 
   @Override
-  public CompletableFuture<Void> addLeaseHolders(
-      long generation, List<Endpoint> holders, Duration term) {
+  public CompletableFuture<Void> addLeaseHolders(long generation, List<Endpoint> holders) {
     return runAsync(
         () -> {
           checkGeneration(generation);
-          leaseHolders.addHolders(holders, term);
+          leaseHolders.addHolders(holders);
         });
   }
 
@@ -212,7 +207,7 @@ public final class AgentService implements AgentApi {
   }
 
   @Override
-  public CompletableFuture<List<LeaseHolder>> listLeaseHolders() {
+  public CompletableFuture<List<Endpoint>> listLeaseHolders() {
     return callAsync(leaseHolders::listHolders);
   }
 

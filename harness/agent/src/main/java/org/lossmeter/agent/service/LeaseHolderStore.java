@@ -3,38 +3,36 @@ package org.lossmeter.agent.service;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.lossmeter.common.DurableFiles;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Json;
-import org.lossmeter.control.LeaseHolder;
 
 /** The durable list of lease holders. On a full disk, a change applies in memory. Thread-safe. */
 final class LeaseHolderStore {
   private final Path file;
-  private final Set<LeaseHolder> holders = new LinkedHashSet<>();
+  private final Set<Endpoint> holders = new LinkedHashSet<>();
 
   LeaseHolderStore(Path dataDirectory) throws IOException {
     file = dataDirectory.resolve("lease-holders.json");
     if (Files.exists(file)) {
-      holders.addAll(List.of(Json.fromBytes(Files.readAllBytes(file), LeaseHolder[].class)));
+      holders.addAll(List.of(Json.fromBytes(Files.readAllBytes(file), Endpoint[].class)));
     }
   }
 
-  synchronized void addHolders(List<Endpoint> agents, Duration term) throws IOException {
-    agents.forEach(agent -> holders.add(new LeaseHolder(agent, term)));
+  synchronized void addHolders(List<Endpoint> agents) throws IOException {
+    holders.addAll(agents);
     DurableFiles.replace(file, Json.toBytes(holders));
   }
 
   synchronized void removeHolders(List<Endpoint> agents) throws IOException {
-    holders.removeIf(holder -> agents.contains(holder.agent()));
+    agents.forEach(holders::remove);
     DurableFiles.replace(file, Json.toBytes(holders));
   }
 
-  synchronized List<LeaseHolder> listHolders() {
+  synchronized List<Endpoint> listHolders() {
     return List.copyOf(holders);
   }
 }

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.lossmeter.control.ClusterLeaseLimits;
 import org.lossmeter.settings.Action;
 import org.lossmeter.settings.FailoverSettings;
 import org.lossmeter.settings.FaultStep;
@@ -17,7 +16,7 @@ import org.lossmeter.settings.TrialSettings;
  * each phase, so this one expires only if the controller hangs or all machines are lost. Not
  * thread-safe.
  */
-public final class AttemptDeadline {
+final class AttemptDeadline {
   /** Covers set-up, seal and recording. */
   private static final Duration FIXED_ALLOWANCE = Duration.ofMinutes(10);
 
@@ -41,14 +40,6 @@ public final class AttemptDeadline {
     this.settings = settings;
     this.loadDuration =
         Collections.max(List.of(settings.load().computeDuration(), settings.computeFaultOffset()));
-  }
-
-  /** Returns the term with which a lease on an attached cluster lasts until the deadline. */
-  public static Duration computeLeaseTerm(TrialSettings settings) {
-    return new AttemptDeadline(settings)
-        .computeTimeout()
-        .minus(ClusterLeaseLimits.MAX_RUN_AGE)
-        .plus(ClusterLeaseLimits.RENEWAL_AGE);
   }
 
   /**

@@ -201,11 +201,7 @@ public final class AttemptRunner {
     if (clusterName == null) {
       return Certificates.addCertificate(plan);
     }
-    context
-        .fleet()
-        .getClusterLeases()
-        .grantLeases(
-            info.attemptId(), plan.getAgents(), AttemptDeadline.computeLeaseTerm(settings));
+    context.fleet().getClusterLeases().grantLeases(info.attemptId(), plan.getAgents());
     // Each agent refuses a plan whose nodes differ from its own configuration.
     AttachedCluster cluster = context.localConfiguration().clusters().get(clusterName);
     return cluster != null

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.lossmeter.control.CampaignMarker;
-import org.lossmeter.coordinator.attempt.AttemptDeadline;
 import org.lossmeter.coordinator.attempt.AttemptInfo;
 import org.lossmeter.coordinator.attempt.Cancellation;
 import org.lossmeter.coordinator.campaign.RunningAttempts.Completion;
@@ -34,7 +33,6 @@ public final class CampaignScheduler {
   private final CampaignMarkers markers;
   private final CampaignRecovery recovery;
   private final ProgressPublisher publisher;
-  private final Duration leaseTerm;
   private final TrialShapes shapes = new TrialShapes();
   private final long startNanos = System.nanoTime();
 
@@ -43,12 +41,6 @@ public final class CampaignScheduler {
     this.limits = limits;
     this.concurrency = new ConcurrencyLimit(limits.maxParallel());
     this.queue = new TrialQueue(plan);
-    this.leaseTerm =
-        plan.trials().stream()
-            .filter(CampaignScheduler::usesAttachedCluster)
-            .map(trial -> AttemptDeadline.computeLeaseTerm(trial.settings()))
-            .max(Duration::compareTo)
-            .orElse(Duration.ZERO);
     this.running = new RunningAttempts(context, queue);
     this.markers = new CampaignMarkers(context, queue, limits.deadline());
     this.recovery = new CampaignRecovery(context, queue, running, markers);
@@ -108,7 +100,7 @@ public final class CampaignScheduler {
           .ifPresent(gracePeriod -> context.getCancellation().cancel(DEADLINE_CAUSE, gracePeriod));
       List<CampaignTrial> trials = listStartableTrials();
       startTrials(trials);
-      if (running.countAttempts() > 0 || isAwaitingLease(trials)) {
+      if (running.countAttempts() > 0) {
         lastBusy = getElapsed();
       } else if (trials.isEmpty()) {
         return;
@@ -146,8 +138,8 @@ public final class CampaignScheduler {
 
   private void startTrials(List<CampaignTrial> trials) throws IOException {
     // A campaign with an attached cluster runs one attempt at a time, so none is running here.
-    if (trials.stream().anyMatch(CampaignScheduler::usesAttachedCluster)
-        && !context.getFleet().getClusterLeases().tryAcquireCluster(leaseTerm)) {
+    if (trials.stream().anyMatch(trial -> trial.settings().database().cluster() != null)
+        && !context.getFleet().getClusterLeases().tryAcquireCluster()) {
       return;
     }
     List<Placement> placements =
@@ -165,16 +157,6 @@ public final class CampaignScheduler {
     attempts.keySet().forEach(markers::addOpenAttempt);
     markers.publishMarker(CampaignMarker.Status.OPEN);
     attempts.forEach(running::startAttempt);
-  }
-
-  private boolean isAwaitingLease(List<CampaignTrial> trials) {
-    return trials.stream().anyMatch(CampaignScheduler::usesAttachedCluster)
-        && context.getFleet().getClusterLeases().hasUnexpiredLease()
-        && !context.getFleet().listAvailableMachines().isEmpty();
-  }
-
-  private static boolean usesAttachedCluster(CampaignTrial trial) {
-    return trial.settings().database().cluster() != null;
   }
 
   private Duration getElapsed() {

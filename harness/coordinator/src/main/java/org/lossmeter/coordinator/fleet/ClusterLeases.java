@@ -3,7 +3,6 @@ package org.lossmeter.coordinator.fleet;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -16,7 +15,6 @@ import java.util.function.LongSupplier;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.control.AgentApi;
 import org.lossmeter.control.ClusterLeaseLimits;
-import org.lossmeter.control.LeaseHolder;
 import org.lossmeter.process.Uptime;
 
 /**
@@ -52,10 +50,6 @@ public final class ClusterLeases {
   private final Set<Endpoint> knownAgents = ConcurrentHashMap.newKeySet();
 
   private final Set<Endpoint> reportedAgents = ConcurrentHashMap.newKeySet();
-
-  /** For each agent that may hold an earlier coordinator's lease, a time not before its grant. */
-  private final Map<Endpoint, Long> inheritedGrantNanos = new ConcurrentHashMap<>();
-
   private volatile boolean clusterUsed;
 
   /** Only {@code agents} get leases. Each may still hold one from an earlier coordinator. */
@@ -73,25 +67,20 @@ public final class ClusterLeases {
     agents.forEach(this::addKnownAgent);
   }
 
-  /**
-   * Gives a prepared attempt its lease on each of {@code holders}. They need no contact with any
-   * other machine for {@code term}.
-   */
-  public void grantLeases(String attemptId, Collection<Endpoint> holders, Duration term)
-      throws IOException {
+  /** Gives a prepared attempt its lease on each of {@code holders}. */
+  public void grantLeases(String attemptId, Collection<Endpoint> holders) throws IOException {
     sendGrants(attemptId, holders).requireAll("set-up");
     List<Endpoint> leasedAgents = holders.stream().filter(agents::contains).toList();
     // An unreachable agent must not fail an attempt that does not use it.
     caller.callAgents(
         agents,
         RENEWAL_TIMEOUT,
-        (agent, api) -> api.addLeaseHolders(generation.getAsLong(), leasedAgents, term));
-    sendLeaseStart(
+        (agent, api) -> api.addLeaseHolders(generation.getAsLong(), leasedAgents));
+    caller
+        .callAgents(
             leasedAgents,
             OPERATION_TIMEOUT,
-            term,
-            (api, termEnd) ->
-                api.setLeaseApprovers(generation.getAsLong(), attemptId, agents, termEnd))
+            (agent, api) -> api.setLeaseApprovers(generation.getAsLong(), attemptId, agents))
         .requireAll("set-up");
   }
 
@@ -100,25 +89,19 @@ public final class ClusterLeases {
     sendLeaseStart(
         holders,
         RENEWAL_TIMEOUT,
-        Duration.ZERO,
         (api, start) -> api.renewClusterLease(generation.getAsLong(), attemptId, start));
   }
 
   /**
    * Stops and cleans up the earlier attempts on the reachable agents, and returns whether the next
    * attempt may start. Call only while no attempt runs.
-   *
-   * @param term the term of this run's attempts, which is also assumed for an earlier coordinator's
-   *     lease that no reachable agent knows
    */
-  public boolean tryAcquireCluster(Duration term) {
+  public boolean tryAcquireCluster() {
     finishAttempts();
-    Map<Endpoint, List<LeaseHolder>> holders = fetchLeaseHolders();
-    agents.forEach(agent -> extendInheritedLease(agent, term));
     if (!leaseStartNanos.isEmpty()) {
       removeExpiredLeases();
     }
-    removeReleasedHolders(holders);
+    synchronizeLeaseHolders();
     reportedAgents.retainAll(leaseStartNanos.keySet());
     leaseStartNanos.forEach(
         (agent, start) -> {
@@ -133,64 +116,30 @@ public final class ClusterLeases {
     return leaseStartNanos.isEmpty();
   }
 
-  /** Returns whether {@link #tryAcquireCluster} waits for a lease that has not reached its end. */
-  public boolean hasUnexpiredLease() {
-    return leaseStartNanos.values().stream()
-        .anyMatch(
-            start -> nanoClock.getAsLong() - start < ClusterLeaseLimits.RELEASE_AGE.toNanos());
-  }
-
   /** Runs the clean-ups that reachable agents have deferred. Call after the run's last attempt. */
   public void finishRun() {
     if (clusterUsed) {
       finishAttempts();
-      removeReleasedHolders(fetchLeaseHolders());
+      synchronizeLeaseHolders();
     }
   }
 
   private void addKnownAgent(Endpoint agent) {
     if (knownAgents.add(agent)) {
-      inheritedGrantNanos.put(agent, nanoClock.getAsLong());
       leaseStartNanos.put(agent, nanoClock.getAsLong());
     }
   }
 
-  private void extendInheritedLease(Endpoint agent, Duration term) {
-    Long grantNanos = inheritedGrantNanos.get(agent);
-    if (grantNanos != null) {
-      advanceLeaseStart(agent, grantNanos + term.toNanos());
-    }
-  }
-
-  private void advanceLeaseStart(Endpoint agent, long startNanos) {
-    leaseStartNanos.merge(
-        agent, startNanos, (previous, next) -> next - previous > 0 ? next : previous);
-  }
-
-  /**
-   * Adds the holders that have left the inventory and their terms, and returns each agent's list.
-   */
-  private Map<Endpoint, List<LeaseHolder>> fetchLeaseHolders() {
-    inheritedGrantNanos.keySet().retainAll(leaseStartNanos.keySet());
-    Map<Endpoint, List<LeaseHolder>> replies =
+  /** Adds the holders that have left the inventory, and removes released ones from the agents. */
+  private void synchronizeLeaseHolders() {
+    Map<Endpoint, List<Endpoint>> replies =
         caller
             .callAgents(agents, OPERATION_TIMEOUT, (agent, api) -> api.listLeaseHolders())
             .values();
-    for (LeaseHolder holder : replies.values().stream().flatMap(List::stream).toList()) {
-      addKnownAgent(holder.agent());
-      extendInheritedLease(holder.agent(), holder.term());
-    }
-    return replies;
-  }
-
-  private void removeReleasedHolders(Map<Endpoint, List<LeaseHolder>> replies) {
+    List<Endpoint> holders = replies.values().stream().flatMap(List::stream).distinct().toList();
+    holders.forEach(this::addKnownAgent);
     List<Endpoint> released =
-        replies.values().stream()
-            .flatMap(List::stream)
-            .map(LeaseHolder::agent)
-            .distinct()
-            .filter(holder -> !leaseStartNanos.containsKey(holder))
-            .toList();
+        holders.stream().filter(holder -> !leaseStartNanos.containsKey(holder)).toList();
     if (!released.isEmpty()) {
       caller.callAgents(
           replies.keySet(),
@@ -251,19 +200,16 @@ public final class ClusterLeases {
     return sendLeaseStart(
         holders,
         OPERATION_TIMEOUT,
-        Duration.ZERO,
         (api, start) -> api.grantClusterLease(generation.getAsLong(), attemptId, start));
   }
 
   /**
-   * A lease starts at a reading of its agent's clock that has already arrived here, plus {@code
-   * offset}. So a request that was queued during a pause or partition extends no lease beyond
-   * {@link #leaseStartNanos}.
+   * A lease starts at a reading of its agent's clock that has already arrived here. So a request
+   * that was queued during a pause or partition extends no lease beyond {@link #leaseStartNanos}.
    */
   private Replies<Void> sendLeaseStart(
       Collection<Endpoint> holders,
       Duration timeout,
-      Duration offset,
       BiFunction<AgentApi, Uptime, CompletableFuture<Void>> request) {
     clusterUsed = true;
     Replies<Uptime> clocks =
@@ -271,12 +217,8 @@ public final class ClusterLeases {
             holders.stream().filter(agents::contains).toList(),
             timeout,
             (agent, api) -> api.readUptime());
-    Map<Endpoint, Uptime> starts = new LinkedHashMap<>(clocks.values());
-    starts.replaceAll(
-        (agent, clock) -> new Uptime(clock.bootId(), clock.millis() + offset.toMillis()));
-    starts
-        .keySet()
-        .forEach(agent -> advanceLeaseStart(agent, nanoClock.getAsLong() + offset.toNanos()));
+    Map<Endpoint, Uptime> starts = clocks.values();
+    starts.keySet().forEach(agent -> leaseStartNanos.put(agent, nanoClock.getAsLong()));
     Replies<Void> replies =
         caller.callAgents(
             starts.keySet(),

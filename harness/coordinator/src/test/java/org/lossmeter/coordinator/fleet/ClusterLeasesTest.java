@@ -18,12 +18,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.common.Endpoint;
-import org.lossmeter.common.KnownIssue;
 import org.lossmeter.control.AgentApi;
-import org.lossmeter.control.LeaseHolder;
 import org.lossmeter.process.Uptime;
 
 class ClusterLeasesTest {
@@ -43,44 +39,43 @@ class ClusterLeasesTest {
   private boolean reachable = true;
   private boolean idleAgentReachable = true;
   private boolean stopFails;
-  private Duration storedTerm = Duration.ZERO;
   private final ClusterLeases leases = createLeases(AGENT, IDLE_AGENT);
 
   @Test
   void agentWithoutALeaseDelaysNoAttempt() {
-    assertThat(leases.tryAcquireCluster(Duration.ZERO)).isTrue();
+    assertThat(leases.tryAcquireCluster()).isTrue();
 
     reachable = false;
 
-    assertThat(leases.tryAcquireCluster(Duration.ZERO)).isTrue();
+    assertThat(leases.tryAcquireCluster()).isTrue();
     assertThat(log).isEmpty();
   }
 
   @Test
   void waitsForALostAgentUntilItsLastRenewalHasExpired() throws IOException {
-    leases.grantLeases("first", AGENTS, Duration.ZERO);
+    leases.grantLeases("first", AGENTS);
     now = Duration.ofMinutes(1);
     leases.renewLeases("first", AGENTS);
     reachable = false;
     now = Duration.ofMinutes(2);
     leases.renewLeases("first", AGENTS);
-    assertThat(leases.tryAcquireCluster(Duration.ZERO)).isFalse();
+    assertThat(leases.tryAcquireCluster()).isFalse();
 
     now = RELEASE_AGE.plusMinutes(1).minusNanos(1);
-    assertThat(leases.tryAcquireCluster(Duration.ZERO)).isFalse();
+    assertThat(leases.tryAcquireCluster()).isFalse();
     now = now.plusNanos(1);
-    assertThat(leases.tryAcquireCluster(Duration.ZERO)).isTrue();
+    assertThat(leases.tryAcquireCluster()).isTrue();
     assertThat(log).singleElement().asString().contains("340 s", AGENT.toString());
   }
 
   @Test
   void waitsForTheLeasesOfAnEarlierCoordinator() {
     reachable = false;
-    assertThat(leases.tryAcquireCluster(Duration.ZERO)).isFalse();
+    assertThat(leases.tryAcquireCluster()).isFalse();
 
     now = RELEASE_AGE;
 
-    assertThat(leases.tryAcquireCluster(Duration.ZERO)).isTrue();
+    assertThat(leases.tryAcquireCluster()).isTrue();
   }
 
   /** The agents may renew a lease among themselves for as long as none has a coordinator. */
@@ -89,57 +84,57 @@ class ClusterLeasesTest {
     reachable = false;
     idleAgentReachable = false;
     now = RELEASE_AGE.multipliedBy(10);
-    assertThat(leases.tryAcquireCluster(Duration.ZERO)).isFalse();
+    assertThat(leases.tryAcquireCluster()).isFalse();
 
     idleAgentReachable = true;
 
-    assertThat(leases.tryAcquireCluster(Duration.ZERO)).isTrue();
+    assertThat(leases.tryAcquireCluster()).isTrue();
   }
 
   @Test
   void waitsOnceForAHolderThatWasRemovedFromTheInventory() throws IOException {
-    leases.grantLeases("first", AGENTS, Duration.ZERO);
+    leases.grantLeases("first", AGENTS);
     reachable = false;
     leases.finishRun();
 
     ClusterLeases successor = createLeases(IDLE_AGENT);
-    assertThat(successor.tryAcquireCluster(Duration.ZERO)).isFalse();
+    assertThat(successor.tryAcquireCluster()).isFalse();
     now = RELEASE_AGE.minusNanos(1);
-    assertThat(successor.tryAcquireCluster(Duration.ZERO)).isFalse();
+    assertThat(successor.tryAcquireCluster()).isFalse();
     now = RELEASE_AGE;
-    assertThat(successor.tryAcquireCluster(Duration.ZERO)).isTrue();
-    assertThat(createLeases(IDLE_AGENT).tryAcquireCluster(Duration.ZERO)).isTrue();
+    assertThat(successor.tryAcquireCluster()).isTrue();
+    assertThat(createLeases(IDLE_AGENT).tryAcquireCluster()).isTrue();
   }
 
   @Test
   void agentThatWasRemovedAfterItsCleanupDelaysNoAttempt() throws IOException {
-    leases.grantLeases("first", AGENTS, Duration.ZERO);
+    leases.grantLeases("first", AGENTS);
     leases.finishRun();
 
-    assertThat(createLeases(IDLE_AGENT).tryAcquireCluster(Duration.ZERO)).isTrue();
+    assertThat(createLeases(IDLE_AGENT).tryAcquireCluster()).isTrue();
   }
 
   @Test
   void waitsForALeaseThatTheAgentsRenewedDuringItsPause() throws IOException {
-    leases.grantLeases("first", AGENTS, Duration.ZERO);
+    leases.grantLeases("first", AGENTS);
     approvalTime = Duration.ofHours(1);
     reachable = false;
 
     now = approvalTime.plus(RELEASE_AGE).minusNanos(1);
-    assertThat(leases.tryAcquireCluster(Duration.ZERO)).isFalse();
+    assertThat(leases.tryAcquireCluster()).isFalse();
     now = now.plusNanos(1);
-    assertThat(leases.tryAcquireCluster(Duration.ZERO)).isTrue();
+    assertThat(leases.tryAcquireCluster()).isTrue();
   }
 
   @Test
   void returningAgentCleansUpBeforeTheNextAttempt() {
     leasedAttemptIds.add("first");
     reachable = false;
-    assertThat(leases.tryAcquireCluster(Duration.ZERO)).isFalse();
+    assertThat(leases.tryAcquireCluster()).isFalse();
 
     reachable = true;
 
-    assertThat(leases.tryAcquireCluster(Duration.ZERO)).isTrue();
+    assertThat(leases.tryAcquireCluster()).isTrue();
     assertThat(calls).containsSubsequence("grantClusterLease", "stopAttempt");
     assertThat(leasedAttemptIds).isEmpty();
   }
@@ -148,11 +143,11 @@ class ClusterLeasesTest {
   void failingStopDelaysTheNextAttemptByOneLease() {
     leasedAttemptIds.add("first");
     stopFails = true;
-    assertThat(leases.tryAcquireCluster(Duration.ZERO)).isFalse();
+    assertThat(leases.tryAcquireCluster()).isFalse();
 
     now = RELEASE_AGE;
 
-    assertThat(leases.tryAcquireCluster(Duration.ZERO)).isTrue();
+    assertThat(leases.tryAcquireCluster()).isTrue();
   }
 
   @Test
@@ -160,52 +155,17 @@ class ClusterLeasesTest {
     leases.finishRun();
     assertThat(calls).isEmpty();
 
-    leases.grantLeases("first", AGENTS, Duration.ZERO);
+    leases.grantLeases("first", AGENTS);
     leases.finishRun();
 
     assertThat(leasedAttemptIds).isEmpty();
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"own", "recorded", "unknown"})
-  void waitsOnceForTheTermOfAnUnreachableHolder(String lease) throws IOException {
-    Duration term = Duration.ofHours(1);
-    if (!lease.equals("unknown")) {
-      leases.grantLeases("first", AGENTS, term);
-      leases.renewLeases("first", AGENTS);
-    }
-    reachable = false;
-    ClusterLeases waiting = lease.equals("own") ? leases : createLeases(AGENT, IDLE_AGENT);
-    Duration nextTerm = lease.equals("unknown") ? term : Duration.ZERO;
-
-    now = term.plus(RELEASE_AGE).minusNanos(1);
-    assertThat(waiting.tryAcquireCluster(nextTerm)).isFalse();
-    assertThat(waiting.hasUnexpiredLease()).isTrue();
-    now = now.plusNanos(1);
-    assertThat(waiting.tryAcquireCluster(nextTerm)).isTrue();
-    assertThat(waiting.tryAcquireCluster(term.multipliedBy(2))).isTrue();
-  }
-
-  @Test
-  void waitsForALongerTermThatNoReachableAgentKnows() throws IOException {
-    idleAgentReachable = false;
-    leases.grantLeases("first", AGENTS, Duration.ofHours(1));
-    idleAgentReachable = true;
-    reachable = false;
-    ClusterLeases successor = createLeases(AGENT, IDLE_AGENT);
-    now = Duration.ofMinutes(30);
-
-    boolean acquired = successor.tryAcquireCluster(Duration.ofMinutes(10));
-
-    KnownIssue.expectFailure("unknown-longer-lease", () -> assertThat(acquired).isFalse());
   }
 
   @Test
   void failedGrantFailsTheSetUp() {
     reachable = false;
 
-    assertThatThrownBy(() -> leases.grantLeases("first", AGENTS, Duration.ZERO))
-        .hasMessageContaining("set-up");
+    assertThatThrownBy(() -> leases.grantLeases("first", AGENTS)).hasMessageContaining("set-up");
   }
 
   private ClusterLeases createLeases(Endpoint... inventory) {
@@ -246,17 +206,13 @@ class ClusterLeasesTest {
     }
     if (method.equals("addLeaseHolders")) {
       storedHolders.addAll((List<?>) arguments[1]);
-      storedTerm = (Duration) arguments[2];
     } else if (method.equals("removeLeaseHolders")) {
       storedHolders.removeAll((List<?>) arguments[1]);
     }
     return CompletableFuture.completedFuture(
         switch (method) {
           case "listClusterLeases" -> List.of();
-          case "listLeaseHolders" ->
-              storedHolders.stream()
-                  .map(holder -> new LeaseHolder((Endpoint) holder, storedTerm))
-                  .toList();
+          case "listLeaseHolders" -> List.copyOf(storedHolders);
           case "getLeaseApprovalAge" -> now.minus(approvalTime);
           default -> null;
         });
