@@ -110,7 +110,8 @@ final class ExternalEffectWatch {
     }
     return Collections.disjoint(change.nodes(), step.targets())
         ? estimatePartitionMillis(confirmationMillis)
-        : unchangedMillis;
+        // The tool may have fenced a target that the step had partitioned.
+        : unconfirmedCommits.findWaitStartMillis(unchangedMillis);
   }
 
   private long estimatePartitionMillis(long confirmationMillis) {

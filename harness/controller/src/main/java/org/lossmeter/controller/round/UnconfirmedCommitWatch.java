@@ -8,13 +8,14 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.controller.TrialContext;
+import org.lossmeter.rules.trial.LoadRules;
 
 /**
  * Finds since when a primary's commit has waited for its replicas. That distinguishes a partitioned
  * primary from an idle one.
  */
 final class UnconfirmedCommitWatch {
-  private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(1);
+  static final Duration QUERY_TIMEOUT = Duration.ofSeconds(1);
 
   private final TrialContext context;
   private final NavigableMap<Long, OptionalLong> commitByReplyMillis = new TreeMap<>();
@@ -46,13 +47,21 @@ final class UnconfirmedCommitWatch {
   long findWaitStartMillis(long endMillis) {
     NavigableMap<Long, OptionalLong> replies = commitByReplyMillis.headMap(endMillis, true);
     Map.Entry<Long, OptionalLong> last = replies.lastEntry();
+    // Fencing can end the waits just before the role changes.
+    while (last != null
+        && last.getValue().isEmpty()
+        && endMillis - last.getKey() <= LoadRules.MAX_IDLE_MILLIS) {
+      replies = replies.headMap(last.getKey(), false);
+      last = replies.lastEntry();
+    }
     if (last == null
         || last.getValue().isEmpty()
         || endMillis - last.getKey() > ExternalEffectWatch.MAX_SAMPLE_GAP_MILLIS) {
       return endMillis;
     }
+    OptionalLong commit = last.getValue();
     return replies.descendingMap().entrySet().stream()
-        .takeWhile(reply -> reply.getValue().equals(last.getValue()))
+        .takeWhile(reply -> reply.getValue().equals(commit))
         .mapToLong(Map.Entry::getKey)
         .reduce(endMillis, Math::min);
   }

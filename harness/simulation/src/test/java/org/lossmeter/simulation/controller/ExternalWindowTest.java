@@ -124,6 +124,17 @@ class ExternalWindowTest {
     assertThat(measureIdleMillis(trial)).isLessThanOrEqualTo(LoadRules.MAX_IDLE_MILLIS);
   }
 
+  @ParameterizedTest
+  @CsvSource({"27000, false", "26700, false", "26000, true"})
+  void fencingOfAPartitionedPrimaryIsNotTheEffect(long waitEndMillis, boolean expectedIdle) {
+    FakeTrial trial = createExternalToolTrial(20_000);
+    trial.runAt(20_000, () -> trial.cluster.unconfirmedCommit = OptionalLong.of(1));
+    trial.runAt(waitEndMillis, () -> trial.cluster.unconfirmedCommit = OptionalLong.empty());
+    trial.runAt(27_000, () -> trial.cluster.removeNode("database-1"));
+
+    assertThat(measureIdleMillis(trial) > LoadRules.MAX_IDLE_MILLIS).isEqualTo(expectedIdle);
+  }
+
   /** Other traffic, or the replicas' heartbeats, cross the links until the partition. */
   @ParameterizedTest
   @CsvSource({"true, 25000", "true, 20000", "false, 25000", "false, 20000"})
