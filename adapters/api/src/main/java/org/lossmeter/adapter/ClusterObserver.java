@@ -54,7 +54,7 @@ public interface ClusterObserver extends AutoCloseable {
    * show that they confirmed no commit between the calls.
    */
   default OptionalLong findUnconfirmedCommit(String primary) throws IOException {
-    return OptionalLong.empty();
+    throw new UnsupportedOperationException("the adapter cannot observe the commits of " + primary);
   }
 
   /**

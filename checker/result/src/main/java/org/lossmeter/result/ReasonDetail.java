@@ -64,6 +64,9 @@ public enum ReasonDetail {
   IDLE_BEFORE_EXTERNAL_STEP(
       Reason.INSUFFICIENT_ACKS,
       "%s was not seen to acknowledge the load until the external step took effect"),
+  IDLE_AT_STEP(
+      Reason.INSUFFICIENT_ACKS,
+      "no write was seen to reach the primary at step '%s', although no step blocked its clients"),
   IDLE_UNTIL_DELIVERY(
       Reason.INSUFFICIENT_ACKS, "%s was idle for %,d ms until its machine responded at step '%s'"),
   UNMARKED_CLIENTS(

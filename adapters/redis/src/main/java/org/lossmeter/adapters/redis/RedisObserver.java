@@ -96,7 +96,7 @@ class RedisObserver implements ClusterObserver {
 
   @Override
   public OptionalLong findUnconfirmedCommit(String primary) throws IOException {
-    return unconfirmedWrites.findOffset(primary);
+    return unconfirmedWrites.findWrite(primary);
   }
 
   @Override

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import org.lossmeter.settings.TrialSettings;
 import redis.clients.jedis.Jedis;
@@ -18,12 +19,15 @@ final class UnconfirmedWrites {
 
   private final RedisConnector connector;
   private final int awaitedReplicaCount;
+  private final boolean waitForFsync;
+  private final AtomicLong fsyncWaitCount = new AtomicLong();
 
   /** A write stays unconfirmed after its client's timeout, until the confirmed offset changes. */
   private final Map<String, Long> offsetByNode = new ConcurrentHashMap<>();
 
   UnconfirmedWrites(RedisConnector connector, TrialSettings settings) {
     this.connector = connector;
+    waitForFsync = settings.load().waitForFsync();
     awaitedReplicaCount = settings.replication().countAwaitedReplicas(settings.database().nodes());
   }
 
@@ -34,8 +38,17 @@ final class UnconfirmedWrites {
     }
   }
 
+  /** See {@link org.lossmeter.adapter.ClusterObserver#findUnconfirmedCommit}. */
+  OptionalLong findWrite(String primary) throws IOException {
+    OptionalLong offset = findOffset(primary);
+    // INFO does not show the progress of fsync, so no two such results may be equal.
+    return offset.isEmpty() && waitForFsync && hasWaitingClient(primary)
+        ? OptionalLong.of(-fsyncWaitCount.incrementAndGet())
+        : offset;
+  }
+
   /** Returns the confirmed offset of {@code primary} if a write of the load lies beyond it. */
-  OptionalLong findOffset(String primary) throws IOException {
+  private OptionalLong findOffset(String primary) throws IOException {
     if (awaitedReplicaCount == 0) {
       return OptionalLong.empty();
     }

@@ -18,6 +18,7 @@ import java.util.TreeMap;
  * @param delays the steps that ran over 500 ms late, by name
  * @param stalledSteps the steps at or after which {@code conditions} discarded the replies of every
  *     client that reached the primary
+ * @param idleSteps the steps at which the primary acknowledged nothing, without an observed cause
  */
 @RecordBuilder
 public record HarnessObservation(
@@ -27,7 +28,9 @@ public record HarnessObservation(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         Map<String, Delay> delays,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<String> stalledSteps)
+        List<String> stalledSteps,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<String> idleSteps)
     implements HarnessObservationBuilder.With {
   /**
    * A step was due at {@code dueMillis}, and had reached its targets' machines by {@code millis}.
@@ -37,5 +40,6 @@ public record HarnessObservation(
   public HarnessObservation {
     delays = Collections.unmodifiableMap(new TreeMap<>(delays));
     stalledSteps = List.copyOf(stalledSteps);
+    idleSteps = List.copyOf(idleSteps);
   }
 }

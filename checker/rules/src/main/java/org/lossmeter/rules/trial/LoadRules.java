@@ -214,6 +214,8 @@ public record LoadRules(RoundRules round, TrialFacts facts, Reasons reasons) {
       reasons.add(ReasonDetail.LOAD_DROPPED_AT_STEP, droppedMillis, step.name());
     } else if (droppedMillis == null || unmarked) {
       reasons.add(ReasonDetail.STEP_LOAD_UNOBSERVED, step.name());
+    } else if (harness != null && harness.idleSteps().contains(step.name())) {
+      reasons.add(ReasonDetail.IDLE_AT_STEP, step.name());
     }
   }
 

@@ -403,14 +403,22 @@ class EvidenceRulesTest {
   @CsvSource({"9700, 1000, false", "9699, 0, true", "10000, 1001, true"})
   void harnessMustOfferTheLoadUntilTheEffectsEnd(
       long offeredCount, long outageMillis, boolean expected) {
-    harness = new HarnessObservation(10_000, offeredCount, outageMillis, Map.of(), List.of());
+    harness =
+        new HarnessObservation(10_000, offeredCount, outageMillis, Map.of(), List.of(), List.of());
 
     assertThat(findReasons().containsKey(Reason.UNDER_LOAD)).isEqualTo(expected);
   }
 
   @Test
+  void idlePrimaryAtAStepHasInsufficientAcks() {
+    harness = new HarnessObservation(10_000, 10_000, 0, Map.of(), List.of(), List.of("fault"));
+
+    assertThat(findReasons()).containsOnlyKeys(Reason.INSUFFICIENT_ACKS);
+  }
+
+  @Test
   void stallOfEveryReplyIsUnderLoad() {
-    harness = new HarnessObservation(10_000, 10_000, 0, Map.of(), List.of("fault"));
+    harness = new HarnessObservation(10_000, 10_000, 0, Map.of(), List.of("fault"), List.of());
 
     assertThat(findReasons()).containsOnlyKeys(Reason.UNDER_LOAD);
     assertThat(findReasons().toString())
@@ -435,7 +443,12 @@ class EvidenceRulesTest {
     steps.add(createStep("late", "restart", millis, List.of(), StepEffect.ofProcess(OLD, 1)));
     harness =
         new HarnessObservation(
-            1, 1, 0, Map.of("late", new HarnessObservation.Delay(dueMillis, millis)), List.of());
+            1,
+            1,
+            0,
+            Map.of("late", new HarnessObservation.Delay(dueMillis, millis)),
+            List.of(),
+            List.of());
 
     assertThat(findReasons().containsKey(Reason.FAULT_INTERRUPTED)).isEqualTo(expected);
   }
@@ -464,6 +477,7 @@ class EvidenceRulesTest {
             responseMillis == 0
                 ? Map.of()
                 : Map.of("last", new HarnessObservation.Delay(6_200, responseMillis)),
+            List.of(),
             List.of());
 
     assertThat(findReasons().containsKey(Reason.FAULT_INTERRUPTED)).isEqualTo(expected);

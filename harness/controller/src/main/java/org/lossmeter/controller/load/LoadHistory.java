@@ -126,6 +126,10 @@ public final class LoadHistory {
     return workers.stream().map(statusByWorker::get).filter(Objects::nonNull).toList();
   }
 
+  public long countRejected() {
+    return sumCounter(statusByStream, WorkerStatus::rejected);
+  }
+
   long countInFlight() {
     return sumCounter(statusByWorker, WorkerStatus::inFlight);
   }

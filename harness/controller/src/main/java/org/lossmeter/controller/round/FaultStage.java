@@ -42,6 +42,7 @@ final class FaultStage {
   private final ExternalWindows externalWindows;
   private final InjectionWatch injections;
   private final OutageWatch outages;
+  private final IdlePrimaryWatch idlePrimary;
   private final PrimarySideWatch primarySide;
   private boolean stepsRunning;
   private boolean effectsLasting;
@@ -65,6 +66,7 @@ final class FaultStage {
     this.externalWindows = new ExternalWindows(context);
     this.primarySide =
         new PrimarySideWatch(context.workers(), context.plan().settings().createProcessGraph());
+    this.idlePrimary = new IdlePrimaryWatch(context);
     this.injections = new InjectionWatch(context, primarySide);
     this.outages = new OutageWatch(context.plan().settings().load().workers());
     this.injectionListener = injectionListener;
@@ -266,7 +268,7 @@ final class FaultStage {
             (observation, observed) ->
                 observation.withHarness(
                     observed
-                        .map(load -> load.withStalledSteps(listStalledSteps(observation)))
+                        .map(load -> addStepsWithoutLoad(load, observation.steps()))
                         .orElse(null)))
         .thenApply(observation -> new RoundReport(observation, false, List.of(), List.of()));
   }
@@ -297,18 +299,24 @@ final class FaultStage {
                       end.countOffered() - start.countOffered(),
                       Math.max(outages.computeOutageMillis(), primarySide.computeOutageMillis()),
                       run.getDelays(),
+                      List.of(),
                       List.of()));
             });
   }
 
-  private List<String> listStalledSteps(RoundObservation observation) {
-    return observation.steps().stream()
-        .filter(
-            step ->
-                injections.wereRepliesStalled(step.name())
-                    || externalWindows.wereRepliesStalled(step))
-        .map(StepObservation::name)
-        .toList();
+  private HarnessObservation addStepsWithoutLoad(
+      HarnessObservation harness, List<StepObservation> steps) {
+    return harness
+        .withStalledSteps(
+            steps.stream()
+                .filter(
+                    step ->
+                        injections.wereRepliesStalled(step.name())
+                            || externalWindows.wereRepliesStalled(step))
+                .map(StepObservation::name)
+                .toList())
+        .withIdleSteps(
+            steps.stream().map(StepObservation::name).filter(idlePrimary::wasIdleAt).toList());
   }
 
   private void recordOffers(LoadObservation sample) {
@@ -328,8 +336,10 @@ final class FaultStage {
               sample -> {
                 recordOffers(sample);
                 injections.recordStall();
+                idlePrimary.recordSample(sample, run.listStepsSoFar());
               });
     }
+    idlePrimary.recordInjection(step.name(), marked, run.listStepsSoFar());
     injections.recordMarker(marked);
     if (round.draw().steps().stream().anyMatch(drawn -> drawn.describeAction().external())) {
       externalWindows.recordInjection(step, marked);

@@ -126,7 +126,7 @@ final class InjectionWatch {
     return Math.max(0, Math.min(silenceMillis, idleMillis));
   }
 
-  private static boolean mayDelayStatus(StepObservation step, String node) {
+  static boolean mayDelayStatus(StepObservation step, String node) {
     return step.injectsFault()
         && !step.resolveProperties().affectsLinks()
         && (step.targets().isEmpty() ? step.mayCauseElection() : step.targets().contains(node));

@@ -85,7 +85,7 @@ final class SimulatedClusterPort implements ClusterPort {
 
   @Override
   public CompletableFuture<OptionalLong> findUnconfirmedCommit(String primary) {
-    return CompletableFuture.completedFuture(OptionalLong.empty());
+    return CompletableFuture.failedFuture(new UnsupportedOperationException());
   }
 
   @Override

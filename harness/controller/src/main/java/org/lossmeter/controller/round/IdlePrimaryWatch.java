@@ -1,0 +1,194 @@
+package org.lossmeter.controller.round;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.lossmeter.adapter.NodeStatus;
+import org.lossmeter.common.Failures;
+import org.lossmeter.common.fact.ProcessGraph;
+import org.lossmeter.common.fact.ProcessKind;
+import org.lossmeter.controller.TrialContext;
+import org.lossmeter.recording.observation.LoadInterval;
+import org.lossmeter.recording.observation.LoadObservation;
+import org.lossmeter.recording.observation.StepObservation;
+import org.lossmeter.rules.trial.ClientAccess;
+import org.lossmeter.rules.trial.LoadRules;
+import org.lossmeter.settings.ReplicationMode;
+import org.lossmeter.settings.TrialSettings;
+
+/**
+ * Finds the steps at which the load did not reach the primary: its acks had ended, and no step,
+ * election, rejection or wait for a replica explains that.
+ */
+final class IdlePrimaryWatch {
+  /** Fewer writes can lack an ack by chance. */
+  private static final int MIN_WRITE_COUNT = 10;
+
+  /** The time by which the roles show the result of a step. */
+  private static final long ROLE_DELAY_MILLIS = 1_500;
+
+  private final TrialContext context;
+  private final ProcessGraph topology;
+  private final Set<String> injectedSteps = new HashSet<>();
+  private final Set<String> idleBeforeSteps = new HashSet<>();
+  private final Set<String> idleAfterSteps = new HashSet<>();
+
+  /** The steps after which the primary has yet to show any load. */
+  private final Set<String> pendingSteps = new HashSet<>();
+
+  /** The first sample after the confirmation of each pending step. */
+  private final Map<String, LoadObservation> baselineByStep = new HashMap<>();
+
+  private LoadObservation lastSample = LoadObservation.ZERO;
+  private LoadObservation lastAckSample = LoadObservation.ZERO;
+  private long rejectedCount;
+  private List<String> lastPrimaries = List.of();
+
+  /** False from an explanation until the next ack. */
+  private boolean acksExpected;
+
+  private boolean idle;
+
+  IdlePrimaryWatch(TrialContext context) {
+    this.context = context;
+    this.topology = context.plan().settings().createProcessGraph();
+  }
+
+  /**
+   * Returns whether the primary was idle just before {@code step}, or from it until the election.
+   */
+  boolean wasIdleAt(String step) {
+    return idleBeforeSteps.contains(step) || idleAfterSteps.contains(step);
+  }
+
+  /** {@code marked} holds the counters at the marker of {@code step}. */
+  void recordInjection(String step, LoadObservation marked, List<StepObservation> begunSteps) {
+    recordSample(marked, begunSteps);
+    injectedSteps.add(step);
+    if (acksExpected) {
+      pendingSteps.add(step);
+      if (isIdleSince(lastAckSample)) {
+        idleBeforeSteps.add(step);
+      }
+    }
+  }
+
+  void recordSample(LoadObservation sample, List<StepObservation> begunSteps) {
+    if (sample.millis() < lastSample.millis()) {
+      return;
+    }
+    LoadInterval interval = new LoadInterval(lastSample, sample);
+    long earlierRejectedCount = rejectedCount;
+    lastSample = sample;
+    rejectedCount = context.workers().getHistory().countRejected();
+    List<StepObservation> steps =
+        begunSteps.stream().filter(step -> injectedSteps.contains(step.name())).toList();
+    List<String> primaries =
+        context.monitor().listStatuses().stream()
+            .filter(NodeStatus::primary)
+            .map(NodeStatus::node)
+            .toList();
+    if (!primaries.equals(lastPrimaries)) {
+      lastPrimaries = primaries;
+      stopExpectingAcks();
+    }
+    if (primaries.size() != 1
+        || context.monitor().isElectionUnderWay()
+        || mayWithholdAcks(steps, primaries.get(0))) {
+      stopExpectingAcks();
+    } else if (!injectedSteps.isEmpty() && rejectedCount > earlierRejectedCount) {
+      recordExplanation();
+    } else if (interval.countAcks(primaries.get(0)) > 0) {
+      recordAcks();
+    } else if (acksExpected) {
+      checkCommits(primaries.get(0));
+    }
+    steps.stream().filter(step -> pendingSteps.contains(step.name())).forEach(this::checkStep);
+  }
+
+  private boolean mayWithholdAcks(List<StepObservation> steps, String primary) {
+    List<StepObservation> recent =
+        steps.stream()
+            .filter(step -> step.lastsBeyond(lastSample.millis() - ROLE_DELAY_MILLIS))
+            .toList();
+    // External steps have their own windows.
+    return steps.stream().anyMatch(step -> step.resolveProperties().external())
+        || new ClientAccess(topology, primary).listUnaffectedWorkers(recent).isEmpty()
+        || recent.stream()
+            .anyMatch(
+                step -> InjectionWatch.mayDelayStatus(step, primary) || disturbsOtherProcess(step));
+  }
+
+  private boolean disturbsOtherProcess(StepObservation step) {
+    return !step.resolveProperties().affectsLinks()
+        && step.mayCauseElection()
+        && step.targets().stream()
+            .anyMatch(target -> !topology.hasKind(target, ProcessKind.DATABASE));
+  }
+
+  private void recordAcks() {
+    acksExpected = true;
+    idle = false;
+    lastAckSample = lastSample;
+    idleAfterSteps.removeAll(baselineByStep.keySet());
+    pendingSteps.removeAll(baselineByStep.keySet());
+    baselineByStep.clear();
+  }
+
+  private void recordExplanation() {
+    idleAfterSteps.removeAll(pendingSteps);
+    stopExpectingAcks();
+  }
+
+  private void stopExpectingAcks() {
+    acksExpected = false;
+    pendingSteps.clear();
+    baselineByStep.clear();
+  }
+
+  private void checkCommits(String primary) {
+    TrialSettings settings = context.plan().settings();
+    if (settings.replication().mode() == ReplicationMode.ASYNC && !settings.load().waitForFsync()) {
+      idle = true;
+      return;
+    }
+    LoadObservation ackSample = lastAckSample;
+    context
+        .timers()
+        .awaitReply(
+            context.cluster().findUnconfirmedCommit(primary), UnconfirmedCommitWatch.QUERY_TIMEOUT)
+        .handle(
+            (commit, failure) ->
+                failure == null
+                    ? commit.isPresent()
+                    : Failures.unwrapFailure(failure) instanceof UnsupportedOperationException)
+        .thenAccept(
+            mayWait -> {
+              if (!ackSample.equals(lastAckSample)) {
+                return;
+              }
+              idle = !mayWait;
+              if (mayWait) {
+                recordExplanation();
+              }
+            });
+  }
+
+  private void checkStep(StepObservation step) {
+    if (step.status() != StepObservation.Status.APPLIED || !step.lastsBeyond(lastSample.millis())) {
+      return;
+    }
+    if (isIdleSince(baselineByStep.computeIfAbsent(step.name(), name -> lastSample))) {
+      idleAfterSteps.add(step.name());
+    }
+  }
+
+  private boolean isIdleSince(LoadObservation start) {
+    LoadInterval interval = new LoadInterval(start, lastSample);
+    return idle
+        && interval.countIncrease(LoadObservation::millis) > LoadRules.MAX_IDLE_MILLIS
+        && interval.countIncrease(load -> load.countOffered() - load.stalled()) >= MIN_WRITE_COUNT;
+  }
+}

@@ -1,0 +1,67 @@
+package org.lossmeter.simulation.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.common.KnownIssue;
+
+/** Replication stalls at 10 s, and database-2 is promoted at 18 s. */
+class IdlePrimaryTest {
+  @ParameterizedTest
+  @CsvSource({
+    "async, replicas, 13000, false, true",
+    "async, replicas, 14700, false, false",
+    "async, clients, 13000, false, false",
+    "semi-sync, replicas, 10000, false, true",
+    "semi-sync, replicas, 10000, true, false"
+  })
+  void recordsAnIdlePrimaryBeforeALaterStep(
+      String mode, String peers, long lastAckMillis, boolean commitWaits, boolean expected) {
+    FakeTrial trial =
+        new FakeTrial(
+            "replication.mode=" + mode,
+            "fault.steps=[{action: link-stall, target: primary, peers: %s}, {action: wait, duration: 5s}, %s]"
+                .formatted(peers, FakeTrial.KILL));
+    trial.runAt(lastAckMillis, () -> trial.worker.capacity = 0);
+    trial.cluster.unconfirmedCommit = commitWaits ? OptionalLong.of(1) : OptionalLong.empty();
+
+    assertThat(isIdleAtFault(trial)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"12000, false", "18000, true"})
+  void recordsAnIdlePrimaryDuringAPartition(long resumeMillis, boolean expected) {
+    FakeTrial trial = createPartition("async");
+    trial.runAt(resumeMillis, () -> trial.worker.capacity = 1_000);
+
+    assertThat(isIdleAtFault(trial)).isEqualTo(expected);
+  }
+
+  /** The wait ends in a fallback at 14 s, but no client reaches the primary any more. */
+  @Test
+  void recordsAnIdlePrimaryAfterItsFallback() {
+    FakeTrial trial = createPartition("semi-sync");
+    trial.cluster.unconfirmedCommit = OptionalLong.of(1);
+    trial.runAt(14_000, () -> trial.cluster.unconfirmedCommit = OptionalLong.empty());
+    boolean idle = isIdleAtFault(trial);
+
+    KnownIssue.expectFailure("client-stall-behind-waiting-commit", () -> assertThat(idle).isTrue());
+  }
+
+  private static FakeTrial createPartition(String mode) {
+    FakeTrial trial =
+        new FakeTrial(
+            "replication.mode=" + mode,
+            "fault.steps=[{name: fault, action: link-stall, target: primary, peers: replicas, duration: 10s}]");
+    trial.runAt(9_900, () -> trial.worker.capacity = 0);
+    return trial;
+  }
+
+  private static boolean isIdleAtFault(FakeTrial trial) {
+    trial.electAt(18_000, "database-2", 2);
+    return trial.runRound().harness().idleSteps().contains("fault");
+  }
+}
