@@ -11,3 +11,15 @@ Agents now time only `FaultStep.findFixedDuration`. The controller or its succes
 no promotion, so that step is refused with `duration_from`.
 
 Test: `SupervisionTest.leavesTheEndOfADurationFromThePromotionToTheController`.
+
+## The refusal broke a valid file
+
+**Found by** a comparison of the manual with that of 0.2.0 (by a model), which accepted that step.
+
+**Fix.** It is accepted again. The agent continues the controller after `failover.deadline` plus the duration, the documented end
+without a promotion (`BoundStep.findAgentTimeout`). Two real trials, with deadlines of 8 and 30 s, were `zero_loss`; the previous build refused the first.
+
+**Cost and remainder.** If a promotion comes, the stop lasts too long (`stopped-controller-misses-promotion`). An exact end needs an
+agent that polls the roles, which was not built.
+
+**Test.** `DirectedSimulationTest.controllerThatIsStoppedUntilThePromotionContinues`. It was not run without the fix.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -56,7 +57,12 @@ class SlowExitTest extends AgentFixture {
       server.startProcess();
 
       new FaultApplier(
-              Map.of(SHELL, server), new LinkFaults(() -> links), new FakeAdapter(), null, 1)
+              Map.of(SHELL, server),
+              new LinkFaults(() -> links),
+              new FakeAdapter(),
+              null,
+              Duration.ZERO,
+              1)
           .applyStep(new BoundStep("kill", KILL, List.of(SHELL), List.of()));
     }
 

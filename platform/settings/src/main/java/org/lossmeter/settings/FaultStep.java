@@ -134,11 +134,6 @@ public record FaultStep(
     return !hasImpact(Impact.RESUMPTION);
   }
 
-  /** Returns null unless the effect ends at a time that is known at the injection. */
-  public @Nullable Duration findFixedDuration() {
-    return durationFrom == null ? duration : null;
-  }
-
   public boolean affectsLinks() {
     return describeAction().affectsLinks();
   }

@@ -106,7 +106,6 @@ class FaultStepsTest {
       {action: power-cut, target: primary}                    | move the step to fault.steps
       {action: switchover}                                    | move the step to fault.steps
       {action: signal, signal: stop, target: controller}      | needs a duration
-      {action: signal, signal: stop, target: controller, duration: 1s, duration_from: promotion} | without duration_from
       {action: power-cut, target: controller, auto_restart: no} | needs auto_restart
       {action: power-cut, target: ledger-4}                   | "ledger-4" is neither
       {action: power-cut, target: even-workers}               | match no process

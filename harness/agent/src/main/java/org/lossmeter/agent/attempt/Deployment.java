@@ -119,6 +119,7 @@ public final class Deployment {
             links,
             nodeLauncher,
             new ServerCommands(adapter, getDatabase().context()),
+            plan.settings().failover().deadline(),
             plan.settings().seed());
     for (ProcessPlan process : plan.processes()) {
       addIfLocal(plan, process);

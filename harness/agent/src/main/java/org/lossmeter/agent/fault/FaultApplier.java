@@ -39,6 +39,7 @@ public final class FaultApplier {
   private final LinkFaults links;
   private final NodeLauncher nodeLauncher;
   private final ServerCommands serverCommands;
+  private final Duration failoverDeadline;
   private final Random random;
   private final Map<ManagedProcess, DiskFaults> diskFaults = new ConcurrentHashMap<>();
   private final List<AppliedStep> appliedSteps = new CopyOnWriteArrayList<>();
@@ -54,7 +55,9 @@ public final class FaultApplier {
       LinkFaults links,
       NodeLauncher nodeLauncher,
       ServerCommands serverCommands,
+      Duration failoverDeadline,
       long seed) {
+    this.failoverDeadline = failoverDeadline;
     this.serverCommands = serverCommands;
     this.processes = processes;
     this.links = links;
@@ -69,7 +72,7 @@ public final class FaultApplier {
     try {
       bound.step().parameters().applyOn(new StepHost(bound, applied));
     } finally {
-      Duration duration = bound.step().findFixedDuration();
+      Duration duration = bound.findAgentTimeout(failoverDeadline);
       if (duration != null) {
         BlockingTasks.scheduleTask(
             "reverting step " + bound.id(), duration, applied::revertEffects);

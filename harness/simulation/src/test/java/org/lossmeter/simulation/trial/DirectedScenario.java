@@ -20,7 +20,9 @@ enum DirectedScenario {
   /** The only worker that a partition leaves with the primary stops late in a long fault. */
   OUTAGE_ON_PRIMARY_SIDE,
   /** The machine of the controller and the workers pauses until the controller has moved. */
-  CONTROLLER_MOVE;
+  CONTROLLER_MOVE,
+  /** The controller is stopped during a failover, until 1 s after the promotion. */
+  CONTROLLER_STOP_UNTIL_PROMOTION;
 
   private static final int DETECTION_MILLIS = 1_500;
   private static final int FAULT_MILLIS = 3_000;
@@ -47,6 +49,13 @@ enum DirectedScenario {
               List.of(
                   "load.duration=6s",
                   "fault.steps=[{name: fault, action: signal, signal: kill, target: primary}]");
+          case CONTROLLER_STOP_UNTIL_PROMOTION ->
+              List.of(
+                  "load.duration=6s",
+                  "fault.type=kill-9",
+                  """
+   harness_faults=[{at: fault, steps: [{action: wait, duration: 500ms},\
+   {action: signal, signal: stop, target: controller, duration: 1s, duration_from: promotion}]}]""");
           case OUTAGE_ON_PRIMARY_SIDE -> drawOutageOnPrimarySide(random);
           case OUTAGE_AT_LATE_STEP -> drawLateOutage(simulator);
           case OUTAGE_AFTER_MARKER -> drawOutageAfterMarker(random);
@@ -61,6 +70,7 @@ enum DirectedScenario {
         });
     Scenario scenario = new Scenario(overrides, Scenario.loadSettings(overrides), List.of(), false);
     return switch (this) {
+      case CONTROLLER_STOP_UNTIL_PROMOTION -> scenario;
       case SECOND_FAILOVER, OUTAGE_AT_LATE_STEP, OUTAGE_AFTER_MARKER, OUTAGE_ON_PRIMARY_SIDE ->
           scenario.withDatabase(
               simulator.drawElement(List.of(DatabaseModel.BUILTIN, DatabaseModel.GTID)));

@@ -9,9 +9,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.EventKinds;
+import org.lossmeter.common.KnownIssue;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.observation.RoleObservation;
+import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.result.Verdict;
 import org.lossmeter.simulation.kernel.Seeds;
@@ -62,6 +64,23 @@ class DirectedSimulationTest {
         .filteredOn(event -> event.kind().equals(EventKinds.ACKS_STARTED))
         .first()
         .satisfies(event -> assertThat(event.readNumber(Event.MILLIS, -1)).isBetween(0L, 1_000L));
+  }
+
+  @Test
+  void controllerThatIsStoppedUntilThePromotionContinues() {
+    TrialResult result =
+        TrialSimulation.runSeed(
+                0,
+                DirectedScenario.CONTROLLER_STOP_UNTIL_PROMOTION::drawScenario,
+                TrialMutation.NONE)
+            .result();
+
+    assertThat(result.verdict()).isNotEqualTo(Verdict.INVALID);
+    StepObservation stop = result.trial().observations().harnessSteps().get(1);
+    long stopMillis = stop.endMillis() - stop.startMillis();
+    assertThat(stopMillis).isGreaterThanOrEqualTo(1_500);
+    KnownIssue.expectFailure(
+        "stopped-controller-misses-promotion", () -> assertThat(stopMillis).isLessThan(8_000));
   }
 
   private static List<TrialResult> runTrials(DirectedScenario scenario) {

@@ -95,7 +95,7 @@ final class SimulatedAgent implements AgentPort, ProgressPort {
   public CompletableFuture<Void> applyFault(BoundStep bound) {
     AppliedFault fault = new AppliedFault(environment, bound);
     faults.add(fault);
-    Duration duration = bound.step().findFixedDuration();
+    Duration duration = bound.findAgentTimeout(environment.plan().settings().failover().deadline());
     if (duration != null) {
       environment.getSimulator().scheduleTask(duration.toNanos(), fault::revertEffects);
     }

@@ -56,8 +56,8 @@ public final class ProcessActions {
       checkController(check, autoRestart, "it needs auto_restart: true");
       checkController(
           check,
-          signal != Signal.STOP || check.step().findFixedDuration() != null,
-          "stopping it needs a duration without duration_from");
+          signal != Signal.STOP || check.step().duration() != null,
+          "stopping it needs a duration");
     }
 
     @Override
