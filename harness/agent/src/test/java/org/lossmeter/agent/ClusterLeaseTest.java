@@ -186,6 +186,9 @@ class ClusterLeaseTest extends AgentFixture {
     assertThat(api.getAttempt(ATTEMPT_ID).join().active()).isFalse();
     assertThat(hookLog).hasContent("fault");
     assertThat(api.listClusterLeases().join()).containsExactly(ATTEMPT_ID);
+    // No coordinator is connected, and there may never be another.
+    KnownIssue.expectFailure(
+        "cleanup-awaits-next-run", () -> assertThat(hookLog).hasContent("fault\ncleanup"));
 
     api.grantClusterLease(GENERATION, ATTEMPT_ID, api.readUptime().join()).join();
     api.stopAttempt(GENERATION, ATTEMPT_ID, false).join();
