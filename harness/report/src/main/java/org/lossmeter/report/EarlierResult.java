@@ -29,7 +29,7 @@ import org.lossmeter.result.Verdict;
 import org.lossmeter.rules.trial.VerdictRules;
 
 /**
- * A {@code result.json} that was published with a recording of format 2 or 3. It must agree with
+ * A {@code result.json} that was published with a recording of format 2 to 4. It must agree with
  * itself and with the current result, except where a corrected rule explains the difference.
  */
 final class EarlierResult {
@@ -181,7 +181,8 @@ final class EarlierResult {
   /**
    * Returns whether a corrected rule applies. Only the recording and the current result decide
    * that, and no such rule finds more lost writes than were published. Format 2 has neither
-   * findings nor reads of deposed primaries, so its counts never change.
+   * findings nor reads of deposed primaries, and format 4 has the corrected rules, so their counts
+   * never change.
    */
   private boolean mayBeReclassified() {
     long removedLoss =
@@ -193,7 +194,7 @@ final class EarlierResult {
                 || current.path("round_findings").size() > published.path("round_findings").size()
                 || !current.path("anomalies").isEmpty());
     return onlyRoundsDiffer
-        || (trial.formatVersion() > 2
+        || (trial.formatVersion() == 3
             && removedLoss >= 0
             && (!findRecordedFindings().isEmpty() || hasReadOfFormerPrimary()));
   }

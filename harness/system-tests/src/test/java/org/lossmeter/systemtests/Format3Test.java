@@ -30,13 +30,16 @@ class Format3Test {
 
   @TempDir Path directory;
 
-  @Test
-  void campaignVerifiesAndKeepsItsCounts() throws IOException {
+  /** The build of format 4 ran the same campaign file. */
+  @ParameterizedTest
+  @ValueSource(strings = {"format-3-campaign", "format-4-campaign"})
+  void campaignVerifiesAndKeepsItsCounts(String fixture) throws IOException {
+    Path campaign = CAMPAIGN.resolveSibling(fixture);
     JsonNode published =
-        Json.getMapper().readTree(CAMPAIGN.resolve(CampaignFiles.CAMPAIGN_JSON).toFile());
-    JsonNode current = Json.fromBytes(Json.toBytes(CampaignFiles.read(CAMPAIGN)), JsonNode.class);
+        Json.getMapper().readTree(campaign.resolve(CampaignFiles.CAMPAIGN_JSON).toFile());
+    JsonNode current = Json.fromBytes(Json.toBytes(CampaignFiles.read(campaign)), JsonNode.class);
 
-    assertThat(runCommand(0, "verify", CAMPAIGN)).startsWith("Verified 4 recordings");
+    assertThat(runCommand(0, "verify", campaign)).startsWith("Verified 4 recordings");
     for (String field : List.of("counts", "calibration", "loss_bounds")) {
       assertThat(current.findValues(field)).isNotEmpty().isEqualTo(published.findValues(field));
     }
