@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -595,6 +596,20 @@ class ConfigurationInspectorTest {
         assertThatCode(inspection).doesNotThrowAnyException();
       }
     }
+  }
+
+  @Test
+  void poolingKeyDoesNotDependOnTheRoundCount() throws IOException {
+    assertThat(summarizeFile("fsync = on", "fault.count=1"))
+        .isEqualTo(summarizeFile("fsync = on", "fault.count=2"))
+        .isNotEqualTo(summarizeFile("fsync = on;wal_log_hints = on", "fault.count=2"));
+  }
+
+  private Map<String, String> summarizeFile(String content, String override) throws IOException {
+    return inspectFile("a.conf", content, override)
+        .nodes()
+        .get("database-1")
+        .summarizeConfiguration();
   }
 
   private ConfigurationInspection inspectFile(String file, String content, String... overrides)

@@ -14,7 +14,12 @@ import org.lossmeter.common.Sha256;
  *     secrets
  */
 public record ConfigurationObservation(List<String> lines, List<SettingChange> changes) {
+  public static final String DIGEST_SETTING = "configuration.digest";
+
   private static final int DIGEST_LENGTH = 16;
+
+  /** Only a fault of several rounds adds it, and all faults of a profile must be pooled. */
+  private static final String RESTORE_SETTING = "wal_log_hints";
 
   public ConfigurationObservation {
     lines = List.copyOf(lines);
@@ -24,10 +29,17 @@ public record ConfigurationObservation(List<String> lines, List<SettingChange> c
 
   /** Returns the entries of a server's settings that keep different files from being pooled. */
   public Map<String, String> summarizeConfiguration() {
+    ConfigurationObservation shared =
+        new ConfigurationObservation(
+            lines,
+            changes.stream().filter(change -> !change.name().equals(RESTORE_SETTING)).toList());
     return Map.of(
-        "configuration.digest", Sha256.computeHex(Json.toBytes(this)).substring(0, DIGEST_LENGTH),
-        "configuration.overridden", joinNames(SettingChange.Kind.ISOLATION),
-        "configuration.added", joinNames(SettingChange.Kind.REQUIRED));
+        DIGEST_SETTING,
+        Sha256.computeHex(Json.toBytes(shared)).substring(0, DIGEST_LENGTH),
+        "configuration.overridden",
+        joinNames(SettingChange.Kind.ISOLATION),
+        "configuration.added",
+        shared.joinNames(SettingChange.Kind.REQUIRED));
   }
 
   private String joinNames(SettingChange.Kind kind) {

@@ -1,6 +1,7 @@
 package org.lossmeter.recording.observation;
 
 import java.util.Collections;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -21,6 +22,9 @@ public record ServerObservation(
   /** The setting that names the user's files that could not be read. Absent if there is none. */
   public static final String UNREAD_FILES = "configuration.unread";
 
+  private static final String CHANGE_PREFIX = ", but ";
+  private static final String STEP_PREFIX = " during step ";
+
   public ServerObservation {
     Objects.requireNonNull(node, "node");
     Objects.requireNonNull(version, "version");
@@ -29,5 +33,23 @@ public record ServerObservation(
 
   public ServerObservation(String node, String version, SortedMap<String, String> settings) {
     this(node, version, settings, null, null);
+  }
+
+  /**
+   * Notes in {@code settings} that the step {@code stepName} sets {@code name} to {@code value}.
+   */
+  public static void addStepChange(
+      Map<String, String> settings, String name, String value, String stepName) {
+    settings.merge(
+        name, value + STEP_PREFIX + stepName, (usual, changed) -> usual + CHANGE_PREFIX + changed);
+  }
+
+  /** Returns the settings without the notes of {@link #addStepChange}, which describe the fault. */
+  public SortedMap<String, String> listSettingsBeforeFault() {
+    SortedMap<String, String> reported = new TreeMap<>(settings);
+    reported.replaceAll(
+        (name, value) -> value.contains(STEP_PREFIX) ? value.split(CHANGE_PREFIX, 2)[0] : value);
+    reported.values().removeIf(value -> value.contains(STEP_PREFIX));
+    return reported;
   }
 }

@@ -61,10 +61,7 @@ final class ServerInspection {
     }
     for (FaultStep step : plan.settings().fault().steps()) {
       if (step.parameters() instanceof ServerActions.ChangeSetting change) {
-        settings.merge(
-            change.setting(),
-            change.value() + " during step " + step.name(),
-            (usual, changed) -> usual + ", but " + changed);
+        ServerObservation.addStepChange(settings, change.setting(), change.value(), step.name());
       }
     }
     // The trial's settings hold only the name of the user's SQL, so they would pool its versions.

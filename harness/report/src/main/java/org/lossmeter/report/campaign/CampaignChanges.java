@@ -105,6 +105,11 @@ public final class CampaignChanges {
       if (servers != null) {
         Map<String, List<String>> reported = new TreeMap<>(servers.settings());
         reported.put("version", servers.versions());
+        if (servers.distributions() != null) {
+          servers
+              .distributions()
+              .forEach((name, text) -> reported.put(name + " by node", List.of(text)));
+        }
         Map<String, String> values =
             valuesByProfile.computeIfAbsent(view.getProfile().name(), absent -> new TreeMap<>());
         reported.forEach(

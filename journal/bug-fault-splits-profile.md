@@ -1,0 +1,15 @@
+# A fault split its profile into variants
+
+**Found by** an independent tester (a model) of the operator's tools.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| "Variant 1: yes" for a profile that lost writes under a `change-setting` step | The step is noted in the servers' settings, which decide pooling | The summary omits these notes, also for stored recordings |
+| A PostgreSQL profile with faults of one and of several rounds could never reach "yes" | Only rounds added `wal_log_hints` | The digest omits that change, which serves only the restore |
+
+No other required change depends on the fault. Two differences remain, because the servers then really differ: MySQL nodes with different semi-sync
+options, of which one round tests only the first primary, and a step on `synchronous_standby_names`, which turns off lossmeter's own updates of that setting.
+
+**Cost.** None. Adding `wal_log_hints` to every trial was tried first, and rightly failed `PostgresqlDifferentialTest`.
+
+**Tests.** `ServerPoolingTest` and `ConfigurationInspectorTest.poolingKeyDoesNotDependOnTheRoundCount`, which failed without the fixes. The tester's scripts pass.
