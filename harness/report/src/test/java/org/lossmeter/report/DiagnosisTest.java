@@ -130,6 +130,15 @@ class DiagnosisTest {
   }
 
   @Test
+  void reportsFinalOutageThatIsShorterThanAnEarlierOne() {
+    addAcks(OLD, 0, 10_000);
+    addAcks(NEW, 20_000, 25_000);
+
+    assertThat(diagnoseTrial().totalDowntimeMillis()).containsOnlyNulls();
+    assertThat(diagnoseTrial().unrecoveredRounds()).containsExactly(1);
+  }
+
+  @Test
   void sumsEveryOutageOfRound() {
     addAcks(OLD, 0, 10_000);
     addAcks(OLD, 12_560, 13_000);

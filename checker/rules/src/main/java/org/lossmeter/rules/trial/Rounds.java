@@ -145,7 +145,8 @@ public final class Rounds {
   }
 
   List<AckRun> listAckRuns(String node) {
-    return ackRunsByNode.computeIfAbsent(node, absent -> AckRun.listRuns(recording.events(), node));
+    return ackRunsByNode.computeIfAbsent(
+        node, absent -> AckRun.listRuns(recording.events(), node, new WorkerPauses(observations)));
   }
 
   LongStream countByRound(IdentitySet writes) {

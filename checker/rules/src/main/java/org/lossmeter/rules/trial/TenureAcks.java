@@ -128,7 +128,9 @@ record TenureAcks(RoundRules round, RoleHistory history) {
                 !history.hasSeenPrimaryProcess(
                     node,
                     run.startMillis(),
-                    connectionIdentifiesProcess ? findProcessEnd(node, run) : run.endMillis()));
+                    connectionIdentifiesProcess
+                        ? findProcessEnd(node, run)
+                        : run.observedEndMillis()));
   }
 
   /**
@@ -137,6 +139,9 @@ record TenureAcks(RoundRules round, RoleHistory history) {
    * have been delayed.
    */
   private long findProcessEnd(String node, AckRun run) {
+    if (run.observedEndMillis() < run.endMillis()) {
+      return run.observedEndMillis();
+    }
     boolean mayHaveExited =
         round.observed().steps().stream()
             .filter(
@@ -158,7 +163,8 @@ record TenureAcks(RoundRules round, RoleHistory history) {
             .filter(
                 step -> step.hasImpact(ActionProperties.Impact.EXIT) && step.countEffects(node) > 0)
             .toList();
-    return mayFollowRestart(node, new AckRun(untilMillis, untilMillis, true, untilMillis, ""))
+    return mayFollowRestart(
+            node, new AckRun(untilMillis, untilMillis, true, untilMillis, "", untilMillis))
         || exits.size() > 1
         || exits.stream()
             .flatMap(
@@ -210,7 +216,7 @@ record TenureAcks(RoundRules round, RoleHistory history) {
    */
   Optional<Long> findServiceEnd(String node, long fromMillis, long endMillis) {
     Stream<Long> ackEnds =
-        AckRun.listRuns(round.rounds().recording.events(), node).stream()
+        round.rounds().listAckRuns(node).stream()
             .filter(run -> run.startMillis() < endMillis && run.endMillis() > fromMillis)
             .map(run -> Math.min(run.endMillis(), endMillis));
     return Stream.concat(history.findWritableEnd(node, fromMillis, endMillis).stream(), ackEnds)

@@ -23,6 +23,7 @@ import org.lossmeter.recording.observation.NodeRole;
 import org.lossmeter.recording.observation.ReadObservation;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.RoundObservation;
+import org.lossmeter.recording.observation.UnplannedFault;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.result.Verdict;
 
@@ -641,6 +642,36 @@ class PrimaryRulesTest {
     builder.events.removeIf(event -> !endRecorded && event.kind().equals(EventKinds.ACKS_STOPPED));
 
     assertThat(createTenureAcks().hasUnobservedAckRun(FIRST, 0, Long.MAX_VALUE)).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "3500, false, false, true",
+    "3500, true, false, true",
+    "4500, false, true, true",
+    "4500, false, false, false",
+    "4500, true, false, false"
+  })
+  void runOfAKilledWorkerDoesNotReachALaterPrimary(
+      long exitMillis, boolean replaced, boolean paused, boolean expected) {
+    builder.processIdentity = "2";
+    builder.injectFault();
+    builder.roles.removeIf(role -> role.millis() == 4_000 && role.role() == NodeRole.REPLICA);
+    builder.addStep("restart", SECOND, 3_200);
+    recordSingleAck(SECOND, 3_400, true);
+    builder.events.removeIf(event -> event.kind().equals(EventKinds.ACKS_STOPPED));
+    builder.events.add(
+        new Event("agent", EventKinds.PROCESS_EXIT, "worker-1", Map.of()).withMillis(exitMillis));
+    if (replaced) {
+      recordAckRun(SECOND, 4_800, 5_000, true);
+    }
+    if (paused) {
+      builder.unplannedFaults.add(
+          new UnplannedFault(UnplannedFault.Kind.STOPPED, "worker-1", "", 3_500L, 4_400L));
+    }
+
+    assertThat(createTenureAcks().hasUnobservedAckRun(SECOND, 0, Long.MAX_VALUE))
+        .isEqualTo(expected);
   }
 
   private void readRestartWithoutTenAcks(String process) {

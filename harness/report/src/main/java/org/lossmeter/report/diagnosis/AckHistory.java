@@ -10,6 +10,7 @@ import java.util.OptionalLong;
 import java.util.function.Predicate;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.EventKinds;
+import org.lossmeter.rules.trial.WorkerPauses;
 
 /** When clients received acks from each node, according to the workers' events. Immutable. */
 public final class AckHistory {
@@ -128,13 +129,13 @@ public final class AckHistory {
         (gap.endMillis() > fromMillis ? outages : steadyGaps).add(gap);
       }
     }
-    long longestMillis = Interval.findMaxMillis(outages);
+    long thresholdMillis =
+        Math.min(Interval.findMaxMillis(outages), 2 * Interval.findMaxMillis(steadyGaps));
     if (steadyGaps.size() >= MIN_SPARSE_GAP_COUNT) {
-      long thresholdMillis = Math.min(longestMillis, 2 * Interval.findMaxMillis(steadyGaps));
       outages.removeIf(gap -> gap.computeMillis() < thresholdMillis);
     }
     long lastMillis = active.get(active.size() - 1).endMillis();
-    if (untilMillis - lastMillis > Math.max(MIN_FINAL_GAP_MILLIS, longestMillis)) {
+    if (untilMillis - lastMillis > Math.max(MIN_FINAL_GAP_MILLIS, thresholdMillis)) {
       outages.add(new Interval(lastMillis, Long.MAX_VALUE));
     }
     return Optional.of(outages);

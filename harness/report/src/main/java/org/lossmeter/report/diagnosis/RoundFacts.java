@@ -25,6 +25,7 @@ import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.rules.trial.RoleHistory;
+import org.lossmeter.rules.trial.WorkerPauses;
 import org.lossmeter.settings.topology.ManagerType;
 
 /**

@@ -1,4 +1,4 @@
-package org.lossmeter.report.diagnosis;
+package org.lossmeter.rules.trial;
 
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -9,16 +9,18 @@ import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.recording.observation.UnplannedFault;
 
 /** Dates the last ack of a worker that was stopped and never ran again to record it. */
-record WorkerPauses(Observations observed) {
+public record WorkerPauses(Observations observed) {
   /** The recorded end of a pause can differ from the true one by about this much. */
   private static final long TOLERANCE_MILLIS = 1_000;
+
+  private record Interval(long startMillis, long endMillis) {}
 
   /**
    * Returns the start of a pause of {@code worker} that interrupted the run from {@code
    * startMillis} and lasted until {@code exitMillis} or the end of the load, or else {@code
    * exitMillis}. An unplanned pause is dated by the poll before it, which can precede the run.
    */
-  long findRunEnd(String worker, long startMillis, long exitMillis) {
+  public long findRunEnd(String worker, long startMillis, long exitMillis) {
     long minEndMillis = Math.min(exitMillis, observed.totalLoad().millis()) - TOLERANCE_MILLIS;
     return streamPauses(worker)
         .filter(pause -> pause.startMillis() < exitMillis && pause.endMillis() > minEndMillis)
@@ -26,12 +28,12 @@ record WorkerPauses(Observations observed) {
             pause ->
                 pause.startMillis() >= startMillis
                     || pause.endMillis() > startMillis + TOLERANCE_MILLIS)
-        .mapToLong(AckHistory.Interval::startMillis)
+        .mapToLong(Interval::startMillis)
         .max()
         .orElse(exitMillis);
   }
 
-  private Stream<AckHistory.Interval> streamPauses(String worker) {
+  private Stream<Interval> streamPauses(String worker) {
     Stream<StepObservation> steps =
         Stream.concat(
             observed.harnessSteps().stream(),
@@ -50,9 +52,8 @@ record WorkerPauses(Observations observed) {
             .map(fault -> createInterval(fault.startMillis(), fault.endMillis())));
   }
 
-  private static AckHistory.Interval createInterval(
-      @Nullable Long startMillis, @Nullable Long endMillis) {
-    return new AckHistory.Interval(
+  private static Interval createInterval(@Nullable Long startMillis, @Nullable Long endMillis) {
+    return new Interval(
         Objects.requireNonNullElse(startMillis, Long.MAX_VALUE),
         Objects.requireNonNullElse(endMillis, Long.MAX_VALUE));
   }
