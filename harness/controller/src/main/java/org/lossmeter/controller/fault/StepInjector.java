@@ -67,7 +67,8 @@ public final class StepInjector {
                         Failures.describeFailure(failure)
                             + ", so the agents of step "
                             + bound.step().name()
-                            + " did not confirm the heal")));
+                            + " did not confirm the heal",
+                        Failures.unwrapFailure(failure))));
   }
 
   /** Returns what the reachable agents observed of the step. */

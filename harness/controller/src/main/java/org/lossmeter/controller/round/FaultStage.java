@@ -1,12 +1,16 @@
 package org.lossmeter.controller.round;
 
+import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.Failures;
 import org.lossmeter.controller.TrialContext;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.fault.FaultRun;
@@ -21,6 +25,7 @@ import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.recording.observation.UnplannedFault;
+import org.lossmeter.rules.trial.HarnessFailureRules;
 import org.lossmeter.settings.FaultStep;
 
 /**
@@ -30,6 +35,7 @@ import org.lossmeter.settings.FaultStep;
 final class FaultStage {
   private static final int MAX_WINDOW_REPEAT_COUNT = 2;
   private static final long MAX_UNSAMPLED_MILLIS = 400;
+  private static final Duration LIFT_RETRY_DELAY = Duration.ofMillis(100);
 
   private final TrialContext context;
   private final RoundPlan round;
@@ -46,6 +52,7 @@ final class FaultStage {
   private final PrimarySideWatch primarySide;
   private boolean stepsRunning;
   private boolean effectsLasting;
+  private boolean liftRetried;
   private WindowCounters counters = new WindowCounters(null, null);
 
   /** The counters at the window's marker and at the marker of the first injection. */
@@ -103,10 +110,11 @@ final class FaultStage {
   /**
    * Returns whether the fault may still depose the current primary or bring back a deposed one. A
    * trial with one round has no cursor and must read every row, so it does that only for further
-   * steps.
+   * steps, or while a silent agent may end the attempt before its final read.
    */
   boolean mayChangePrimary() {
-    return stepsRunning || (effectsLasting && context.plan().settings().fault().count() > 1);
+    return stepsRunning
+        || (effectsLasting && (liftRetried || context.plan().settings().fault().count() > 1));
   }
 
   /**
@@ -234,15 +242,42 @@ final class FaultStage {
         .awaitFailoverSteps(dueMillis)
         .thenCompose(this::awaitReaction)
         .thenCompose(
-            unused -> confirmRecovery(lift.get(), harnessFaults.liftFailoverEffects(dueMillis)))
+            unused ->
+                confirmRecovery(
+                    () ->
+                        CompletableFuture.allOf(
+                            lift.get(), harnessFaults.liftFailoverEffects(dueMillis))))
         .thenCompose(confirmed -> finishStage(completed, confirmed));
   }
 
-  /** Returns whether all {@code lifts} and the recoveries after them succeeded. */
-  private CompletableFuture<Boolean> confirmRecovery(CompletableFuture<?>... lifts) {
-    return CompletableFuture.allOf(lifts)
+  /** Returns whether {@code lift} and the recoveries after it succeeded. */
+  private CompletableFuture<Boolean> confirmRecovery(Supplier<CompletableFuture<Void>> lift) {
+    return liftWithRetries(
+            lift, context.clock().getMillis() + HarnessFailureRules.AGENT_LEASE.toMillis())
         .thenCompose(unused -> run.awaitRecoveries())
         .handle((unused, failure) -> failure == null);
+  }
+
+  /**
+   * Repeats {@code lift} after each timeout of an agent, which replies or is lost by {@code
+   * deadlineMillis}.
+   */
+  private CompletableFuture<Void> liftWithRetries(
+      Supplier<CompletableFuture<Void>> lift, long deadlineMillis) {
+    return lift.get()
+        .exceptionallyCompose(
+            failure -> {
+              if (!(Failures.unwrapFailure(failure) instanceof IOException error
+                      && error.getCause() instanceof TimeoutException)
+                  || context.clock().getMillis() >= deadlineMillis) {
+                return CompletableFuture.failedFuture(failure);
+              }
+              liftRetried = true;
+              return context
+                  .timers()
+                  .awaitDelay(LIFT_RETRY_DELAY)
+                  .thenCompose(unused -> liftWithRetries(lift, deadlineMillis));
+            });
   }
 
   private CompletableFuture<RoundReport> finishStage(boolean completed, boolean effectsEnded) {

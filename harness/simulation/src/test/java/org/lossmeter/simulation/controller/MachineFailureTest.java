@@ -81,6 +81,19 @@ class MachineFailureTest {
   }
 
   @Test
+  void liftIsRepeatedUntilASilentAgentReplies() {
+    FakeTrial paused =
+        new FakeTrial("fault.steps=[{name: fault, action: link-stall, target: primary}]");
+    paused.agent.failure = null;
+    paused.runAt(11_000, () -> paused.agent.reachable = false);
+    paused.electAt(13_000, "database-2", 2);
+    paused.runAt(13_000, () -> paused.cluster.setReplica("database-1", 2, "database-2"));
+    paused.runAt(51_000, () -> paused.agent.reachable = true);
+
+    assertThat(paused.runRound().effectsEndMillis()).isBetween(51_000L, 57_000L);
+  }
+
+  @Test
   void pauseOfTheControllerIsNoSilenceOfAnAgent() {
     trial.runAt(15_000, () -> failMachine("silence"));
     trial.runAt(25_500, () -> trial.stopController(100_000));
