@@ -6,14 +6,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.settings.reader.FaultReader;
 import org.lossmeter.settings.reader.SettingsLayer;
 import org.lossmeter.settings.reader.TrialReader;
+import org.lossmeter.settings.yaml.DottedNames;
 import org.lossmeter.settings.yaml.Section;
 import org.lossmeter.settings.yaml.Value;
 import org.lossmeter.settings.yaml.YamlFile;
+import org.yaml.snakeyaml.nodes.Tag;
 
 /**
  * Expands a campaign file into profiles x faults x repeats. The same file and seed always give the
@@ -22,6 +25,10 @@ import org.lossmeter.settings.yaml.YamlFile;
 public final class CampaignLoader {
   private static final int MAX_TRIALS = 100_000;
   private static final int MAX_FAULTS = 1_000;
+  private static final String PROFILE_FIELD = "(?:settings|faults|repeats|expect)(?:\\..+)?";
+  private static final Pattern DOTTED_PROFILE = Pattern.compile("(.+?)\\.(" + PROFILE_FIELD + ")");
+  private static final Pattern DOTTED_SECTION =
+      Pattern.compile("(settings|faults|profiles)\\.(.+)");
 
   private final List<PlannedTrial> trials = new ArrayList<>();
   private final Section campaign;
@@ -80,7 +87,8 @@ public final class CampaignLoader {
             .findValue("profiles")
             .orElse(YamlFile.parseText("profiles", document.source(), "default:"));
     campaign.refuseUnknownNames();
-    profiles.asMap().forEach(this::addProfile);
+    DottedNames.nestEntries(profiles, DOTTED_PROFILE, CampaignLoader::isProfile)
+        .forEach(this::addProfile);
     if (trials.isEmpty()) {
       throw document.createError("plans no trial, because its profiles or faults are empty");
     }
@@ -132,8 +140,15 @@ public final class CampaignLoader {
     }
   }
 
+  /** A profile's name may itself look dotted, such as {@code old.settings}. */
+  private static boolean isProfile(Value value) {
+    return value.node().getTag().equals(Tag.NULL)
+        || (value.isMapping()
+            && value.asMap().keySet().stream().allMatch(name -> name.matches(PROFILE_FIELD)));
+  }
+
   private static Section readSection(Value mapping) {
-    Map<String, Value> entries = mapping.asMap();
+    Map<String, Value> entries = DottedNames.nestEntries(mapping, DOTTED_SECTION, value -> false);
     entries.forEach(
         (name, value) -> {
           if (SettingsLayer.startsWithGroup(name) && !name.equals("fault")) {

@@ -65,6 +65,30 @@ class CampaignLoaderTest {
   }
 
   @Test
+  void dottedNamesEqualNestedOnes() {
+    String dotted =
+        """
+        faults.type: kill-9
+        settings.load.rate: 500
+        settings: {load.clients: 8}
+        profiles.v8.4.settings.replication.mode: async
+        profiles: {v8.4.repeats: 2, old.settings: {repeats: 3}}
+        """;
+    String nested =
+        """
+        faults: {type: kill-9}
+        settings: {load: {rate: 500, clients: 8}}
+        profiles:
+          v8.4: {repeats: 2, settings: {replication: {mode: async}}}
+          old.settings: {repeats: 3}
+        """;
+
+    assertThat(loadCampaign(dotted).trials()).hasSize(5).isEqualTo(loadCampaign(nested).trials());
+    assertThatThrownBy(() -> loadCampaign(nested + "settings.load.rate: 5"))
+        .hasMessageContaining("line 6: settings.load.rate is set twice");
+  }
+
+  @Test
   void plansTheSameTrialsOnEveryLoad() {
     assertThat(loadCampaign("repeats: 3").trials())
         .hasSize(36)
