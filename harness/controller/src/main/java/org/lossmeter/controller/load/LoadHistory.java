@@ -130,6 +130,10 @@ public final class LoadHistory {
     return sumCounter(statusByStream, WorkerStatus::rejected);
   }
 
+  public int countKnownWorkers() {
+    return statusByWorker.size();
+  }
+
   long countInFlight() {
     return sumCounter(statusByWorker, WorkerStatus::inFlight);
   }

@@ -1,6 +1,8 @@
 package org.lossmeter.controller.round;
 
 import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.controller.TrialContext;
@@ -50,14 +52,46 @@ final class PromotionCounters {
     long millis = findLastPromotionMillis();
     if (counters == null || millis != promotionMillis) {
       promotionMillis = millis;
+      LogKey<LoadObservation> key = new LogKey<>(keyPrefix + millis, LoadObservation.class);
       counters =
           context
               .log()
-              .computeOnce(
-                  new LogKey<>(keyPrefix + millis, LoadObservation.class),
-                  context.workers()::observeLoad);
+              .findRecovered(key)
+              .map(this::limitToKnownAcks)
+              .orElseGet(() -> context.log().computeOnce(key, context.workers()::observeLoad));
     }
     return counters;
+  }
+
+  /**
+   * Lowers the ack counts of an earlier controller's {@code recovered} counters to the current
+   * ones, which lack the dead workers. Only a status of every worker makes each later increase a
+   * new ack.
+   */
+  private CompletableFuture<LoadObservation> limitToKnownAcks(LoadObservation recovered) {
+    return context
+        .workers()
+        .observeLoad()
+        .thenApply(
+            unused ->
+                context.workers().getHistory().countKnownWorkers()
+                        < context.plan().settings().load().workers()
+                    ? recovered
+                    : limitAcks(recovered, context.workers().getKnownCounters()));
+  }
+
+  private static LoadObservation limitAcks(LoadObservation recovered, LoadObservation limits) {
+    Map<String, Long> acknowledgedByNode = new TreeMap<>(recovered.acknowledgedByNode());
+    acknowledgedByNode.replaceAll(
+        (node, count) -> Math.min(count, limits.countAcknowledgedBy(node)));
+    return new LoadObservation(
+        recovered.millis(),
+        recovered.scheduled(),
+        recovered.sent(),
+        recovered.skipped(),
+        recovered.stalled(),
+        recovered.ledgerStallMillis(),
+        acknowledgedByNode);
   }
 
   private long findLastPromotionMillis() {

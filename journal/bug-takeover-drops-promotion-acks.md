@@ -1,0 +1,10 @@
+# A takeover hid the acks after a promotion
+
+**Found by** a reading of the code (by a model). It was reproduced with a scripted controller only.
+
+**Cause.** The counters at a promotion held the acks of dead workers, and a successor's counters did not. The round waited until new
+acks made up the difference, or else got `no_failover`.
+
+**Fix.** Once every worker has replied, the successor lowers the recovered counts to its own. It costs one status request.
+
+**Test.** `TakeoverTest.acksOfADeadWorkerDoNotHideThoseAfterThePromotion`, which fails without the fix.
