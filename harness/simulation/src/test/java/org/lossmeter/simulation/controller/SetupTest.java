@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.adapter.PermanentSetupException;
+import org.lossmeter.common.KnownIssue;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.observation.ServerObservation;
@@ -39,6 +40,22 @@ class SetupTest {
     assertThat(trial.runToAbort().detail())
         .isEqualTo("set-up did not succeed within 3m: no replica is connected");
     assertThat(trial.cluster.confirmationCount).isBetween(50, 150);
+  }
+
+  @Test
+  void serverChangeThatEndsWithThePrimaryIsRecorded() {
+    trial.runAt(9_990, () -> trial.cluster.version = "2");
+    trial.agent.killListener = () -> trial.cluster.version = "1";
+    trial.electAt(13_000, "database-2", 2);
+
+    trial.runToRecording();
+
+    KnownIssue.expectFailure(
+        "transient-setting-change",
+        () ->
+            assertThat(trial.getObservations().finalServers())
+                .extracting(ServerObservation::version)
+                .contains("2"));
   }
 
   @Test
