@@ -84,10 +84,10 @@ public final class UnfinishedCampaigns {
     }
     CampaignIdentity identity = CampaignIdentity.parseLabels(marker.labels());
     if (marker.status() == CampaignMarker.Status.DEADLINE_REACHED
-        && (directoryCreated || isEarlierNight(marker, identity))) {
+        && (directoryCreated || isEarlierNight(marker, identity, directoryCreated))) {
       return Optional.empty();
     }
-    if (own.isEmpty() && isEarlierNight(marker, identity)) {
+    if (own.isEmpty() && isEarlierNight(marker, identity, directoryCreated)) {
       log.accept(
           "The campaign of %s is unfinished; --resume with --output %s continues it."
               .formatted(identity.startedAt(), marker.outputDirectory()));
@@ -127,16 +127,18 @@ public final class UnfinishedCampaigns {
 
   /**
    * Returns whether the campaign's directory is idle, was moved, or has left an intact disk and is
-   * past its deadline. A locked directory has a coordinator, which the rebuild replaces.
+   * past its deadline. A locked directory has a coordinator, which only a rebuild in an existing
+   * directory replaces.
    */
-  private static boolean isEarlierNight(CampaignMarker marker, CampaignIdentity identity) {
+  private static boolean isEarlierNight(
+      CampaignMarker marker, CampaignIdentity identity, boolean directoryCreated) {
     Path directory = Path.of(marker.outputDirectory());
     if (!directory.isAbsolute()) {
       return false;
     }
     try {
       if (CampaignIdentity.readFrom(directory).equals(Optional.of(identity))) {
-        return !OutputLock.isLocked(directory);
+        return directoryCreated || !OutputLock.isLocked(directory);
       }
       IdentityLink link = new IdentityLink(directory, identity);
       Long deadlineMillis = marker.deadlineMillis();

@@ -102,6 +102,7 @@ class InventoryCampaignTest extends SimulatedCampaignFixture {
     running.awaitStart();
     assertThat(fixture.startCampaign("new").awaitExit(2).readStderr()).contains("another run");
 
+    Files.createDirectories(directory.resolve("new"));
     LossmeterProcess successor = fixture.startCampaign("new", "--resume");
     assertThat(old.awaitExit(1).readStderr()).contains("newer coordinator");
     running.finishAttempt(0);

@@ -85,6 +85,18 @@ class NightlyCampaignTest extends SimulatedCampaignFixture {
   }
 
   @Test
+  void runningNightIsNotAdopted() throws Exception {
+    fixture.writeCampaign(1, 0, LOAD);
+    LossmeterProcess monday = startNight("monday");
+    SimulatedController controller = awaitNextController();
+
+    assertThat(startNight("tuesday").awaitExit(2).readStderr()).contains("another run");
+
+    controller.finishAttempt(0);
+    monday.awaitExit(0);
+  }
+
+  @Test
   void nightWhoseEndNoAgentRecordedIsNotAdopted() throws Exception {
     fixture.writeCampaign(1, 0, LOAD);
     LossmeterProcess monday = startNight("monday");
