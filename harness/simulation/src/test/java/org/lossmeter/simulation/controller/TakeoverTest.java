@@ -46,6 +46,19 @@ class TakeoverTest {
   }
 
   @Test
+  void acksOfADeadWorkerDoNotHideThoseAfterThePromotion() {
+    FakeTrial trial = new FakeTrial("fault.requires_failover=false");
+    trial.electAt(13_000, "database-1", 2);
+    // One tick removes 14,000 acks from the counters, as a worker's death does for the successor.
+    trial.runAt(14_995, () -> trial.worker.capacity = -1_400_000);
+    trial.runAt(15_005, () -> trial.worker.capacity = 1_000);
+    trial.runAt(15_005, trial::startController);
+
+    assertThat(trial.runRound().countAcksAfterPromotion("database-1")).isPositive();
+    assertThat(trial.getRead().startMillis()).isLessThan(23_000);
+  }
+
+  @Test
   void successorGivesALateFailoverTheWholeDeadline() {
     FakeTrial late = FakeTrial.ofRounds(1, "load.duration=100s").electAfterEachKill();
     late.runAt(60_000, late::startController);
