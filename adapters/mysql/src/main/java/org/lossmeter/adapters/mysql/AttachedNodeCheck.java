@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapters.sql.AccountTable;
+import org.lossmeter.adapters.sql.ParallelReads;
 import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.sql.SqlRow;
 import org.lossmeter.adapters.sql.SqlSession;
@@ -24,7 +25,7 @@ import org.lossmeter.settings.WorkloadType;
  */
 record AttachedNodeCheck(
     AttemptPlan plan, Flavor flavor, String node, SqlSession session, ServerVariables variables) {
-  /** The controller's and the reader's connections while every client is connected. */
+  /** The connections beside those of the clients or of a parallel read. */
   private static final long ADMINISTRATIVE_SESSIONS = 4;
 
   /** A client stops adding rows to a commit at 48 KiB. */
@@ -68,9 +69,11 @@ record AttachedNodeCheck(
     if (plan.settings().database().endpoint() != null) {
       return;
     }
-    long ownCount = load.clients() / load.clientsPerConnection() + ADMINISTRATIVE_SESSIONS;
+    long ownCount =
+        Math.max(load.clients() / load.clientsPerConnection(), ParallelReads.MAX_GROUP_COUNT)
+            + ADMINISTRATIVE_SESSIONS;
     long otherCount =
-        session.queryRow("SHOW GLOBAL STATUS LIKE 'Threads_connected'").getLong("Value")
+        ConnectionReserve.countConnections(session)
             - Long.parseLong(
                 session.queryText(
                     "SELECT COUNT(*) FROM information_schema.processlist WHERE user = SUBSTRING_INDEX(USER(), '@', 1)"));

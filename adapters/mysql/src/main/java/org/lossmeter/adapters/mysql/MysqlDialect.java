@@ -21,6 +21,9 @@ record MysqlDialect(Flavor flavor, AttemptPlan plan) implements SqlDialect {
 
   private static final int ER_DUP_ENTRY = 1062;
 
+  /** A load session keeps max_join_size, and MariaDB's status tables have no index. */
+  static final String BIG_SELECT_PREFIX = "/*M! SET STATEMENT sql_big_selects = 1 FOR */ ";
+
   @Override
   public String getBinaryLiteralPrefix() {
     return "x'";
@@ -42,7 +45,9 @@ record MysqlDialect(Flavor flavor, AttemptPlan plan) implements SqlDialect {
     if (isInTransaction(session.connection())) {
       throw new PermanentSetupException("a new session is in a transaction; check init_connect");
     }
-    LoadSessions.registerSession(session, ProbeTable.forAttempt(plan.attemptId()));
+    ProbeTable table = ProbeTable.forAttempt(plan.attemptId());
+    ConnectionReserve.admitSession(session, table, settings.load());
+    LoadSessions.registerSession(session, table);
   }
 
   /** Reads the variable first, because setting it may need a privilege. */
@@ -119,9 +124,9 @@ record MysqlDialect(Flavor flavor, AttemptPlan plan) implements SqlDialect {
 
   static String queryStartTime(SqlSession session, Flavor flavor) throws SQLException {
     // The server derives both operands from the statement's start time, so the result is stable.
-    // A load session keeps max_join_size, and MariaDB's table has no index.
     return session.queryText(
-        "/*M! SET STATEMENT sql_big_selects = 1 FOR */ SELECT UNIX_TIMESTAMP() - variable_value FROM "
+        BIG_SELECT_PREFIX
+            + "SELECT UNIX_TIMESTAMP() - variable_value FROM "
             + flavor.getStatusTable()
             + " WHERE variable_name = 'Uptime'");
   }

@@ -20,7 +20,8 @@ record SemiSyncStatus(
     boolean confirming) {
   static SemiSyncStatus queryStatus(SqlSession session) throws SQLException {
     ServerVariables variables =
-        ServerVariables.queryVariables(session, "SHOW GLOBAL STATUS LIKE 'Rpl_semi_sync_%'");
+        ServerVariables.queryVariables(
+            session, MysqlDialect.BIG_SELECT_PREFIX + "SHOW GLOBAL STATUS LIKE 'Rpl_semi_sync_%'");
     return new SemiSyncStatus(
         variables.isEnabled("rpl_semi_sync_source_status"),
         variables.getCount("rpl_semi_sync_source_clients"),

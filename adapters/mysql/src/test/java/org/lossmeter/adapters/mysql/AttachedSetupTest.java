@@ -64,6 +64,11 @@ class AttachedSetupTest {
         "SET GLOBAL max_connections = 20",
         "SET GLOBAL max_connections = 200",
         "load.clients=30");
+    checkRefusal(
+        "database-3 has max_connections=11",
+        "SET GLOBAL max_connections = 11",
+        "SET GLOBAL max_connections = 200",
+        "load.clients=4");
     executeStatements(NODE_3, "STOP REPLICA");
     assertThatThrownBy(this::attachCluster).hasMessageContaining("database-3: not replicating");
     assertThat(hasProbeTable(NODE_1)).isFalse();

@@ -14,7 +14,7 @@ import org.lossmeter.common.IoFutures;
 
 /** Runs the partitions of a final read concurrently. */
 public final class ParallelReads {
-  private static final int MAX_GROUP_COUNT = 8;
+  public static final int MAX_GROUP_COUNT = 8;
 
   /** Reads one partition completely, or throws. */
   public interface PartitionReader<T> {

@@ -1,0 +1,92 @@
+package org.lossmeter.adapters.mysql;
+
+import java.sql.SQLException;
+import org.lossmeter.adapter.PermanentSetupException;
+import org.lossmeter.adapters.sql.ProbeTable;
+import org.lossmeter.adapters.sql.SqlRow;
+import org.lossmeter.adapters.sql.SqlSession;
+import org.lossmeter.settings.LoadSettings;
+
+/**
+ * Keeps reconnecting clients from exhausting a server's connections. A commit that waits for a
+ * replica keeps its session after the client has closed, and the replica needs a connection too.
+ */
+final class ConnectionReserve {
+  /** For replicas, applications, the failover tool and the read. */
+  private static final int RESERVED_CONNECTION_COUNT = 20;
+
+  /** Kept from simultaneous reconnects, and then admitted at one per {@code load.timeout}. */
+  private static final int THROTTLED_CONNECTION_COUNT = 20;
+
+  private static final String SESSION_QUERY =
+      MysqlDialect.BIG_SELECT_PREFIX
+          + """
+          SELECT COUNT(*) AS account_count,
+            COUNT(IF(IS_USED_LOCK(CONCAT(?, '.', id)) = id, 1, NULL)) AS load_count,
+            COUNT(IF(command <> 'Sleep' AND time > 1, 1, NULL)) AS blocked_count,
+            @@max_connections AS server_limit, @@max_user_connections AS account_limit
+          FROM information_schema.processlist WHERE user = SUBSTRING_INDEX(USER(), '@', 1)
+          """;
+
+  private ConnectionReserve() {}
+
+  /**
+   * Throws if the unregistered {@code session} must close. It never does while the server can
+   * acknowledge a commit without a replica.
+   *
+   * @throws PermanentSetupException if no further commit can be sent, which rules out zero_loss
+   */
+  static void admitSession(SqlSession session, ProbeTable table, LoadSettings load)
+      throws SQLException, PermanentSetupException {
+    if (SemiSyncStatus.queryStatus(session).findUnconfirmedCommit().isEmpty()) {
+      return;
+    }
+    int connectionCount = load.clients() / load.clientsPerConnection();
+    SqlRow sessions = session.queryRow(SESSION_QUERY, table.name());
+    if (sessions.getLong("load_count") < connectionCount) {
+      return;
+    }
+    long spareCount = countFreeConnections(session, sessions) - RESERVED_CONNECTION_COUNT;
+    if (spareCount >= connectionCount + THROTTLED_CONNECTION_COUNT) {
+      return;
+    }
+    String message =
+        "abandoned commits that wait for a replica have nearly exhausted max_connections or max_user_connections";
+    if (spareCount < 0 && sessions.getLong("blocked_count") > 0) {
+      throw new PermanentSetupException(message);
+    }
+    if (spareCount < 0 || !acquireIntervalLock(session, table, load)) {
+      throw new SQLException(message);
+    }
+  }
+
+  private static long countFreeConnections(SqlSession session, SqlRow sessions)
+      throws SQLException {
+    long freeCount = sessions.getLong("server_limit") - countConnections(session);
+    long accountLimit = sessions.getLong("account_limit");
+    return accountLimit > 0
+        ? Math.min(freeCount, accountLimit - sessions.getLong("account_count"))
+        : freeCount;
+  }
+
+  /** Returns the number of connections of all accounts. */
+  static long countConnections(SqlSession session) throws SQLException {
+    return session
+        .queryRow(MysqlDialect.BIG_SELECT_PREFIX + "SHOW GLOBAL STATUS LIKE 'Threads_connected'")
+        .getLong("Value");
+  }
+
+  /**
+   * Succeeds for one session per {@code load.timeout}. Disabling semi-sync acknowledges the waiting
+   * commits, which only a connected client can observe.
+   */
+  private static boolean acquireIntervalLock(
+      SqlSession session, ProbeTable table, LoadSettings load) throws SQLException {
+    return session
+        .queryText(
+            "SELECT GET_LOCK(CONCAT(?, '.interval.', UNIX_TIMESTAMP(NOW(3)) * 1000 DIV ?), 0)",
+            table.name(),
+            load.timeout().toMillis())
+        .equals("1");
+  }
+}

@@ -1,0 +1,64 @@
+package org.lossmeter.adapters.mysql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.lossmeter.adapters.mysql.MysqlStatements.runWithRetries;
+import static org.lossmeter.adapters.testkit.ServerCluster.NODE_1;
+import static org.lossmeter.adapters.testkit.ServerCluster.NODE_2;
+import static org.lossmeter.adapters.testkit.ServerCluster.NODE_3;
+import static org.lossmeter.adapters.testkit.ServerCluster.TIMEOUT;
+import static org.lossmeter.adapters.testkit.ServerCluster.awaitReply;
+
+import java.nio.file.Path;
+import java.sql.Connection;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.lossmeter.adapter.PermanentSetupException;
+import org.lossmeter.adapters.sql.SqlSession;
+import org.lossmeter.adapters.testkit.LoadSession;
+import org.lossmeter.adapters.testkit.RecordingListener;
+import org.lossmeter.adapters.testkit.ServerCluster;
+
+@Tag("extended")
+class ConnectionReserveTest {
+  @RegisterExtension final ServerCluster cluster = new ServerCluster();
+
+  @Test
+  void waitingCommitsLeaveFreeConnectionsAndHideNoAck(@TempDir Path directory) throws Exception {
+    cluster.startCluster(directory, "mysql", "load.clients=4");
+    cluster.getAdmin().fence(NODE_2, 2);
+    cluster.getAdmin().fence(NODE_3, 2);
+    try (Connection connection =
+            MysqlConnector.forAdmin(cluster.getContext()).openConnection(NODE_1, TIMEOUT);
+        LoadSession load = new LoadSession(cluster.getContext())) {
+      SqlSession primary = new SqlSession(connection);
+      primary.executeStatement("SET GLOBAL max_connections = 45");
+      for (int index = 0; index < 4; index++) {
+        load.sendWrite(NODE_1, "abandoned" + index);
+      }
+      runWithRetries(
+          () -> assertThat(SemiSyncStatus.queryStatus(primary).waitingSessionCount()).isPositive());
+      RecordingListener throttled = load.sendWrite(NODE_1, "throttled");
+
+      for (int index = 0; index < 45; index++) {
+        String value = "reconnected" + index;
+        Throwable unused = catchThrowable(() -> load.sendWrite(NODE_1, value));
+      }
+      runWithRetries(
+          () -> assertThat(ConnectionReserve.countConnections(primary)).isLessThanOrEqualTo(25));
+
+      primary.executeStatement("SET GLOBAL max_connections = 26");
+      runWithRetries(
+          () ->
+              assertThatThrownBy(() -> load.sendWrite(NODE_1, "refused"))
+                  .hasCauseInstanceOf(PermanentSetupException.class));
+
+      primary.executeStatement("SET GLOBAL rpl_semi_sync_source_enabled = OFF");
+      assertThat(awaitReply(throttled)).isEqualTo("ACKNOWLEDGED");
+      assertThat(awaitReply(load.sendWrite(NODE_1, "async"))).isEqualTo("ACKNOWLEDGED");
+    }
+  }
+}
