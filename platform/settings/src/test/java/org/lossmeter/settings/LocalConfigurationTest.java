@@ -84,6 +84,28 @@ class LocalConfigurationTest {
     assertThat(ExceptionUtils.getStackTrace(error)).doesNotContain("s3cret");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "redis://probe:s3cret@a:1",
+        "probe:s3cret@a:1",
+        "probe:s3cret@tcp(a:1)/shop",
+        "jdbc:mysql://a:1/shop?password=s3cret",
+        "host=a password = s3cret",
+        "password=s3cret,a:1",
+        "Server=a;Pwd=s3cret"
+      })
+  void errorQuotesNoPasswordOfAConnectionString(String address) {
+    for (String cluster :
+        List.of("{nodes: ['%s', 'b:1']}", "{nodes: ['a:1', 'b:1'], endpoints: {proxy: '%s'}}")) {
+      Throwable error =
+          catchThrowable(() -> loadText("clusters: {a: " + cluster.formatted(address) + "}"));
+
+      assertThat(error).hasMessageContainingAll("line 1", "expected host:port");
+      assertThat(ExceptionUtils.getStackTrace(error)).doesNotContain("s3cret");
+    }
+  }
+
   private LocalConfiguration loadText(String text) throws IOException {
     return LocalConfiguration.load(Files.writeString(directory.resolve("local.yaml"), text));
   }

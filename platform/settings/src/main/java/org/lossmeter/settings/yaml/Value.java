@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.commons.lang3.StringUtils;
 import org.lossmeter.common.Durations;
@@ -31,6 +32,7 @@ import org.yaml.snakeyaml.nodes.Tag;
  */
 public record Value(String name, String source, Node node) {
   static final String COMMAND_LINE = "--set";
+  private static final Pattern CREDENTIALS = Pattern.compile("(?i)@|://|(pass(word)?|pwd)\\s*=");
   private static final int MAX_QUOTED_LENGTH = 80;
 
   public UsageException createError(String problem) {
@@ -140,7 +142,7 @@ public record Value(String name, String source, Node node) {
   public Endpoint asEndpoint() {
     String expected = "host:port, with a port from 1 to 65535";
     Endpoint endpoint = convertText(Endpoint::parse, expected);
-    if (!endpoint.hasValidPort() || endpoint.host().contains("/")) {
+    if (!endpoint.hasValidPort() || StringUtils.containsAny(endpoint.host(), '/', '@', '=')) {
       throw createMismatch(expected);
     }
     return endpoint;
@@ -195,7 +197,11 @@ public record Value(String name, String source, Node node) {
     return new Section(asMap()).readAll(reader);
   }
 
+  /** Quotes the value, unless it may be a connection string with credentials. */
   public UsageException createMismatch(String expected) {
+    if (CREDENTIALS.matcher(asText()).find()) {
+      return createError("is not shown because it may contain a password; expected " + expected);
+    }
     return createError(
         "is \"" + StringUtils.abbreviate(asText(), MAX_QUOTED_LENGTH) + "\"; expected " + expected);
   }
