@@ -129,7 +129,7 @@ final class MysqlServerSetup implements ServerSetup {
     directory.deleteRecursively(DATA_DIRECTORY);
     // A starting server deletes the temporary tables of any other server that shares TMPDIR.
     List<String> command =
-        new ArrayList<>(List.of("env", "TMPDIR=" + directory.resolveServerPath("")));
+        new ArrayList<>(List.of("env", "TMPDIR=" + resolveTemporaryDirectory(directory)));
     command.add(ServerPrograms.findProgram(node, flavor.getInstallProgram()).toString());
     command.add("--no-defaults");
     command.add("--datadir=" + directory.resolveServerPath(DATA_DIRECTORY));
@@ -141,6 +141,14 @@ final class MysqlServerSetup implements ServerSetup {
             + UserVariables.formatScript(options.userValues())
             + NamedTimeZone.formatScript(variables));
     directory.runProgram(command);
+  }
+
+  /**
+   * The server splits tmpdir at colons, and resolves a relative path against its data directory.
+   */
+  private static String resolveTemporaryDirectory(ServerDirectory directory) {
+    String path = directory.resolveServerPath("");
+    return path.contains(":") ? ".." : path;
   }
 
   private static Map<String, String> deriveIdentity(
@@ -155,7 +163,7 @@ final class MysqlServerSetup implements ServerSetup {
     options.put("bind_address", node.bindHost());
     options.put("port", Integer.toString(process.address().port()));
     options.put("datadir", directory.resolveServerPath(DATA_DIRECTORY));
-    options.put("tmpdir", directory.resolveServerPath(""));
+    options.put("tmpdir", resolveTemporaryDirectory(directory));
 
     // Relative to the data directory, because a socket's path is limited to 107 bytes.
     options.put("socket", SOCKET_FILE);
