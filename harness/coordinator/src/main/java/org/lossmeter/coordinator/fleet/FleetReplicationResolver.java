@@ -36,9 +36,15 @@ public final class FleetReplicationResolver implements ReplicationResolver {
         && settings.replication().waitCount() == null) {
       return NONE.resolveReplication(settings);
     }
-    // The faults of one profile share an inspection.
+    // The faults of one profile share an inspection. With several rounds, it covers every node as a
+    // primary.
     return resolutions.computeIfAbsent(
-        List.of(database, settings.replication(), settings.failover(), settings.load()),
+        List.of(
+            database,
+            settings.replication(),
+            settings.failover(),
+            settings.load(),
+            settings.fault().count() > 1),
         unused -> inspectConfiguration(settings).toResolution());
   }
 
