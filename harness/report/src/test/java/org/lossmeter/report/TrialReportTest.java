@@ -55,6 +55,23 @@ class TrialReportTest {
   }
 
   @Test
+  void doesNotAttributeAPartialLogToAPurge() throws IOException {
+    Recording clean = createRecording(SyntheticAttempt.CLEAN, "kill-9");
+    Recording partial =
+        new Recording(
+            clean.trial().markLogPurged(),
+            clean.events(),
+            clean.outcomes(),
+            clean.markers(),
+            clean.state(),
+            clean.log());
+
+    for (String report : renderReports(partial)) {
+      assertThat(report).contains("only a part of the log was read").doesNotContain("had purged");
+    }
+  }
+
+  @Test
   void doesNotCallMissedFailoverRecovery() throws IOException {
     for (String report : renderReports(createRecording(SyntheticAttempt.RECOVERY, "kill-9"))) {
       assertThat(report).contains("no_failover").doesNotContain("recovery");

@@ -75,7 +75,7 @@ record EvidenceView(TrialResult result, TrialRecord trial) {
     if (result.counts() != null && !trial.hasCompleteLog()) {
       lines.add(
           trial.logReadable()
-              ? "Final read: the server had purged the oldest part of its log"
+              ? "Final read: only a part of the log was read, so presence also rests on the state"
               : "Final read: the log is not readable, so presence rests on the state");
     }
     return lines;
