@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.lossmeter.controller.port.LedgerPort;
+import org.lossmeter.ledger.DecisionCompression;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Outcomes;
@@ -135,6 +136,7 @@ public final class SimulatedLedger implements LedgerPort, Host {
 
   boolean hasDecidedRead(String name) {
     return decisions.values().stream()
+        .map(DecisionCompression::decompressValue)
         .anyMatch(value -> new String(value, StandardCharsets.UTF_8).contains('"' + name + '"'));
   }
 
