@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param inFlight the writes that await a reply, except those that {@code conditions} stall
  * @param setupFailure why a load connection failed, if no retry can cure it
  * @param repliesStalled whether {@code conditions} stalled all of its connections at once within
- *     the last 250 ms
+ *     the last 250 ms, or since its previous status
  */
 public record WorkerStatus(
     int incarnation,

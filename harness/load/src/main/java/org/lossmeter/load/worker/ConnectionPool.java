@@ -50,6 +50,7 @@ final class ConnectionPool {
   private final Set<String> refusedNodes = new HashSet<>();
   private long fullStallExpiryMicros = Long.MIN_VALUE;
   private boolean repliesStalled;
+  private boolean stallUnreported;
   private boolean draining;
   private @Nullable String setupFailure;
 
@@ -85,9 +86,11 @@ final class ConnectionPool {
     return nowMicros < stallEndMicros[clientIndex % connections.length];
   }
 
-  /** See {@link org.lossmeter.load.WorkerStatus#repliesStalled}. */
+  /** See {@link org.lossmeter.load.WorkerStatus#repliesStalled}. Call it once per status. */
   boolean areRepliesStalled() {
-    return repliesStalled;
+    boolean stalled = repliesStalled || stallUnreported;
+    stallUnreported = false;
+    return stalled;
   }
 
   private void observeStalls(long nowMicros) {
@@ -96,6 +99,7 @@ final class ConnectionPool {
       index++;
     }
     if (index == connections.length) {
+      stallUnreported = true;
       fullStallExpiryMicros = nowMicros + RECENT_STALL_MICROS;
     }
     repliesStalled = nowMicros < fullStallExpiryMicros;

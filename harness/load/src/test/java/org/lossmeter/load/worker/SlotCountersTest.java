@@ -109,6 +109,17 @@ class SlotCountersTest {
   }
 
   @Test
+  void reportsAStallBetweenTwoStatuses() {
+    simulated.database.connections.forEach(connection -> connection.stalled = true);
+    simulated.runTicks(100);
+    simulated.database.connections.forEach(connection -> connection.stalled = false);
+    simulated.runTicks(1_000);
+
+    assertThat(simulated.getStatus().repliesStalled()).isTrue();
+    assertThat(simulated.getStatus().repliesStalled()).isFalse();
+  }
+
+  @Test
   void deliberateStallDoesNotExplainAReconnectThatKeepsFailing() {
     simulated.database.connections.forEach(connection -> connection.stalled = true);
     simulated.database.primary = "none";
