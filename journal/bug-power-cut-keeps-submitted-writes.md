@@ -80,3 +80,34 @@ catches up if no step on it alone caused its lag, and that lag is shorter than a
 
 **Tests.** `PowerCutOrderTest` and the separate steps of `ServerPowerCutTest`, both seen failing without the fix, and
 `WorkerTest.writeLimitSkipsSlotsUntilItIsReplacedOrExpires`.
+
+## The pause and the probe hid losses
+
+A fourth tester (a model) found three regressions of that fix. During the pause, a primary with `synchronous_commit=off` synced
+its acknowledged writes, and async replicas received their whole lag. A survivor that lagged as much as the target passed the probe and caught up.
+
+**Fix**, by a developer (a model). The pause and the probe are removed, so the load is full and every survivor is cut off again.
+An async cluster gets no stall: one signal stops all targets. Separate steps and dead replicas still get the stall.
+
+| Power cut of, on an overloaded machine | Lost by round, with the pause | Without |
+|---|---|---|
+| All nodes, `synchronous_commit=off`; the primary returns | 0, 0, 0 | 11, 4, 19 |
+| All async PostgreSQL nodes, 1,000 writes/s, 60 ms latency | 1, 1, 5 | 27, 26, 41 |
+| The same with 20 ms | 1, 1, 1 | 19, 48, 22, 8 |
+| The same on Redis | 1, 1, 1 | 30, 32, 25, 20 |
+| All async PostgreSQL nodes, 200 writes/s, no latency | 2, 2 | 0, 1, 0, 0 |
+| A MySQL primary after a fallback and one replica; both replicas lag by 90 ms | 0, 0, 0 | 153, 90, 93 |
+| Each PostgreSQL standby, then the primary | 1, 1, 1, 1 | 1, 1, 1, 1 |
+| A PostgreSQL primary and one standby; the other is 20 ms from both | 0, 0, 1 | 1, 1, 1, 1 |
+| The other lags by 40 ms | 1, 1, 1, 1 | 1, 1, 1, 2 |
+| The same on MySQL | 19, 2, 3, 2 | 86, 47, 163, 95 |
+| A PostgreSQL primary and one standby; the other is healthy | 0, 0, 0, 0 | 1, 1, 1, 1 |
+| The same on MySQL | 0, 0, 0, 0 | 30, 39, 51, 50 |
+
+**Cost.** Three issues are open. `power-cut-delays-survivor` is the last two rows. `replica-confirms-during-power-cut` again includes
+cuts with the primary. `async-power-cut-completes-fsync` is the first cause above, as in 0.2.0.
+The count at 60 ms is below rate times latency, for a reason that was not examined.
+
+**Rejected.** Stopping async replicas before their primary: a signal is slow, so the row without latency lost 36, 25, 11, 20.
+
+**Tests.** `ServerPowerCutTest.primaryCannotSyncItsAcknowledgedWritesBeforeTheCut` and `PowerCutOrderTest`, both seen failing without the fix.

@@ -18,12 +18,6 @@ public interface WorkerApi {
    */
   CompletableFuture<Void> setRateSchedule(RateSchedule schedule);
 
-  /**
-   * Sends at most {@code writeCount} writes in the next {@code durationMillis}, and skips the other
-   * slots as disconnected. Replaces the previous limit.
-   */
-  CompletableFuture<Void> limitWrites(int writeCount, long durationMillis);
-
   /** Completes when a client next receives an ack from {@code node}. */
   CompletableFuture<Void> awaitAck(String node);
 

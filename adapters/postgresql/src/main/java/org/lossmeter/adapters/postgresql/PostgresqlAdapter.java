@@ -200,11 +200,6 @@ public final class PostgresqlAdapter implements DatabaseAdapter {
   }
 
   @Override
-  public boolean receivesDuringSync() {
-    return false;
-  }
-
-  @Override
   public boolean needsStallBeforePowerCut() {
     return true;
   }

@@ -48,8 +48,7 @@ final class StepOperations implements StepDriver {
   record FaultState(
       List<ApplyStall> activeStalls,
       ReactionWatch reaction,
-      Supplier<CompletableFuture<Void>> heal,
-      Supplier<List<BoundStep>> injectedSteps) {}
+      Supplier<CompletableFuture<Void>> heal) {}
 
   StepOperations(TrialContext context, FaultState fault, BoundStep bound) {
     this.context = context;
@@ -159,11 +158,9 @@ final class StepOperations implements StepDriver {
 
   @Override
   public CompletableFuture<Void> suspendTargets() {
-    List<BoundStep> earlierSteps =
-        fault.injectedSteps().get().stream().filter(step -> !step.equals(bound)).toList();
     return new PowerCutStall(
             context, selectTargets(role -> role != Role.CONTROLLER), this::applyPart)
-        .suspendTargets(earlierSteps);
+        .suspendTargets();
   }
 
   @Override

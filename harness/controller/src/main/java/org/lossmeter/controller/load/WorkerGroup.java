@@ -163,11 +163,6 @@ public final class WorkerGroup {
     }
   }
 
-  /** Calls {@link WorkerApi#limitWrites} on each worker, and waits for none. */
-  public void limitWrites(int writeCount, Duration duration) {
-    workers.values().forEach(worker -> worker.limitWrites(writeCount, duration.toMillis()));
-  }
-
   /** Completes when any client next receives an ack from {@code node}. */
   public CompletableFuture<Void> awaitAck(String node) {
     CompletableFuture<Void> firstAck = new CompletableFuture<>();

@@ -47,8 +47,6 @@ final class LoadGenerator {
   private long unreservedCount;
   private long stalledSkipCount;
   private long stallMicros;
-  private long maxSentCount;
-  private long limitEndMicros;
 
   /** Keeps the slot count continuous when a rate change arrives after its time. */
   private long slotOffset;
@@ -114,9 +112,7 @@ final class LoadGenerator {
     lateCount += firstSlot - scheduledCount;
     long previousUnreservedCount = unreservedCount;
     for (long slot = firstSlot; slot < dueCount; slot++) {
-      if (nowMicros < limitEndMicros && sentCount >= maxSentCount) {
-        disconnectedCount++;
-      } else if (sentCount - resolvedCount >= MAX_WRITES_IN_FLIGHT) {
+      if (sentCount - resolvedCount >= MAX_WRITES_IN_FLIGHT) {
         backpressureCount++;
       } else if (ledgerWritable) {
         offerSlot(clientSampler.sample(), nowMicros);
@@ -133,12 +129,6 @@ final class LoadGenerator {
     }
     scheduledCount = dueCount;
     elapsedMicros = newElapsedMicros;
-  }
-
-  /** Sends at most {@code writeCount} more writes before {@code endMicros}. */
-  void limitWrites(int writeCount, long endMicros) {
-    maxSentCount = sentCount + writeCount;
-    limitEndMicros = endMicros;
   }
 
   long getScheduledCount() {

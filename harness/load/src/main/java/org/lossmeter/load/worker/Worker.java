@@ -197,13 +197,6 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
   }
 
   @Override
-  public CompletableFuture<Void> limitWrites(int writeCount, long durationMillis) {
-    generator.limitWrites(
-        writeCount, readClockMicros() + TimeUnit.MILLISECONDS.toMicros(durationMillis));
-    return CompletableFuture.completedFuture(null);
-  }
-
-  @Override
   public CompletableFuture<Void> awaitAck(String node) {
     return recorder.awaitAck(node);
   }

@@ -69,23 +69,6 @@ class WorkerTest {
   }
 
   @Test
-  void writeLimitSkipsSlotsUntilItIsReplacedOrExpires() throws IOException {
-    SimulatedWorker simulated = startWorker();
-    simulated.worker.limitWrites(0, 5_000);
-    simulated.runTicks(300);
-    assertThat(simulated.database.writes).isEmpty();
-
-    simulated.worker.limitWrites(1, 500);
-    simulated.runTicks(499);
-    assertThat(simulated.database.writes).hasSize(1);
-
-    simulated.runTicks(100);
-    WorkerStatus status = simulated.getStatus();
-    assertThat(status.sent()).isBetween(100L, 102L);
-    assertThat(status.offeredSlots()).isEqualTo(status.scheduledSlots());
-  }
-
-  @Test
   void killedWorkerLeavesUnder100MillisUncoveredOnASlowDatabase() throws IOException {
     SimulatedWorker simulated = startWorker();
     simulated.runTicks(1_000);

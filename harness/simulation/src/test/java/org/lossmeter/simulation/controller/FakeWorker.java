@@ -1,7 +1,5 @@
 package org.lossmeter.simulation.controller;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -26,8 +24,6 @@ final class FakeWorker implements WorkerApi {
   final Map<String, Long> markerMillis = new TreeMap<>();
 
   final Set<String> closedMarkers = new TreeSet<>();
-
-  final List<String> writeLimits = new ArrayList<>();
 
   /** A stopped worker neither replies nor sends. */
   boolean stopped;
@@ -148,12 +144,6 @@ final class FakeWorker implements WorkerApi {
   public CompletableFuture<WorkerStatus> stopLoad() {
     state = WorkerStatus.State.STOPPED;
     return getStatus();
-  }
-
-  @Override
-  public CompletableFuture<Void> limitWrites(int writeCount, long durationMillis) {
-    writeLimits.add(durationMillis == 0 ? "none" : Integer.toString(writeCount));
-    return Futures.createCompleted();
   }
 
   @Override

@@ -28,34 +28,26 @@ class PowerCutOrderTest {
       String targets, String ackPoint, String expectedParts) {
     FakeTrial trial =
         createTrial(ackPoint, "{name: fault, action: power-cut, targets: [" + targets + "]}");
-    advanceReplica(trial, "database-2");
 
     assertThat(runAndListParts(trial)).hasToString(expectedParts);
   }
 
   @Test
   void powerCutAddsNoLagToASurvivingReplica() {
-    assertThat(runAndListParts(createTrial("receive", CUT_WITH_SURVIVOR)))
-        .containsExactly("disk-stall[2][]");
+    List<String> parts = runAndListParts(createTrial("receive", CUT_WITH_SURVIVOR));
+
+    KnownIssue.expectFailure(
+        "power-cut-delays-survivor", () -> assertThat(parts).containsExactly("disk-stall[2][]"));
   }
 
-  /** A probe cannot measure a lag that is shorter than its own latency. */
   @ParameterizedTest
-  @CsvSource({
-    "database-3, false, true",
-    "database-3, true, false",
-    "database-2, false, false",
-    "replicas, false, false"
-  })
-  void survivorLagsAfterAStepOnItAloneUnlessItLeads(
-      String delayedPeers, boolean survivorLeads, boolean expectedLinkStall) {
-    String delay = "{action: link-delay, delay: 2ms, target: primary, peers: " + delayedPeers + "}";
-    FakeTrial trial = createTrial("receive", delay, CUT_WITH_SURVIVOR);
-    if (survivorLeads) {
-      advanceReplica(trial, "database-3");
-    }
+  @CsvSource({"primary, database-3", "primary, replicas", "'database-1, database-2', database-3"})
+  void delayedSurvivorCannotCatchUp(String targets, String peers) {
+    String delay =
+        "{action: link-delay, delay: 2ms, targets: [" + targets + "], peers: " + peers + "}";
 
-    assertThat(runAndListParts(trial).contains("link-stall[1][3]")).isEqualTo(expectedLinkStall);
+    assertThat(runAndListParts(createTrial("receive", delay, CUT_WITH_SURVIVOR)))
+        .endsWith("link-stall[1][3]", "disk-stall[2][]");
   }
 
   @Test
@@ -66,28 +58,22 @@ class PowerCutOrderTest {
     assertThat(runAndListParts(trial)).contains("disk-stall[2][]");
   }
 
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-      postgresql | mode=async        | databases | [0, 1, none]
-      redis      | ack_point=receive | databases | [0, 1, none]
-      postgresql | ack_point=receive | databases | []
-      redis      | ack_point=fsync   | databases | []
-      postgresql | mode=async        | replicas  | []
-      """)
-  void primaryThatAcknowledgesDuringTheStallGetsOneMoreWrite(
-      String type, String replication, String target, String expectedLimits) {
+  @Test
+  void asyncClusterStopsInOnePartWithoutAStall() {
     FakeTrial trial =
         new FakeTrial(
-            "database.type=" + type,
-            "replication." + replication,
-            "fault.steps=[{name: fault, action: power-cut, target: " + target + "}]");
+            "database.type=postgresql",
+            "replication.mode=async",
+            "fault.steps=[{name: fault, action: power-cut, target: databases}]");
 
-    trial.runToRecording();
+    List<String> parts = runAndListParts(trial);
 
-    assertThat(trial.worker.writeLimits).hasToString(expectedLimits);
+    assertThat(trial.agent.steps)
+        .filteredOn(part -> part.step().action() == Action.SIGNAL)
+        .map(part -> String.join(" ", part.targets()))
+        .containsExactly("database-1 database-2 database-3");
+    KnownIssue.expectFailure(
+        "async-power-cut-completes-fsync", () -> assertThat(parts).contains("disk-stall[2][]"));
   }
 
   @Test
@@ -99,9 +85,10 @@ class PowerCutOrderTest {
             "fault.steps=[{name: fault, action: power-cut, target: replicas}]");
 
     assertThat(runAndListParts(trial)).containsExactly("disk-stall[2][]", "disk-stall[3][]");
+    long stallMillis =
+        trial.agent.appliedMillis.get("fault") - trial.agent.appliedMillis.get("disk-stall");
     KnownIssue.expectFailure(
-        "replica-confirms-during-power-cut",
-        () -> assertThat(trial.worker.writeLimits).isNotEmpty());
+        "replica-confirms-during-power-cut", () -> assertThat(stallMillis).isLessThan(100));
   }
 
   private static FakeTrial createTrial(String ackPoint, String... steps) {
@@ -109,11 +96,6 @@ class PowerCutOrderTest {
         "database.type=postgresql",
         "replication.ack_point=" + ackPoint,
         "fault.steps=" + List.of(steps));
-  }
-
-  private static void advanceReplica(FakeTrial trial, String replica) {
-    trial.cluster.offset++;
-    trial.cluster.setReplica(replica, 1, "database-1");
   }
 
   /**

@@ -145,12 +145,6 @@ final class SimulatedWorker implements WorkerApi {
   }
 
   @Override
-  public CompletableFuture<Void> limitWrites(int writeCount, long durationMillis) {
-    throw new UnsupportedOperationException(
-        "no simulated database needs a stall before a power cut");
-  }
-
-  @Override
   public CompletableFuture<Void> awaitAck(String node) {
     return nextAckByNode.computeIfAbsent(node, key -> new CompletableFuture<>());
   }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -49,6 +50,31 @@ class ServerPowerCutTest {
       trial.awaitResult(expectedExitCode);
 
       assertThat(trial.process.readStdout()).contains(expectedText);
+    }
+  }
+
+  /** A cut can follow a sync by chance, so the trial has several rounds. */
+  @Test
+  void primaryCannotSyncItsAcknowledgedWritesBeforeTheCut(@TempDir Path directory)
+      throws IOException {
+    String[] settings = {
+      "database.type=postgresql",
+      "replication.mode=async",
+      "database.settings.synchronous_commit='off'",
+      "database.settings.wal_writer_delay=50ms",
+      "fault.steps=[{name: fault, action: power-cut, target: databases},"
+          + " {action: restart, target: databases}]",
+      "fault.count=4",
+      "fault.varied=false",
+      "fault.requires_failover=false",
+      "failover.restart_as_primary=true",
+      "failover.detection_timeout=5s",
+      "load.rate=300",
+      "load.on_timeout=close"
+    };
+    AdapterContractTest.assumeRunnable(List.of(settings));
+    try (RunningTrial trial = new RunningTrial(directory, settings)) {
+      assertThat(trial.awaitResult(3).get("verdict").asText()).isEqualTo("loss");
     }
   }
 }

@@ -52,11 +52,6 @@ public interface DatabaseType {
     return false;
   }
 
-  /** Returns true if a replica can receive and confirm further writes while an fsync blocks. */
-  default boolean receivesDuringSync() {
-    return true;
-  }
-
   /** Returns true if the failover tool never lets a deposed primary restart writable. */
   default boolean restartsAsReplica(TrialSettings settings) {
     return false;
