@@ -11,6 +11,9 @@ Both were found by an independent tester (a model), who compared the reported do
 **Fix.** Such a run of acks ends at the start of a pause that lasted until the exit. The same trial then gave 3,298 ms against the
 tap's 3,281 ms. With a SIGSTOP from outside, it gave 3,435 ms.
 
+Another tester (a model) found that a second SIGSTOP step hid the gap again. Overlapping pauses now count from the earliest, at no
+cost. `DiagnosisTest.secondStopDoesNotShortenAPause` fails without that.
+
 **Open** as `undated-worker-stop`. Only polls, 10 s apart, date a stop that no step caused. If no other worker has acks, the downtime
 can be that much too long, and a stop that no poll sees just before the kill still hides a gap. A fix needs the worker to record its progress.
 

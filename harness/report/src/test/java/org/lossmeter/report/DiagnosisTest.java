@@ -78,25 +78,37 @@ class DiagnosisTest {
     events.add(
         new Event("agent", EventKinds.PROCESS_EXIT, "worker-2", Map.of()).withMillis(25_000));
     if (planned) {
-      harnessSteps.add(
-          new StepObservation(
-              "stop",
-              "signal",
-              List.of("worker-2"),
-              List.of(),
-              9_500,
-              pauseEndMillis,
-              StepObservation.Status.APPLIED,
-              "",
-              List.of(),
-              new ActionProperties(
-                  ActionProperties.Impact.PAUSE, ActionProperties.Evidence.PROCESSES)));
+      addWorkerPause(9_500, pauseEndMillis);
     } else {
       unplannedFaults.add(
           new UnplannedFault(UnplannedFault.Kind.STOPPED, "worker-2", "", 7_500L, pauseEndMillis));
     }
 
     assertThat(diagnoseTrial().writeDowntimeMillis()).containsExactly(expectedMillis);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"25000, 5100", "9550, 0"})
+  void secondStopDoesNotShortenAPause(long firstEndMillis, long expectedMillis) {
+    addWorkerPause(20_000, 25_000);
+
+    stoppedWorkerReceivesNoAcksUntilItsKill(true, firstEndMillis, expectedMillis);
+  }
+
+  private void addWorkerPause(long startMillis, long endMillis) {
+    harnessSteps.add(
+        new StepObservation(
+            "stop",
+            "signal",
+            List.of("worker-2"),
+            List.of(),
+            startMillis,
+            endMillis,
+            StepObservation.Status.APPLIED,
+            "",
+            List.of(),
+            new ActionProperties(
+                ActionProperties.Impact.PAUSE, ActionProperties.Evidence.PROCESSES)));
   }
 
   /** The only worker is stopped at 10 s, and the controller's previous poll was at 4 s. */

@@ -1,5 +1,6 @@
 package org.lossmeter.rules.trial;
 
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,15 +23,20 @@ public record WorkerPauses(Observations observed) {
    */
   public long findRunEnd(String worker, long startMillis, long exitMillis) {
     long minEndMillis = Math.min(exitMillis, observed.totalLoad().millis()) - TOLERANCE_MILLIS;
-    return streamPauses(worker)
-        .filter(pause -> pause.startMillis() < exitMillis && pause.endMillis() > minEndMillis)
-        .filter(
-            pause ->
-                pause.startMillis() >= startMillis
-                    || pause.endMillis() > startMillis + TOLERANCE_MILLIS)
+    List<Interval> pauses =
+        streamPauses(worker)
+            .filter(pause -> pause.startMillis() < exitMillis && pause.endMillis() > minEndMillis)
+            .filter(
+                pause ->
+                    pause.startMillis() >= startMillis
+                        || pause.endMillis() > startMillis + TOLERANCE_MILLIS)
+            .toList();
+    long lastStartMillis =
+        pauses.stream().mapToLong(Interval::startMillis).max().orElse(exitMillis);
+    return pauses.stream()
+        .filter(pause -> pause.endMillis() > lastStartMillis)
         .mapToLong(Interval::startMillis)
-        .max()
-        .orElse(exitMillis);
+        .reduce(lastStartMillis, Math::min);
   }
 
   private Stream<Interval> streamPauses(String worker) {
