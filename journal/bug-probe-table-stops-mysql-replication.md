@@ -26,12 +26,8 @@ all 340 tables and 12 `SHOW` statements of a restricted replica, and no result n
 unrestricted replica found no other difference. No trial statement is safe either, because its failure is the damage. An older probe
 table proves nothing, because the restriction may be newer.
 
-**Fix.** A MySQL replica whose `replication_applier_configuration` is unreadable is refused before any write. The table has its rows
-even with `performance_schema=OFF`. The message gives the exact `GRANT` with `sql_log_bin = 0`, so that no applier has to run it.
-Every supported MySQL version has the feature; MariaDB needs no grant.
-
-**Cost.** Accounts made for 0.2.0 need that one grant. We first rejected the fix for that reason, but the damage is worse.
-
-`restrictedApplierKeepsRunningIfTheAccountCannotSeeIt` failed without the fix.
+**Failed attempt.** 0d5c6401 refused a MySQL replica whose `replication_applier_configuration` is unreadable. That ended the damage, but refused
+every account made for 0.2.0, including the ordinary clusters on which other bugs were found, so it was undone. The manual now lists that grant, with
+which set-up refuses a restricted applier before any write. Without it, the known issue `unchecked-applier-privileges` remains.
 
 **Tests.** `AttachedSetupTest`. `AttachedMysqlTest` now repeats its duplicate row in a second statement, as a client would.

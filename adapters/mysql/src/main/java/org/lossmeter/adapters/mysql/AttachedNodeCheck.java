@@ -144,7 +144,7 @@ record AttachedNodeCheck(
         .toList();
   }
 
-  /** No statement is safe for an applier whose account is unknown. */
+  /** The documented privileges do not show the applier's account, so an unknown one passes. */
   private void checkApplierAccount(String channel) throws SQLException, PermanentSetupException {
     String account;
     try {
@@ -154,7 +154,7 @@ record AttachedNodeCheck(
               channel);
     } catch (SQLException e) {
       if (e.getErrorCode() == MysqlErrors.TABLE_ACCESS_DENIED) {
-        throw new PermanentSetupException(formatGrantRequest(), e);
+        return;
       }
       throw e;
     }
@@ -189,20 +189,6 @@ record AttachedNodeCheck(
           "its applier stops unless that account has %s; grant them directly, and SELECT on mysql.* to lossmeter's account so that it can see them"
               .formatted(String.join(", ", missing)));
     }
-  }
-
-  private String formatGrantRequest() throws SQLException {
-    String grantee =
-        session
-            .queryText("SELECT CURRENT_USER()")
-            .replace("'", "''")
-            .replaceFirst("(?s)(.*)@(.*)", "'$1'@'$2'");
-    return node
-        + " may have a PRIVILEGE_CHECKS_USER, whose applier the probe table or a replicated GRANT would stop."
-        + " Run on each node, without super_read_only: SET sql_log_bin = 0;"
-        + " GRANT SELECT ON performance_schema.replication_applier_configuration TO "
-        + grantee
-        + ";";
   }
 
   private Set<String> queryPrivileges(String fromClause, String account) throws SQLException {
