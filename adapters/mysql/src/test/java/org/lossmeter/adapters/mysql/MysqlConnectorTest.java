@@ -41,10 +41,7 @@ class MysqlConnectorTest {
           new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 2 * MAX_CONNECT_ERRORS);
       connector = createConnector(directory, pausedNode.socket().getLocalPort());
 
-      for (int index = 0; index < MAX_CONNECT_ERRORS; index++) {
-        assertThatThrownBy(() -> connector.openConnection("database-1", Duration.ofMillis(10)))
-            .isInstanceOf(SQLException.class);
-      }
+      failConnections(connector, MAX_CONNECT_ERRORS, Duration.ofMillis(10));
 
       int handshakeCount = closeQueuedConnections(pausedNode);
       // The controller and two workers can share a host.
@@ -108,12 +105,18 @@ class MysqlConnectorTest {
       silentNode.bind(
           new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 2 * MAX_CONNECT_ERRORS);
       MysqlConnector connector = createConnector(directory, silentNode.socket().getLocalPort());
-      for (int index = 0; index < HANDSHAKE_LIMIT + 3; index++) {
-        Duration timeout = Duration.ofMillis(index < HANDSHAKE_LIMIT ? 10 : 1_000);
-        assertThatThrownBy(() -> connector.openConnection("database-1", timeout))
-            .isInstanceOf(SQLException.class);
-      }
-      return closeQueuedConnections(silentNode) - HANDSHAKE_LIMIT;
+      failConnections(connector, HANDSHAKE_LIMIT, Duration.ofMillis(10));
+      // Such a timeout can expire before the TCP connection is made.
+      assertThat(closeQueuedConnections(silentNode)).isLessThanOrEqualTo(HANDSHAKE_LIMIT);
+      failConnections(connector, 3, Duration.ofSeconds(1));
+      return closeQueuedConnections(silentNode);
+    }
+  }
+
+  private static void failConnections(MysqlConnector connector, int count, Duration timeout) {
+    for (int index = 0; index < count; index++) {
+      assertThatThrownBy(() -> connector.openConnection("database-1", timeout))
+          .isInstanceOf(SQLException.class);
     }
   }
 
