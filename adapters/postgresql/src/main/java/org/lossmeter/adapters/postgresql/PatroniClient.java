@@ -27,6 +27,7 @@ import org.lossmeter.settings.Role;
 /** Uses Patroni's REST API. Thread-safe. */
 final class PatroniClient implements ManagerClient {
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration VERSION_TIMEOUT = Duration.ofSeconds(5);
 
   private final HttpClient http =
       HttpClient.newBuilder()
@@ -88,6 +89,17 @@ final class PatroniClient implements ManagerClient {
 
   JsonNode queryTags(String node) throws IOException {
     return queryJson(plan.getProcess(node), "patroni").path("tags");
+  }
+
+  /** Returns the version of the Patroni process that runs on {@code node}. */
+  String queryVersion(String node) throws IOException {
+    String body =
+        sendRequest(createRequest(plan.getProcess(node), "patroni").timeout(VERSION_TIMEOUT));
+    String version = Json.getMapper().readTree(body).at("/patroni/version").asText();
+    if (version.isEmpty()) {
+      throw new IOException("GET /patroni on " + node + " returned no patroni.version");
+    }
+    return version;
   }
 
   private JsonNode queryJson(ProcessPlan node, String path) throws IOException {

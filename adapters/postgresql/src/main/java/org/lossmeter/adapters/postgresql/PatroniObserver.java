@@ -7,15 +7,23 @@ import java.sql.SQLTimeoutException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.agrona.CloseHelper;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapters.ReplicaCatchUp;
 import org.lossmeter.adapters.server.ServerFaults;
+import org.lossmeter.adapters.server.ServerPrograms;
 import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.common.Polling;
 import org.lossmeter.recording.observation.LinearLog;
+import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.settings.Action;
+import org.lossmeter.settings.LocalConfiguration;
 
 /**
  * Observes the servers of a started Patroni cluster. The harness uses none of the inherited
@@ -23,11 +31,41 @@ import org.lossmeter.settings.Action;
  */
 final class PatroniObserver extends PostgresqlClusterAdmin {
   private static final String STALL_TABLE = "lossmeter_apply_stall";
+  private static final Pattern VERSION = Pattern.compile("(?i)version:? (\\d\\S*)");
 
   private final Map<String, Connection> stallConnections = new HashMap<>();
+  private final PatroniClient client;
+  private final LocalConfiguration localConfiguration;
+  private final Map<String, String> toolVersions = new ConcurrentHashMap<>();
 
   PatroniObserver(AdapterContext context) {
     super(context);
+    client = new PatroniClient(plan);
+    localConfiguration = context.localConfiguration();
+  }
+
+  /** The tools decide the failover, so attempts under different versions must not pool. */
+  @Override
+  public ServerObservation describeServer(String node) throws IOException {
+    ServerObservation server = super.describeServer(node);
+    SortedMap<String, String> settings = new TreeMap<>(server.settings());
+    settings.put("patroni_version", client.queryVersion(node));
+    settings.put("etcd_version", getToolVersion(PatroniTool.ETCD, "--version"));
+    settings.put("haproxy_version", getToolVersion(PatroniTool.HAPROXY, "-v"));
+    return new ServerObservation(node, server.version(), settings);
+  }
+
+  /** Caches the version, because a later upgrade does not change a running process. */
+  private String getToolVersion(String tool, String option) throws IOException {
+    String version = toolVersions.get(tool);
+    if (version == null) {
+      String program = ServerPrograms.findTool(tool, localConfiguration).toString();
+      String output = ServerPrograms.runProgram(PatroniSetup.createCommand(program, option));
+      Matcher matcher = VERSION.matcher(output);
+      version = matcher.find() ? matcher.group(1) : output.strip();
+      toolVersions.put(tool, version);
+    }
+    return version;
   }
 
   /** Patroni assigns the roles. */
