@@ -17,3 +17,25 @@ server would change the failover.
 **Cost.** The agent reads that output as it grows.
 
 **Test.** `PatroniCasesTest.crashOfTheServerIsAnUnplannedFault`, which failed without the fix.
+
+## A crash without a message
+
+Found by an independent tester (a model) of that fix.
+
+**Symptom.** The same `zero_loss` with `log_min_messages = fatal`, or after SIGQUIT of the postmaster.
+
+**Cause.** The server's log was the only evidence.
+
+**Fix.** `SupervisedServer` tracks the checkpointer of a server that has a WAL writer or receiver. It exits at every crash and
+shutdown. That exit is unplanned unless Patroni's log, whose level the user cannot set, shows a demotion, rewind or restart of
+that postmaster within 5 s, or the startup process failed, which the restore judges. Both cases are now
+`unplanned_database_fault`. One trial each of `kill-9`, `pause`, `one-way-partition` and `switchover`, and two rounds each of
+`power-cut`, `graceful-shutdown`, `damaged-log-tail` and `full-partition`, stayed conclusive. Only Patroni 3.0.2 was run.
+
+**Cost.** One more sample of the process tree every 500 ms. If Patroni restarts a standby without a demotion and needs over 5 s
+between the two servers, the round is inconclusive; no run showed that.
+
+**Remainder.** `exit-during-patroni-transition`. Without a crash message, a kill during a start looks like the failed start of a
+diverged server, which the stock `pause` produces, and a kill during a demotion looks like that demotion.
+
+**Test.** `PatroniCasesTest.exitWithoutACrashMessageIsAnUnplannedFault`, which failed without the fix, and `SupervisedServerTest`.

@@ -2,7 +2,6 @@ package org.lossmeter.adapter;
 
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** How the agent starts a database node. */
@@ -13,10 +12,12 @@ public sealed interface LaunchCommand {
   /**
    * Any other program. It is ready once its port accepts, and signals reach its whole process tree.
    *
-   * @param crashPattern for a supervisor, matches the output that shows a crash of its server
+   * @param supervisorPatterns null unless the program is the supervisor of a server
    */
   record Native(
-      List<String> arguments, Map<String, String> environment, @Nullable Pattern crashPattern)
+      List<String> arguments,
+      Map<String, String> environment,
+      @Nullable SupervisorPatterns supervisorPatterns)
       implements LaunchCommand {
     public Native(List<String> arguments, Map<String, String> environment) {
       this(arguments, environment, null);

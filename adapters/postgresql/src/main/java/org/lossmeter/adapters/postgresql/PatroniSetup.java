@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.lossmeter.adapter.RestoreRequest;
+import org.lossmeter.adapter.SupervisorPatterns;
 import org.lossmeter.adapters.server.ServerDirectory;
 import org.lossmeter.adapters.server.ServerFaults;
 import org.lossmeter.adapters.server.ServerPrograms;
@@ -34,13 +35,21 @@ final class PatroniSetup {
   static final int ETCD_CLIENT_PORT = 2379;
 
   /**
-   * The death of a server's child, or of the postmaster. The startup process aborts on damaged WAL,
-   * which the restore judges.
+   * A trial drops the user's {@code log} section, so Patroni logs at INFO. The startup process
+   * fails on damaged files, which the restore judges.
    */
-  static final Pattern SERVER_CRASH =
-      Pattern.compile(
-          "LOG:  (?!startup process .* signal 6:).*\\(PID \\d+\\) was terminated by signal"
-              + "|FATAL:  .*due to unexpected postmaster exit");
+  static final SupervisorPatterns SUPERVISOR_PATTERNS =
+      new SupervisorPatterns(
+          Pattern.compile("^postgres: (\\S+: )?checkpointer\\b"),
+          Pattern.compile("^postgres: (\\S+: )?wal(writer|receiver)\\b"),
+          Pattern.compile("INFO: postmaster pid=(\\d+)"),
+          Pattern.compile(
+              "INFO: (Demoting self \\(|running pg_rewind from|reinitializing due to)"
+                  + "|LOG:  startup process .* (signal 6:|exit code 1$)"),
+          Pattern.compile("WARNING: Postgresql is not running"),
+          Pattern.compile(
+              "LOG:  (?!startup process .* signal 6:).*\\(PID \\d+\\) was terminated by signal"
+                  + "|FATAL:  .*due to unexpected postmaster exit"));
 
   private static final int ETCD_PEER_PORT = 2380;
   private static final String ALTERED_FILE = "altered.conf";

@@ -7,10 +7,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.RestoreRequest;
+import org.lossmeter.adapter.SupervisorPatterns;
 import org.lossmeter.adapters.server.ServerDirectory;
 import org.lossmeter.adapters.server.ServerPrograms;
 import org.lossmeter.adapters.server.ServerSetup;
@@ -191,10 +191,10 @@ final class PostgresqlSetup implements ServerSetup {
   }
 
   @Override
-  public @Nullable Pattern findCrashPattern(ProcessConfiguration node) {
+  public @Nullable SupervisorPatterns findSupervisorPatterns(ProcessConfiguration node) {
     return PatroniTool.isSelected(node.plan().settings())
             && node.plan().getProcess(node.name()).role() == Role.DATABASE
-        ? PatroniSetup.SERVER_CRASH
+        ? PatroniSetup.SUPERVISOR_PATTERNS
         : null;
   }
 

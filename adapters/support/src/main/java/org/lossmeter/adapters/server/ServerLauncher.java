@@ -49,7 +49,7 @@ public final class ServerLauncher implements NodeLauncher {
       directory.syncImage();
     }
     return new LaunchCommand.Native(
-        directory.wrapCommand(command), Map.of(), setup.findCrashPattern(node));
+        directory.wrapCommand(command), Map.of(), setup.findSupervisorPatterns(node));
   }
 
   @Override

@@ -4,9 +4,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.RestoreRequest;
+import org.lossmeter.adapter.SupervisorPatterns;
 import org.lossmeter.settings.ProcessConfiguration;
 
 /** The part of starting a server that depends on the database. Runs in the agent. */
@@ -19,8 +19,8 @@ public interface ServerSetup {
   List<String> prepareServer(ProcessConfiguration node, ServerDirectory directory)
       throws IOException;
 
-  /** See {@link org.lossmeter.adapter.LaunchCommand.Native#crashPattern}. */
-  default @Nullable Pattern findCrashPattern(ProcessConfiguration node) {
+  /** See {@link org.lossmeter.adapter.LaunchCommand.Native#supervisorPatterns}. */
+  default @Nullable SupervisorPatterns findSupervisorPatterns(ProcessConfiguration node) {
     return null;
   }
 

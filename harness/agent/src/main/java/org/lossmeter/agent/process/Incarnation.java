@@ -30,7 +30,7 @@ public final class Incarnation {
   private final Process process;
   private final @Nullable RoleProcessHandle control;
   private final BooleanSupplier portCheck;
-  private final @Nullable SupervisorLog supervisorLog;
+  private final @Nullable SupervisedServer supervisedServer;
   private final long startNanos = System.nanoTime();
   private final AtomicLong cpuNanos = new AtomicLong();
   private final AtomicLong peakResidentBytes = new AtomicLong();
@@ -52,7 +52,7 @@ public final class Incarnation {
     this.process = tree.getRoot();
     this.control = control;
     this.portCheck = portCheck;
-    this.supervisorLog = supervisorLog;
+    supervisedServer = supervisorLog == null ? null : new SupervisedServer(supervisorLog);
     if (control != null) {
       control.awaitReady().thenRun(() -> ready = true);
     }
@@ -189,23 +189,23 @@ public final class Incarnation {
   void sampleState() {
     boolean plannedBefore = stopPlanned;
     boolean stopped =
-        supervisorLog == null
+        supervisedServer == null
             ? isStopped()
             : tree.sampleHandles().stream().anyMatch(OsProcesses::isStopped);
     stops.recordSample(stopped, plannedBefore || stopPlanned, System.nanoTime());
-    readSupervisorLog();
+    sampleSupervisedServer(/* lastSample= */ false);
   }
 
   /** Returns how often a supervised server has crashed before a planned exit. */
   long countServerCrashes() {
-    readSupervisorLog();
-    return supervisorLog == null ? 0 : supervisorLog.getCrashCount();
+    sampleSupervisedServer(/* lastSample= */ false);
+    return supervisedServer == null ? 0 : supervisedServer.countUnplannedExits();
   }
 
-  /** Synchronized with {@link #planExit}, because a planned kill also logs a crash. */
-  private synchronized void readSupervisorLog() {
-    if (supervisorLog != null && !exitPlanned && isAlive()) {
-      supervisorLog.readNewLines();
+  /** Synchronized with {@link #planExit}, because a planned kill also ends the server. */
+  private synchronized void sampleSupervisedServer(boolean lastSample) {
+    if (supervisedServer != null && !exitPlanned && isAlive()) {
+      supervisedServer.recordSample(tree.sampleHandles(), System.nanoTime(), lastSample);
     }
   }
 
@@ -232,7 +232,7 @@ public final class Incarnation {
 
   synchronized void planExit() {
     sampleUsage();
-    readSupervisorLog();
+    sampleSupervisedServer(/* lastSample= */ true);
     exitPlanned = true;
   }
 }

@@ -114,6 +114,12 @@ public final class OsProcesses {
         .orElse(0L);
   }
 
+  /** Returns the PID of {@code handle} in its innermost PID namespace; empty if it has exited. */
+  static Optional<String> findNamespacePid(ProcessHandle handle) {
+    return findField(readStatus(ProcessStat.getDirectory(handle)), "NSpid")
+        .map(pids -> pids.substring(pids.lastIndexOf('\t') + 1));
+  }
+
   /** Returns the text of proc_pid_status(5); empty if the task is gone. */
   private static String readStatus(Path directory) {
     return ProcessStat.readFile(directory.resolve("status")).orElse("");

@@ -67,8 +67,8 @@ public record ProcessLauncher(
     } else if (launch instanceof LaunchCommand.Native program) {
       builder.command().addAll(program.arguments());
       builder.redirectOutput(log).environment().putAll(program.environment());
-      if (program.crashPattern() != null) {
-        supervisorLog = new SupervisorLog(files.getLogFile(), program.crashPattern());
+      if (program.supervisorPatterns() != null) {
+        supervisorLog = new SupervisorLog(files.getLogFile(), program.supervisorPatterns());
       }
     }
     builder.command(network.wrapCommand(process, builder.command()));

@@ -5,25 +5,34 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;
-import java.util.regex.Pattern;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.regex.Matcher;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.adapter.SupervisorPatterns;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Counts the crashes of a server in the output of the supervisor that outlives it. Thread-safe. */
+/**
+ * Finds the crashes and expected exits of a server in the output of the supervisor that outlives
+ * it. Thread-safe.
+ */
 final class SupervisorLog {
   private static final int CHUNK_BYTES = 64 << 10;
   private static final Logger LOGGER = LoggerFactory.getLogger(SupervisorLog.class);
 
   private final Path file;
-  private final Pattern crashPattern;
+  private final SupervisorPatterns patterns;
   private final byte[] chunk = new byte[CHUNK_BYTES];
+  private final Set<String> expectedExitPids = new HashSet<>();
+  private @Nullable String currentPid;
   private long offset;
   private long crashCount;
 
   /** Ignores what {@code file} already holds. */
-  SupervisorLog(Path file, Pattern crashPattern) {
+  SupervisorLog(Path file, SupervisorPatterns patterns) {
     this.file = file;
-    this.crashPattern = crashPattern;
+    this.patterns = patterns;
     offset = file.toFile().length();
   }
 
@@ -36,12 +45,43 @@ final class SupervisorLog {
         length = Math.max(0, input.read(chunk));
         String text = new String(chunk, 0, length, ISO_8859_1);
         int end = text.lastIndexOf('\n') + 1;
-        crashCount += crashPattern.matcher(text).region(0, end).results().count();
+        text.substring(0, end).lines().forEach(this::parseLine);
         offset += end == 0 && length == CHUNK_BYTES ? length : end;
       } while (length == CHUNK_BYTES);
     } catch (IOException e) {
       LOGGER.warn("cannot read {}: {}", file, e.toString());
     }
+  }
+
+  private void parseLine(String line) {
+    Matcher start = patterns.startMessage().matcher(line);
+    if (start.find()) {
+      // Without an absenceMessage since the last start, this is the supervisor's own restart.
+      expectCurrentExit();
+      currentPid = start.group(1);
+      expectedExitPids.remove(currentPid);
+    } else if (patterns.expectedExitMessage().matcher(line).find()) {
+      expectCurrentExit();
+    } else if (patterns.absenceMessage().matcher(line).find()) {
+      currentPid = null;
+    } else if (patterns.crashMessage().matcher(line).find()) {
+      crashCount++;
+    }
+  }
+
+  private void expectCurrentExit() {
+    if (currentPid != null) {
+      expectedExitPids.add(currentPid);
+    }
+  }
+
+  /** {@code serverPid} is a PID in the supervisor's namespace. */
+  synchronized boolean isExitExpected(String serverPid) {
+    return expectedExitPids.contains(serverPid);
+  }
+
+  SupervisorPatterns getPatterns() {
+    return patterns;
   }
 
   synchronized long getCrashCount() {

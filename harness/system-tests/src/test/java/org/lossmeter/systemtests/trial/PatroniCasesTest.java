@@ -3,6 +3,7 @@ package org.lossmeter.systemtests.trial;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Comparator;
@@ -21,11 +22,7 @@ class PatroniCasesTest {
   /** Patroni outlives its server, and restarts it. */
   @Test
   void crashOfTheServerIsAnUnplannedFault(@TempDir Path directory) throws Exception {
-    String[] settings =
-        "database.type=postgresql failover.manager=patroni failover.detection_timeout=6s load.rate=100 load.on_timeout=close"
-            .split(" ");
-    AdapterContractTest.assumeRunnable(List.of(settings));
-    try (RunningTrial trial = new RunningTrial(directory, settings)) {
+    try (RunningTrial trial = startTrial(directory, "")) {
       ProcessHandle standby = Objects.requireNonNull(trial.awaitLoad().get("database-3"));
       standby
           .descendants()
@@ -39,6 +36,50 @@ class PatroniCasesTest {
 
       assertThat(trial.awaitResult(5).get("reason_details").toString())
           .contains("database-3 exited without a fault step");
+    }
+  }
+
+  /**
+   * Neither exit logs a crash: database-2 loses a child, and database-3 gets an immediate shutdown.
+   */
+  @Test
+  void exitWithoutACrashMessageIsAnUnplannedFault(@TempDir Path directory) throws Exception {
+    try (RunningTrial trial = startTrial(directory, "database.settings.log_min_messages=fatal")) {
+      var nodes = trial.awaitLoad();
+      findCheckpointer(Objects.requireNonNull(nodes.get("database-2"))).destroyForcibly();
+      long postmasterPid =
+          findCheckpointer(Objects.requireNonNull(nodes.get("database-3")))
+              .parent()
+              .orElseThrow()
+              .pid();
+      assertThat(new ProcessBuilder("sh", "-c", "kill -QUIT " + postmasterPid).start().waitFor())
+          .isZero();
+
+      assertThat(trial.awaitResult(5).get("reason_details").toString())
+          .contains(
+              "database-2 exited without a fault step", "database-3 exited without a fault step");
+    }
+  }
+
+  private static RunningTrial startTrial(Path directory, String setting) throws Exception {
+    String[] settings =
+        ("database.type=postgresql failover.manager=patroni failover.detection_timeout=6s load.rate=100 load.on_timeout=close "
+                + setting)
+            .split(" ");
+    AdapterContractTest.assumeRunnable(List.of(settings));
+    return new RunningTrial(directory, settings);
+  }
+
+  private static ProcessHandle findCheckpointer(ProcessHandle node) {
+    return node.descendants().filter(PatroniCasesTest::isCheckpointer).findFirst().orElseThrow();
+  }
+
+  private static boolean isCheckpointer(ProcessHandle process) {
+    try {
+      return Files.readString(Path.of("/proc/" + process.pid() + "/cmdline"))
+          .contains(": checkpointer");
+    } catch (IOException e) {
+      return false;
     }
   }
 
@@ -71,6 +112,7 @@ class PatroniCasesTest {
                 ttl,
                 "database.configuration=" + configuration))
         .content()
-        .contains(expectedOrigin);
+        .contains(expectedOrigin)
+        .contains("patroni_version", "etcd_version", "haproxy_version");
   }
 }
