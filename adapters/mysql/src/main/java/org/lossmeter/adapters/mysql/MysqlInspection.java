@@ -47,6 +47,7 @@ final class MysqlInspection {
       observations.put(node, options.apply(node).describeConfiguration());
     }
     PersistedVariables.refuseHiddenDifferences(optionsByFiles);
+    PersistedVariables.refuseSharedDurabilityChanges(server, optionsByFiles);
     SemiSyncRules rules = SemiSyncRules.of(settings, variables, nodes.get(0));
     String origin =
         rules.listDecidingVariables().stream()

@@ -4,9 +4,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.lossmeter.common.Json;
@@ -77,6 +79,51 @@ final class PersistedVariables {
             }
           }
         });
+  }
+
+  /** Nodes that have separate files are not stated to be equally durable. */
+  static void refuseSharedDurabilityChanges(
+      ServerProgram server, Map<ConfigurationFiles, ServerOptions> optionsByFiles) {
+    Map<Path, List<ConfigurationFiles>> nodesByFile = new HashMap<>();
+    optionsByFiles.forEach(
+        (files, options) -> {
+          if (options.userOptions().stream().anyMatch(option -> isPersistedFile(option.origin()))) {
+            findCopy(files)
+                .or(() -> findInDataDirectory(OptionFiles.readOptions(server, files)))
+                .ifPresent(
+                    file ->
+                        nodesByFile
+                            .computeIfAbsent(file.normalize(), unused -> new ArrayList<>())
+                            .add(files));
+          }
+        });
+    for (List<ConfigurationFiles> nodes : nodesByFile.values()) {
+      if (nodes.stream().map(ConfigurationFiles::server).distinct().count() > 1) {
+        nodes.stream()
+            .filter(files -> files.server().stream().noneMatch(PersistedVariables::isPersistedFile))
+            .forEach(
+                files ->
+                    refuseDurabilityChange(
+                        server, Objects.requireNonNull(optionsByFiles.get(files)).userOptions()));
+      }
+    }
+  }
+
+  private static void refuseDurabilityChange(ServerProgram server, List<ServerOption> options) {
+    ServerVariables persisted = server.resolveVariables(options);
+    ServerVariables stated =
+        server.resolveVariables(
+            options.stream().filter(option -> !isPersistedFile(option.origin())).toList());
+    for (ServerOption option : options) {
+      String name = option.getVariableName();
+      // read_only decides whether a former primary restarts writable.
+      if ((ServerVariables.affectsDurability(name) || name.matches("(super_)?read_only"))
+          && !persisted.getText(name).equals(stated.getText(name))) {
+        throw new UsageException(
+            "%s changes %s, but belongs to only one of the nodes that find it; list each node's own copy, or an empty file of that name, as a server file of that node"
+                .formatted(FILE_NAME, name));
+      }
+    }
   }
 
   /** Returns the last listed file, or else the last one beside a listed file. */

@@ -53,6 +53,12 @@ record ServerVariables(Map<String, String> values, Map<String, String> serverNam
           "rpl_semi_sync_source_wait_point",
           "sync_binlog");
 
+  static boolean affectsDurability(String name) {
+    return REPORTED_NAMES.contains(name)
+        || name.equals(SOURCE_ENABLED)
+        || name.equals(REPLICA_ENABLED);
+  }
+
   static ServerVariables querySystemVariables(SqlSession session) throws SQLException {
     return queryVariables(session, "SHOW GLOBAL VARIABLES");
   }

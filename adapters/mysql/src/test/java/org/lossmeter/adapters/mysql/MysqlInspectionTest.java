@@ -289,6 +289,30 @@ class MysqlInspectionTest {
   }
 
   @Test
+  void unlistedPersistedVariablesDoNotMakeOtherNodesSemiSync() throws IOException {
+    ServerCluster.resolveSettings(LocalConfiguration.load(null), "mysql");
+    Path data = Files.createDirectory(directory.resolve("data"));
+    String lines = MYSQL_PLUGINS + "|datadir=" + data;
+    writeConfiguration(lines);
+    Files.writeString(directory.resolve("third.cnf"), "[mysqld]\nserver_id=3\n");
+    Files.writeString(
+        data.resolve("mysqld-auto.cnf"),
+        """
+        {"mysql_server": {"rpl_semi_sync_source_enabled": {"Value": "ON"}, "max_connections": {"Value": "900"}}}
+        """);
+    String files = "server: my.cnf, nodes: {database-3: {server: third.cnf}}";
+
+    assertThatThrownBy(() -> resolveMysqlFiles(files))
+        .hasMessageContaining("mysqld-auto.cnf changes rpl_semi_sync_source_enabled");
+
+    String listedFiles = files.replace("my.cnf", "[my.cnf, data/mysqld-auto.cnf]");
+    assertThat(resolveMysqlFiles(listedFiles).replication().mode().getLabel())
+        .isEqualTo("semi-sync");
+    writeConfiguration(lines + "|rpl_semi_sync_source_enabled=1");
+    assertThat(resolveMysqlFiles(files).replication().mode().getLabel()).isEqualTo("semi-sync");
+  }
+
+  @Test
   void pluginDirectoryWithoutTheSemiSyncLibrariesIsRefused() {
     ServerCluster.resolveSettings(LocalConfiguration.load(null), "mysql");
 
