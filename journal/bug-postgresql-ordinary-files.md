@@ -31,3 +31,6 @@ of standbys that Patroni awaits. `postgres2.yml` alone now runs, and lost 2,410 
 **Tests.** `ConfigurationInspectorTest`: `recordsAnUnreadableFileOfTheDataDirectory`, `acceptsAnUpstreamTagThatNamesNoMember` and
 `acceptsAnUpstreamTagInASharedFileUnlessACascadeCanWeakenCommits`, and `EvidenceRulesTest.unreadServerFileRulesOutZeroLoss`.
 The first, third and fourth were seen to fail without the fix.
+
+An independent checker (a model) found that no test led from the unreadable file to the verdict.
+`PostgresqlCasesTest.unreadableAlterSystemFileRulesOutZeroLoss` does. It got `zero_loss` with that link removed from `ServerInspection`.

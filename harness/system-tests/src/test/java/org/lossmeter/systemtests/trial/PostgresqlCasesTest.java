@@ -3,11 +3,13 @@ package org.lossmeter.systemtests.trial;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -44,6 +46,32 @@ class PostgresqlCasesTest {
     assertThat(runCase(directory, file, expectedExitCode, override))
         .content()
         .contains(expectedText);
+  }
+
+  /** A cycle of links denies even root, as a data directory with mode 0700 denies other users. */
+  @Test
+  void unreadableAlterSystemFileRulesOutZeroLoss(@TempDir Path directory) throws Exception {
+    AdapterContractTest.assumeInstalled("postgresql");
+    Path alteredFile = directory.resolve("postgresql.auto.conf");
+    Files.createSymbolicLink(alteredFile, alteredFile);
+    Files.writeString(
+        directory.resolve("own.conf"),
+        "synchronous_standby_names = 'ANY 1 (*)'\ndata_directory = '" + directory + "'");
+    Path localFile =
+        Files.writeString(
+            directory.resolve("own.yaml"), "configurations: {own: {server: own.conf}}");
+
+    try (RunningTrial trial =
+        new RunningTrial(
+            directory,
+            "database.type=postgresql",
+            "database.configuration=own",
+            "load.rate=100",
+            "load.on_timeout=close",
+            "fault.count=1",
+            "--local-config=" + localFile)) {
+      assertThat(trial.awaitResult(5).get("reasons").toString()).contains("unread_configuration");
+    }
   }
 
   /** Returns the recording's trial.json. */
