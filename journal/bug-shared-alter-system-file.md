@@ -21,3 +21,22 @@ the `postgresql.auto.conf` on this machine set `on`. Two rounds of `one-way-part
 **Tests.** `ConfigurationInspectorTest`: `unlistedAlterSystemFileDoesNotHideADifferenceBetweenNodes`,
 `unlistedAlterSystemFileDoesNotGiveEveryNodeOneName`, `unlistedAlterSystemFileDoesNotMakeOtherNodesSynchronous` and
 `alterSystemFileOfANodeReplacesTheUnlistedSharedOne`. Each failed without the fix. The first case is now refused.
+
+## A common file hid that the nodes are separate
+
+Found by an independent tester (a model) of the recorded requests.
+
+**Symptom.** With `common.conf` and a file for each node, the data directory's `synchronous_standby_names` reached every node. Two
+rounds gave `zero_loss`, and 257 lost writes with empty files for the standbys.
+
+**Cause.** Only a node's first server file, or its Patroni name, identified it. Patroni's unlisted `postgresql.base.conf` was not
+checked at all.
+
+**Fix.** All server files and the content of Patroni's identify a node. A `postgresql.base.conf` that several such nodes find is
+refused if it changes one of the three parameters. A `postgresql.auto.conf` beside a `postgresql.conf` that is listed for several
+nodes keeps the earlier rule, because the manual of 0.2.0 says that listing one file implies the other.
+
+**Cost.** More configurations must list the file.
+
+**Tests.** `commonFileDoesNotHideSeparateNodes` and `unlistedBaseFileDoesNotMakeOtherNodesSynchronous` failed without the fix.
+`commonConfigurationFileImpliesItsSibling` guards the input of 0.2.0.

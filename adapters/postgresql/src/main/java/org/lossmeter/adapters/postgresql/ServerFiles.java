@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.UsageException;
+import org.lossmeter.settings.ConfigurationFiles;
 
 /**
  * The files that one of the user's servers reads, in order.
@@ -21,12 +22,12 @@ record ServerFiles(
   private static final String ALTERED_FILE = "postgresql.auto.conf";
 
   /** Adds the files that a server reads besides the {@code listed} ones. */
-  static ServerFiles findFiles(List<String> listed, @Nullable PatroniFile patroni) {
+  static ServerFiles findFiles(ConfigurationFiles listed, @Nullable PatroniFile patroni) {
     List<String> base = new ArrayList<>();
     List<String> altered = new ArrayList<>();
     List<String> unread = new ArrayList<>();
     List<Path> dataDirectories = new ArrayList<>();
-    for (String file : listed) {
+    for (String file : listed.server()) {
       (Path.of(file).endsWith(ALTERED_FILE) ? altered : base).add(file);
       Path sibling = Path.of(file).resolveSibling(ALTERED_FILE);
       if (Path.of(file).endsWith(PostgresqlSetup.CONFIGURATION_FILE)) {
@@ -37,7 +38,7 @@ record ServerFiles(
       }
     }
     if (base.isEmpty() && patroni != null) {
-      findBaseFile(patroni, unread).ifPresent(base::add);
+      findBaseFile(patroni, listed.failoverTool(), unread).ifPresent(base::add);
     }
     return new ServerFiles(base, altered, unread, dataDirectories);
   }
@@ -68,12 +69,39 @@ record ServerFiles(
         dataDirectories);
   }
 
-  private static Optional<String> findBaseFile(PatroniFile patroni, List<String> unread) {
+  ServerFiles removeBaseFiles() {
+    return new ServerFiles(List.of(), altered, unread, dataDirectories);
+  }
+
+  /** Returns whether {@code file} is in the directory of a postgresql.conf in {@code base}. */
+  boolean isConfigurationSibling(String file) {
+    return base.contains(
+        Path.of(file).resolveSibling(PostgresqlSetup.CONFIGURATION_FILE).toString());
+  }
+
+  /**
+   * Resolves a relative {@code directory} against the last of {@code listedFiles} beside which it
+   * may exist, because the working directory of the user's process is unknown.
+   */
+  static String resolveDirectory(String directory, List<String> listedFiles) {
+    if (directory.isEmpty()) {
+      return directory;
+    }
+    return listedFiles.stream()
+        .map(file -> Path.of(file).resolveSibling(directory))
+        .filter(path -> !Files.notExists(path))
+        .map(Path::toString)
+        .reduce(directory, (earlier, later) -> later);
+  }
+
+  private static Optional<String> findBaseFile(
+      PatroniFile patroni, List<String> toolFiles, List<String> unread) {
     String file = patroni.baseFile();
     if (file == null) {
       JsonNode section = patroni.content().path("postgresql");
       return findInDirectory(
-          section.path("config_dir").asText(section.path("data_dir").asText("")),
+          resolveDirectory(
+              section.path("config_dir").asText(section.path("data_dir").asText("")), toolFiles),
           "postgresql.base.conf",
           unread);
     }

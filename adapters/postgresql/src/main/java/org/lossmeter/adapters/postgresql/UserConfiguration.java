@@ -67,17 +67,22 @@ record UserConfiguration(
                 server.queryVersionNumber(),
                 machine));
       }
-      serverFiles.put(node, ServerFiles.findFiles(files.server(), patroniFiles.get(toolFiles)));
+      serverFiles.put(node, ServerFiles.findFiles(files, patroniFiles.get(toolFiles)));
     }
     Map<String, List<Parameter>> contents = new HashMap<>();
     readFiles(server, serverFiles.values(), contents);
     serverFiles.replaceAll(
         (node, files) -> {
-          PatroniFile patroni = patroniFiles.get(machine.findFiles(settings, node).failoverTool());
+          ConfigurationFiles listed = machine.findFiles(settings, node);
+          PatroniFile patroni = patroniFiles.get(listed.failoverTool());
           return files.addDataDirectory(
               patroni == null
-                  ? mergeSources(files, contents, null, settings).getValue("data_directory")
-                  : patroni.content().at("/postgresql/data_dir").asText(""));
+                  ? ServerFiles.resolveDirectory(
+                      mergeSources(files, contents, null, settings).getValue("data_directory"),
+                      listed.server())
+                  : ServerFiles.resolveDirectory(
+                      patroni.content().at("/postgresql/data_dir").asText(""),
+                      listed.failoverTool()));
         });
     readFiles(server, serverFiles.values(), contents);
     if (!patroniFiles.isEmpty()) {
@@ -103,6 +108,7 @@ record UserConfiguration(
 
     Map<String, UserConfiguration> nodes = new LinkedHashMap<>();
     serverFiles.forEach((node, files) -> nodes.put(node, merger.apply(node, files)));
+    SharedAlteredFile.checkBaseFiles(nodes, node -> machine.findFiles(settings, node), merger);
     nodes
         .values()
         .forEach(
@@ -206,7 +212,8 @@ record UserConfiguration(
         });
     contents.put(
         file,
-        SharedAlteredFile.selectParameters(Objects.requireNonNull(contents.get(file)), nodes));
+        SharedAlteredFile.selectParameters(
+            file, Objects.requireNonNull(contents.get(file)), nodes));
   }
 
   /** Adds the files that {@code contents} lacks. */

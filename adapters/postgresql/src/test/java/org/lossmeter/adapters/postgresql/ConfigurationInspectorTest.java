@@ -523,6 +523,98 @@ class ConfigurationInspectorTest {
         .hasMessageContaining("postgresql.auto.conf, line 1: synchronous_standby_names");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      builtin | server: a.conf, nodes: {database-2: {server: b.conf}}
+      patroni | failover_tool: a.yml, nodes: {database-2: {server: b.conf}}
+      patroni | failover_tool: a.yml, nodes: {database-2: {failover_tool: b.yml}}
+      """)
+  void commonFileDoesNotHideSeparateNodes(String manager, String files) throws IOException {
+    String dataDirectory = "postgresql: {data_dir: " + directory + "}";
+    Files.writeString(directory.resolve("a.conf"), "data_directory = '" + directory + "'");
+    Files.writeString(directory.resolve("b.conf"), "work_mem = 8MB");
+    Files.writeString(directory.resolve("a.yml"), dataDirectory);
+    Files.writeString(directory.resolve("b.yml"), dataDirectory + "\ntags: {clonefrom: true}");
+    Files.writeString(directory.resolve("postgresql.auto.conf"), "jit = off\nfsync = on");
+    assertThat(inspectConfiguration(files, manager).nodes()).hasSize(4);
+
+    Files.writeString(directory.resolve("postgresql.auto.conf"), "synchronous_standby_names = '*'");
+
+    assertThatThrownBy(() -> inspectConfiguration(files, manager))
+        .hasMessageContaining("postgresql.auto.conf, line 1: synchronous_standby_names may differ");
+  }
+
+  @Test
+  void commonConfigurationFileImpliesItsSibling() throws IOException {
+    String files = "server: postgresql.conf, nodes: {database-2: {server: b.conf}}";
+    Files.writeString(directory.resolve("postgresql.conf"), "");
+    Files.writeString(directory.resolve("b.conf"), "work_mem = 8MB");
+    Files.writeString(directory.resolve("postgresql.auto.conf"), "synchronous_standby_names = '*'");
+
+    assertThat(inspectConfiguration(files, "builtin").replication().mode())
+        .isEqualTo(ReplicationMode.SEMI_SYNC);
+  }
+
+  @Test
+  void unlistedBaseFileDoesNotMakeOtherNodesSynchronous() throws IOException {
+    String files = "failover_tool: a.yml, nodes: {database-2: {failover_tool: b.yml}}";
+    for (String name : List.of("a", "b")) {
+      Files.writeString(
+          directory.resolve(name + ".yml"),
+          "name: %s\npostgresql: {data_dir: %s, parameters: {synchronous_commit: 'on'}}"
+              .formatted(name, directory));
+    }
+    Path baseFile = directory.resolve("postgresql.base.conf");
+    Files.writeString(baseFile, "work_mem = 8MB\nfsync = on\nsynchronous_commit = off");
+    assertThat(inspectConfiguration(files, "patroni").nodes()).hasSize(4);
+
+    Files.writeString(baseFile, "synchronous_standby_names = '*'");
+
+    assertThatThrownBy(() -> inspectConfiguration(files, "patroni"))
+        .hasMessageContaining("postgresql.base.conf, line 1: synchronous_standby_names may differ");
+    assertThat(
+            inspectConfiguration("server: postgresql.base.conf, " + files, "patroni")
+                .replication()
+                .mode())
+        .isEqualTo(ReplicationMode.SEMI_SYNC);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      postgresql.auto.conf | a.yml | bootstrap: {dcs: {synchronous_mode: on}};postgresql: {data_dir: data}
+      postgresql.base.conf | a.yml | bootstrap: {dcs: {synchronous_mode: on}};postgresql: {data_dir: data}
+      postgresql.auto.conf | a.conf | synchronous_standby_names = '*';data_directory = data
+      """)
+  void resolvesARelativeDataDirectoryAgainstTheListedFile(
+      String unlistedFile, String file, String content) throws IOException {
+    Files.writeString(
+        Files.createDirectory(directory.resolve("data")).resolve(unlistedFile),
+        "synchronous_commit = off");
+
+    assertThat(inspectFile(file, content).origin()).startsWith(unlistedFile + ", line 1");
+  }
+
+  @Test
+  void findsADataDirectoryRelativeToAnotherWorkingDirectory() throws IOException {
+    Files.writeString(
+        Files.createDirectories(directory.resolve("home/data")).resolve("postgresql.auto.conf"),
+        "synchronous_commit = off");
+
+    ConfigurationInspection inspection =
+        inspectFile(
+            "a.yml", "bootstrap: {dcs: {synchronous_mode: on}};postgresql: {data_dir: data}");
+
+    KnownIssue.expectFailure(
+        "unlocated-data-directory",
+        () -> assertThat(inspection.replication().mode()).isEqualTo(ReplicationMode.ASYNC));
+  }
+
   @Test
   void alterSystemFileOfANodeReplacesTheUnlistedSharedOne() throws IOException {
     Files.writeString(directory.resolve("postgresql.conf"), "");
