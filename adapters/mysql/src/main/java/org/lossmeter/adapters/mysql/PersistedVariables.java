@@ -32,7 +32,7 @@ final class PersistedVariables {
       ConfigurationFiles files,
       List<ServerOption> fileOptions,
       List<SettingChange> changes) {
-    Optional<Path> file = findCopy(files).or(() -> findInDataDirectory(fileOptions));
+    Optional<Path> file = findCopy(files).or(() -> findInDataDirectory(server, fileOptions));
     String switchName = "persisted_globals_load";
     if (file.isEmpty()
         || !server
@@ -89,7 +89,7 @@ final class PersistedVariables {
         (files, options) -> {
           if (options.userOptions().stream().anyMatch(option -> isPersistedFile(option.origin()))) {
             findCopy(files)
-                .or(() -> findInDataDirectory(OptionFiles.readOptions(server, files)))
+                .or(() -> findInDataDirectory(server, OptionFiles.readOptions(server, files)))
                 .ifPresent(
                     file ->
                         nodesByFile
@@ -137,11 +137,15 @@ final class PersistedVariables {
   }
 
   /** Also returns a file that may exist in a directory which this user cannot enter. */
-  private static Optional<Path> findInDataDirectory(List<ServerOption> fileOptions) {
+  private static Optional<Path> findInDataDirectory(
+      ServerProgram server, List<ServerOption> fileOptions) {
     return ServerOption.findLast(fileOptions, "datadir")
         .map(ServerOption::value)
-        .map(directory -> Path.of(directory, FILE_NAME))
-        .filter(file -> file.isAbsolute() && !Files.notExists(file));
+        .map(Path::of)
+        .filter(Path::isAbsolute)
+        .or(() -> server.resolveDataDirectory(fileOptions))
+        .map(directory -> directory.resolve(FILE_NAME))
+        .filter(file -> !Files.notExists(file));
   }
 
   /** The sections differ by version. The server ignores an unknown variable, like a loose one. */

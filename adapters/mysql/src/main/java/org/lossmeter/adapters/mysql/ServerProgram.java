@@ -7,10 +7,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.lossmeter.adapters.server.ServerPrograms;
 import org.lossmeter.common.UsageException;
 
@@ -88,16 +90,33 @@ record ServerProgram(Path path, Flavor flavor) {
     return ServerVariables.normalizeNames(values);
   }
 
+  /** Returns the absolute datadir: the default and a relative value both depend on basedir. */
+  Optional<Path> resolveDataDirectory(List<ServerOption> options) {
+    List<ServerOption> directories =
+        Stream.of("basedir", "datadir")
+            .flatMap(name -> ServerOption.findLast(options, name).stream())
+            .toList();
+    return VARIABLE_ROW
+        .matcher(runProgram(directories, List.of("--verbose", "--help")))
+        .results()
+        .filter(row -> row.group(1).equals("datadir"))
+        .map(row -> Path.of(row.group(2)))
+        .filter(Path::isAbsolute)
+        .findFirst();
+  }
+
   /** Throws a {@link UsageException} if the server would refuse to start with {@code options}. */
   void validateOptions(List<ServerOption> options) {
     runProgram(options, flavor.getValidationOption());
   }
 
   private String runProgram(List<ServerOption> options, String action) {
-    List<String> command =
-        new ArrayList<>(
-            List.of(
-                path.toString(), "--no-defaults", "--datadir=/nonexistent", "--verbose", action));
+    return runProgram(options, List.of("--datadir=/nonexistent", "--verbose", action));
+  }
+
+  private String runProgram(List<ServerOption> options, List<String> arguments) {
+    List<String> command = new ArrayList<>(List.of(path.toString(), "--no-defaults"));
+    command.addAll(arguments);
     options.forEach(option -> command.add(option.formatArgument()));
     String output;
     try {

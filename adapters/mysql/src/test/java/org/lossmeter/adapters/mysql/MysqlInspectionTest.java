@@ -236,6 +236,19 @@ class MysqlInspectionTest {
         .containsOnly(List.of());
   }
 
+  @ParameterizedTest
+  @CsvSource({"data, log_bin", "shop, datadir=shop"})
+  void findsPersistedVariablesWithoutAnAbsoluteDataDirectory(String dataDirectory, String line)
+      throws IOException {
+    Files.writeString(
+        Files.createDirectory(directory.resolve(dataDirectory)).resolve("mysqld-auto.cnf"),
+        "{\"mysql_server\": {\"rpl_semi_sync_source_enabled\": {\"Value\": \"OFF\"}}}");
+    String lines = MYSQL_PLUGINS + "|rpl_semi_sync_source_enabled|basedir=" + directory;
+
+    assertThat(inspectFile("mysql", lines + "|" + line).origin())
+        .isEqualTo("mysqld-auto.cnf: rpl_semi_sync_source_enabled is OFF");
+  }
+
   @Test
   void persistedVariablesOverrideTheFiles() throws IOException {
     Files.writeString(
