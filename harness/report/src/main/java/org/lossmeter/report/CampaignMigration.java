@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Json;
 import org.lossmeter.common.Numbers;
@@ -37,6 +39,8 @@ final class CampaignMigration {
   /** Fields that only present the result. Their types differ between the formats. */
   private static final List<String> PRESENTATION_FIELDS =
       List.of("profiles", "row_timings", "control_proofs");
+
+  private static final String UNKNOWN = "unknown";
 
   private final JsonNode document;
   private final boolean format1;
@@ -93,7 +97,7 @@ final class CampaignMigration {
     return (published.verdict() == Verdict.LOSS) == (expected.verdict() == Verdict.LOSS)
         && zeroLoss == published.findings().isEmpty()
         && listSums(published).equals(listSums(expected))
-        && listLowerBounds(published).equals(listLowerBounds(expected))
+        && (!hasLossBounds() || listLowerBounds(published).equals(listLowerBounds(expected)))
         && (format1 || hasPossibleAnswers(expected));
   }
 
@@ -102,75 +106,95 @@ final class CampaignMigration {
     List<String> corrections = new ArrayList<>();
     addCorrection(
         corrections, "the verdict", published.verdict().getLabel(), migrated.verdict().getLabel());
-    for (int index = 0;
-        index < Math.min(migrated.profiles().size(), document.path("profiles").size());
-        index++) {
-      ProfileAnswer profile = migrated.profiles().get(index);
-      addCorrection(
-          corrections,
-          "the answer for profile " + profile.name(),
-          getPublishedAnswer(index),
-          profile.answer().getLabel());
+    Map<String, String> publishedAnswers = new LinkedHashMap<>();
+    for (JsonNode profile : document.path("profiles")) {
+      addVariant(publishedAnswers, profile.path("name").asText(), profile.path("answer").asText());
+    }
+    Map<String, String> currentAnswers = new HashMap<>();
+    for (ProfileAnswer profile : migrated.profiles()) {
+      addVariant(currentAnswers, profile.name(), profile.answer().getLabel());
     }
     if (!format1) {
-      Map<List<String>, CampaignRow> publishedRows = new HashMap<>();
-      published.rows().forEach(row -> publishedRows.put(createKey(row), row));
-      for (CampaignRow row : migrated.rows()) {
-        addCorrection(
-            corrections,
-            "the loss probability bound of profile "
-                + row.profile()
-                + " under "
-                + row.formatFault(),
-            String.valueOf(publishedRows.getOrDefault(createKey(row), row).lossProbabilityBound()),
-            String.valueOf(row.lossProbabilityBound()));
-      }
+      addCorrections(corrections, "the answer for profile ", publishedAnswers, currentAnswers);
+      Function<CampaignRow, String> toBound = row -> String.valueOf(row.lossProbabilityBound());
+      Map<String, String> publishedBounds = describeRows(published, toBound);
+      Map<String, String> currentBounds = describeRows(migrated, toBound);
+      publishedBounds.keySet().retainAll(currentBounds.keySet());
+      addCorrections(corrections, "the loss probability bound of ", publishedBounds, currentBounds);
     }
-    Map<String, @Nullable LossBounds> currentBounds = listLossBounds(migrated);
-    Map<String, @Nullable LossBounds> publishedBounds = listLossBounds(published);
-    currentBounds.keySet().forEach(subject -> publishedBounds.putIfAbsent(subject, null));
-    publishedBounds.forEach(
-        (subject, bounds) ->
-            addCorrection(
-                corrections,
-                subject,
-                formatBounds(bounds),
-                formatBounds(currentBounds.get(subject))));
+    if (hasLossBounds()) {
+      Function<CampaignRow, String> toLoss = row -> formatBounds(row.lossBounds());
+      addCorrections(
+          corrections,
+          "the loss of ",
+          describeRows(published, toLoss),
+          describeRows(migrated, toLoss));
+      addCorrection(
+          corrections,
+          "the total loss",
+          formatBounds(published.totals().lossBounds()),
+          formatBounds(migrated.totals().lossBounds()));
+    }
     return corrections;
   }
 
-  /** Returns the bounds of the totals and rows by description. Formats 1 and 2 published none. */
-  private Map<String, @Nullable LossBounds> listLossBounds(CampaignResult result) {
-    Map<String, @Nullable LossBounds> bounds = new LinkedHashMap<>();
-    if (document.path("totals").has("loss_bounds")) {
-      Map<String, @Nullable String> labelsByDigest = new HashMap<>();
-      published
-          .recompute()
-          .rows()
-          .forEach(row -> labelsByDigest.put(row.settingsDigest(), row.faultLabel()));
-      for (CampaignRow row : result.rows()) {
-        bounds.put(
-            "the loss of profile "
-                + row.profile()
-                + " under "
-                + Phrases.describeFault(
-                    row.withFaultLabel(labelsByDigest.get(row.settingsDigest()))),
-            row.lossBounds());
-      }
-      bounds.put("the total loss", result.totals().lossBounds());
-    }
-    return bounds;
+  /** Formats 1 and 2 published none. */
+  private boolean hasLossBounds() {
+    return document.path("totals").has("loss_bounds");
   }
 
-  private List<Long> listLowerBounds(CampaignResult result) {
-    return listLossBounds(result).values().stream()
-        .map(bounds -> Objects.requireNonNullElse(bounds, LossBounds.ZERO).lower())
+  /** Returns {@code toValue} of each row that has an attempt, by its profile and fault. */
+  private Map<String, String> describeRows(
+      CampaignResult result, Function<CampaignRow, String> toValue) {
+    Map<String, @Nullable String> labelsByDigest = new HashMap<>();
+    published
+        .recompute()
+        .rows()
+        .forEach(row -> labelsByDigest.put(row.settingsDigest(), row.faultLabel()));
+    Map<String, String> values = new LinkedHashMap<>();
+    for (CampaignRow row : result.rows()) {
+      if (row.totals().attempts() > 0 || row.lossBounds() != null) {
+        String fault =
+            Phrases.describeFault(row.withFaultLabel(labelsByDigest.get(row.settingsDigest())));
+        addVariant(values, "profile " + row.profile() + " under " + fault, toValue.apply(row));
+      }
+    }
+    return values;
+  }
+
+  /**
+   * A corrected rule can merge or split variants, so those of one subject are compared together.
+   */
+  private static void addVariant(Map<String, String> values, String subject, String value) {
+    values.merge(subject, value, (earlier, later) -> earlier + ", and in another variant " + later);
+  }
+
+  private static List<Long> listLowerBounds(CampaignResult result) {
+    return Stream.concat(
+            result.rows().stream().map(CampaignRow::totals), Stream.of(result.totals()))
+        .map(totals -> LossBounds.ZERO.add(totals.lossBounds()).lower())
         .toList();
+  }
+
+  private static void addCorrections(
+      List<String> corrections,
+      String prefix,
+      Map<String, String> publishedValues,
+      Map<String, String> currentValues) {
+    Stream.concat(publishedValues.keySet().stream(), currentValues.keySet().stream())
+        .distinct()
+        .forEach(
+            subject ->
+                addCorrection(
+                    corrections,
+                    prefix + subject,
+                    publishedValues.getOrDefault(subject, UNKNOWN),
+                    currentValues.getOrDefault(subject, UNKNOWN)));
   }
 
   private static String formatBounds(@Nullable LossBounds bounds) {
     return bounds == null
-        ? "unknown"
+        ? UNKNOWN
         : Numbers.formatCount(bounds.lower()) + " to " + Numbers.formatCount(bounds.upper());
   }
 

@@ -163,6 +163,13 @@ class Format3Test {
     assertThat(runCommand(4, "writes", fixture).lines()).hasSize(1 + 12_260);
   }
 
+  @Test
+  void correctionOfMergedVariantsNamesOnlyTheirProfile() throws IOException {
+    assertThat(runCommand(0, "verify", CAMPAIGN.resolveSibling("format-4-split-profile")))
+        .contains("profile cache is no (published: not_yet, and in another variant no)")
+        .doesNotContain("profile safe", "unknown");
+  }
+
   private String runCommand(int expectedExitCode, String command, Path fixture) throws IOException {
     return new LossmeterProcess(directory, command, fixture.toString())
         .awaitExit(expectedExitCode)
