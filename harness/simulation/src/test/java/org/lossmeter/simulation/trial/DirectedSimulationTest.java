@@ -75,10 +75,11 @@ class DirectedSimulationTest {
                 TrialMutation.NONE)
             .result();
 
-    assertThat(result.verdict()).isNotEqualTo(Verdict.INVALID);
+    assertThat(result.verdict()).isEqualTo(Verdict.ZERO_LOSS);
     StepObservation stop = result.trial().observations().harnessSteps().get(1);
     long stopMillis = stop.endMillis() - stop.startMillis();
-    assertThat(stopMillis).isGreaterThanOrEqualTo(1_500);
+    // The stop ends within a few seconds of failover.deadline, which is 8 s.
+    assertThat(stopMillis).isBetween(1_500L, 11_000L);
     KnownIssue.expectFailure(
         "stopped-controller-misses-promotion", () -> assertThat(stopMillis).isLessThan(8_000));
   }
