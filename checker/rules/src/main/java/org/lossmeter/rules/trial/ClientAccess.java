@@ -21,7 +21,7 @@ public record ClientAccess(ProcessGraph topology, String primary) {
     return !steps.isEmpty() && listUnaffectedWorkers(steps).isEmpty();
   }
 
-  boolean affectsAnyWorker(StepObservation step) {
+  public boolean affectsAnyWorker(StepObservation step) {
     return streamWorkers().anyMatch(worker -> affectsPath(step, worker));
   }
 

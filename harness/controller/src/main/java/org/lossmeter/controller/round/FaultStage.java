@@ -73,7 +73,7 @@ final class FaultStage {
     this.externalWindows = new ExternalWindows(context);
     this.primarySide =
         new PrimarySideWatch(context.workers(), context.plan().settings().createProcessGraph());
-    this.idlePrimary = new IdlePrimaryWatch(context);
+    this.idlePrimary = new IdlePrimaryWatch(context, harnessFaults);
     this.injections = new InjectionWatch(context, primarySide);
     this.outages = new OutageWatch(context.plan().settings().load().workers());
     this.injectionListener = injectionListener;
@@ -374,7 +374,7 @@ final class FaultStage {
                 idlePrimary.recordSample(sample, run.listStepsSoFar());
               });
     }
-    idlePrimary.recordInjection(step.name(), marked, run.listStepsSoFar());
+    idlePrimary.recordInjection(step, marked, run.listStepsSoFar());
     injections.recordMarker(marked);
     if (round.draw().steps().stream().anyMatch(drawn -> drawn.describeAction().external())) {
       externalWindows.recordInjection(step, marked);

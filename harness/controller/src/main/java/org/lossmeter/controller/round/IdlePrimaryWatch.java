@@ -1,22 +1,28 @@
 package org.lossmeter.controller.round;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.common.Failures;
 import org.lossmeter.common.fact.ProcessGraph;
 import org.lossmeter.common.fact.ProcessKind;
 import org.lossmeter.controller.TrialContext;
+import org.lossmeter.controller.fault.HarnessFaults;
 import org.lossmeter.recording.observation.LoadInterval;
 import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.rules.trial.ClientAccess;
 import org.lossmeter.rules.trial.LoadRules;
+import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.ReplicationMode;
 import org.lossmeter.settings.TrialSettings;
+import org.lossmeter.settings.action.DiskActions;
+import org.lossmeter.settings.action.LinkActions;
 
 /**
  * Finds the steps at which the load did not reach the primary: its acks had ended, and no step,
@@ -29,9 +35,14 @@ final class IdlePrimaryWatch {
   /** The time by which the roles show the result of a step. */
   private static final long ROLE_DELAY_MILLIS = 1_500;
 
+  /** How often one transaction may incur the delay of a link or a disk. */
+  private static final int MAX_DELAYS_PER_WRITE = 10;
+
   private final TrialContext context;
+  private final HarnessFaults harnessFaults;
   private final ProcessGraph topology;
   private final Set<String> injectedSteps = new HashSet<>();
+  private final Map<String, Duration> delayByStep = new HashMap<>();
   private final Set<String> idleBeforeSteps = new HashSet<>();
   private final Set<String> idleAfterSteps = new HashSet<>();
 
@@ -44,6 +55,7 @@ final class IdlePrimaryWatch {
   private LoadObservation lastSample = LoadObservation.ZERO;
   private LoadObservation lastAckSample = LoadObservation.ZERO;
   private long rejectedCount;
+  private long maxIdleMillis = LoadRules.MAX_IDLE_MILLIS;
   private List<String> lastPrimaries = List.of();
 
   /** False from an explanation until the next ack. */
@@ -51,8 +63,9 @@ final class IdlePrimaryWatch {
 
   private boolean idle;
 
-  IdlePrimaryWatch(TrialContext context) {
+  IdlePrimaryWatch(TrialContext context, HarnessFaults harnessFaults) {
     this.context = context;
+    this.harnessFaults = harnessFaults;
     this.topology = context.plan().settings().createProcessGraph();
   }
 
@@ -64,13 +77,17 @@ final class IdlePrimaryWatch {
   }
 
   /** {@code marked} holds the counters at the marker of {@code step}. */
-  void recordInjection(String step, LoadObservation marked, List<StepObservation> begunSteps) {
+  void recordInjection(FaultStep step, LoadObservation marked, List<StepObservation> begunSteps) {
     recordSample(marked, begunSteps);
-    injectedSteps.add(step);
+    injectedSteps.add(step.name());
+    step.findParameters(LinkActions.Delay.class)
+        .map(LinkActions.Delay::delay)
+        .or(() -> step.findParameters(DiskActions.Delay.class).map(DiskActions.Delay::delay))
+        .ifPresent(delay -> delayByStep.put(step.name(), delay));
     if (acksExpected) {
-      pendingSteps.add(step);
+      pendingSteps.add(step.name());
       if (isIdleSince(lastAckSample)) {
-        idleBeforeSteps.add(step);
+        idleBeforeSteps.add(step.name());
       }
     }
   }
@@ -85,20 +102,20 @@ final class IdlePrimaryWatch {
     rejectedCount = context.workers().getHistory().countRejected();
     List<StepObservation> steps =
         begunSteps.stream().filter(step -> injectedSteps.contains(step.name())).toList();
-    List<String> primaries =
-        context.monitor().listStatuses().stream()
-            .filter(NodeStatus::primary)
-            .map(NodeStatus::node)
-            .toList();
+    List<String> primaries = listPrimaries(steps);
     if (!primaries.equals(lastPrimaries)) {
       lastPrimaries = primaries;
       stopExpectingAcks();
+    }
+    if (primaries.size() == 1) {
+      maxIdleMillis = computeMaxIdleMillis(steps, primaries.get(0));
     }
     if (primaries.size() != 1
         || context.monitor().isElectionUnderWay()
         || mayWithholdAcks(steps, primaries.get(0))) {
       stopExpectingAcks();
-    } else if (!injectedSteps.isEmpty() && rejectedCount > earlierRejectedCount) {
+    } else if (rejectedCount > earlierRejectedCount
+        && steps.stream().anyMatch(StepObservation::mayCauseElection)) {
       recordExplanation();
     } else if (interval.countAcks(primaries.get(0)) > 0) {
       recordAcks();
@@ -108,9 +125,51 @@ final class IdlePrimaryWatch {
     steps.stream().filter(step -> pendingSteps.contains(step.name())).forEach(this::checkStep);
   }
 
+  /** A primary that stops replying keeps its role, unless a step explains the missing status. */
+  private List<String> listPrimaries(List<StepObservation> steps) {
+    List<NodeStatus> statuses = context.monitor().listStatuses();
+    List<String> primaries =
+        statuses.stream().filter(NodeStatus::primary).map(NodeStatus::node).toList();
+    if (!primaries.isEmpty() || !acksExpected) {
+      return primaries;
+    }
+    String primary = lastPrimaries.get(0);
+    return statuses.stream().anyMatch(status -> status.node().equals(primary))
+            || affectsControllerLink(steps, primary)
+        ? primaries
+        : lastPrimaries;
+  }
+
+  private boolean affectsControllerLink(List<StepObservation> steps, String primary) {
+    return Stream.concat(steps.stream(), harnessFaults.listStepsSoFar().stream())
+        .filter(this::lastedUntilLastAck)
+        .anyMatch(
+            step ->
+                topology.listProcesses(ProcessKind.CONTROLLER).stream()
+                    .anyMatch(controller -> step.affectsLink(controller, primary)));
+  }
+
+  private long computeMaxIdleMillis(List<StepObservation> steps, String primary) {
+    ClientAccess access = new ClientAccess(topology, primary);
+    long delayMillis =
+        steps.stream()
+            .filter(this::lastedUntilLastAck)
+            .filter(
+                step ->
+                    access.affectsAnyWorker(step) || InjectionWatch.mayDelayStatus(step, primary))
+            .mapToLong(step -> delayByStep.getOrDefault(step.name(), Duration.ZERO).toMillis())
+            .sum();
+    return LoadRules.MAX_IDLE_MILLIS + MAX_DELAYS_PER_WRITE * delayMillis;
+  }
+
+  private boolean lastedUntilLastAck(StepObservation step) {
+    return step.lastsBeyond(lastAckSample.millis() - ROLE_DELAY_MILLIS);
+  }
+
   private boolean mayWithholdAcks(List<StepObservation> steps, String primary) {
     List<StepObservation> recent =
         steps.stream()
+            .filter(step -> !delayByStep.containsKey(step.name()))
             .filter(step -> step.lastsBeyond(lastSample.millis() - ROLE_DELAY_MILLIS))
             .toList();
     // External steps have their own windows.
@@ -188,7 +247,7 @@ final class IdlePrimaryWatch {
   private boolean isIdleSince(LoadObservation start) {
     LoadInterval interval = new LoadInterval(start, lastSample);
     return idle
-        && interval.countIncrease(LoadObservation::millis) > LoadRules.MAX_IDLE_MILLIS
+        && interval.countIncrease(LoadObservation::millis) > maxIdleMillis
         && interval.countIncrease(load -> load.countOffered() - load.stalled()) >= MIN_WRITE_COUNT;
   }
 }

@@ -98,6 +98,16 @@ class ExternalWindowTest {
         () -> assertThat(idleMillis).isGreaterThan(LoadRules.MAX_IDLE_MILLIS));
   }
 
+  /** The hook cuts off the load and then the replicas at 20 s, so no commit waits. */
+  @Test
+  void slowHookDoesNotPostponeAPartitionWithoutAWaitingCommit() {
+    long idleMillis = measureIdleMillis(createExternalToolTrial(25_000));
+
+    KnownIssue.expectFailure(
+        "slow-partition-hook",
+        () -> assertThat(idleMillis).isLessThanOrEqualTo(LoadRules.MAX_IDLE_MILLIS));
+  }
+
   /** Commit 1 waits from {@code waitMillis}, and {@code laterCommit}, if any, from 26 s. */
   @ParameterizedTest
   @CsvSource({"20000, 1, false", "21000, 1, true", "20000, 2, true", "20000, , true"})

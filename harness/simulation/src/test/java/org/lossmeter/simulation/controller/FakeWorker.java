@@ -31,6 +31,9 @@ final class FakeWorker implements WorkerApi {
   /** The highest rate that the cluster acknowledges, in writes/s. */
   long capacity = 1_000_000;
 
+  /** Whether the status reports the writes beyond {@link #capacity} as rejected. */
+  boolean excessRejected;
+
   boolean repliesStalled;
   long lastStartMillis;
   long markerDelayMillis;
@@ -89,7 +92,7 @@ final class FakeWorker implements WorkerApi {
                 slots.sent(),
                 slots.acknowledged(),
                 0,
-                0,
+                excessRejected ? skipped : 0,
                 skipped,
                 Map.copyOf(acknowledgedByNode),
                 0,

@@ -51,6 +51,56 @@ class IdlePrimaryTest {
     KnownIssue.expectFailure("client-stall-behind-waiting-commit", () -> assertThat(idle).isTrue());
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "'disk-delay, delay: 2ms', true",
+    "'disk-delay, delay: 500ms', false",
+    "'link-delay, peers: clients, delay: 1ms', true",
+    "'link-delay, peers: clients, delay: 500ms', false",
+    "'link-delay, delay: 1ms', true",
+    "'link-delay, peers: replicas, delay: 1s', true"
+  })
+  void delayExplainsOnlyAProportionalIdleTime(String action, boolean expected) {
+    assertThat(isIdleAtFault(createIdleTrial(action))).isEqualTo(expected);
+  }
+
+  @Test
+  void recordsAnIdlePrimaryThatIsUnreachable() {
+    FakeTrial trial = createIdleTrial("link-delay, peers: replicas, delay: 1s");
+    trial.runAt(12_000, () -> trial.cluster.removeNode("database-1"));
+
+    assertThat(isIdleAtFault(trial)).isTrue();
+  }
+
+  @Test
+  void recordsRejectionsDuringASlowdown() {
+    FakeTrial trial = createIdleTrial("link-delay, peers: replicas, delay: 1s");
+    trial.worker.excessRejected = true;
+
+    assertThat(isIdleAtFault(trial)).isTrue();
+  }
+
+  /** The primary is out of memory. Its counters equal those of one that lacks its replicas. */
+  @Test
+  void recordsUnrelatedRejectionsDuringAPartition() {
+    FakeTrial trial = createIdleTrial("link-stall, peers: replicas");
+    trial.worker.excessRejected = true;
+    boolean idle = isIdleAtFault(trial);
+
+    KnownIssue.expectFailure("step-masks-idle-primary", () -> assertThat(idle).isTrue());
+  }
+
+  /** Applies {@code action} to the primary at 10 s. The acks end at 12 s, 3 s before the kill. */
+  private static FakeTrial createIdleTrial(String action) {
+    FakeTrial trial =
+        new FakeTrial(
+            "replication.mode=async",
+            "fault.steps=[{target: primary, action: %s}, {action: wait, duration: 5s}, %s]"
+                .formatted(action, FakeTrial.KILL));
+    trial.runAt(12_000, () -> trial.worker.capacity = 0);
+    return trial;
+  }
+
   private static FakeTrial createPartition(String mode) {
     FakeTrial trial =
         new FakeTrial(

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.common.Json;
+import org.lossmeter.common.KnownIssue;
 import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.observation.NodeRole;
 import org.lossmeter.recording.observation.RoleIndex;
@@ -47,15 +48,32 @@ class TakeoverTest {
 
   @Test
   void acksOfADeadWorkerDoNotHideThoseAfterThePromotion() {
+    FakeTrial trial = createTakeoverAfterWorkerDeath();
+
+    assertThat(trial.runRound().countAcksAfterPromotion("database-1")).isPositive();
+    assertThat(trial.getRead().startMillis()).isLessThan(23_000);
+  }
+
+  @Test
+  void silentWorkerAtATakeoverDoesNotHideTheAcksAfterThePromotion() {
+    FakeTrial trial = createTakeoverAfterWorkerDeath();
+    trial.runAt(15_003, () -> trial.worker.stopped = true);
+    trial.runAt(19_000, () -> trial.worker.capacity = 100);
+    trial.runAt(25_000, () -> trial.worker.stopped = false);
+    long ackCount = trial.runRound().countAcksAfterPromotion("database-1");
+
+    KnownIssue.expectFailure(
+        "takeover-with-silent-worker", () -> assertThat(ackCount).isPositive());
+  }
+
+  private static FakeTrial createTakeoverAfterWorkerDeath() {
     FakeTrial trial = new FakeTrial("fault.requires_failover=false");
     trial.electAt(13_000, "database-1", 2);
     // One tick removes 14,000 acks from the counters, as a worker's death does for the successor.
     trial.runAt(14_995, () -> trial.worker.capacity = -1_400_000);
     trial.runAt(15_005, () -> trial.worker.capacity = 1_000);
     trial.runAt(15_005, trial::startController);
-
-    assertThat(trial.runRound().countAcksAfterPromotion("database-1")).isPositive();
-    assertThat(trial.getRead().startMillis()).isLessThan(23_000);
+    return trial;
   }
 
   @Test
