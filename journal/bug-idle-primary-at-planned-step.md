@@ -19,3 +19,19 @@ fallback. Requiring acks after the wait was rejected by reasoning: clients that 
 
 **Tests.** `IdlePrimaryTest` and `EvidenceRulesTest.idlePrimaryAtAStepHasInsufficientAcks`, seen to fail without the fix. `IdlePrimaryTest.recordsAnIdlePrimaryAfterItsFallback` is the
 expected failure.
+
+## Second fix: the exemptions were too wide
+
+**Found by** an independent tester (a model) of the first fix. An async primary that was idle for 4.5 s before its kill was still `zero_loss` if it was unreachable, if it rejected
+every write for lack of memory, or if the fault delayed its disk by 2 ms or its clients by 1 ms.
+
+**Fix.** An unreachable primary must still acknowledge, unless a step affects its link to the controller. A rejection is an explanation only after a step that is more than a slowdown.
+A delay of the primary's disk or clients explains ten times its length. All four cases are now `insufficient_acks`, two on Redis and two on the built-in database.
+
+**Cost.** By reading, a round without loss is also inconclusive if a planned slowdown alone makes the primary reject every write.
+
+**What remains** (`step-masks-idle-primary`). A step that can end the acks still hides another cause: a partition explains any rejection, since the controller sees only their number,
+and a `link-limit` to the clients, a long delay or another step on the primary explains a hang.
+
+**Tests.** `IdlePrimaryTest.delayExplainsOnlyAProportionalIdleTime`, `recordsAnIdlePrimaryThatIsUnreachable` and `recordsRejectionsDuringASlowdown` were seen to fail without the fix.
+`recordsUnrelatedRejectionsDuringAPartition` is the expected failure.

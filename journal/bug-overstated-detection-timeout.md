@@ -23,7 +23,8 @@ conclusive on all three, with about 200 ms of measured idle time.
 
 **Its cost.** One query of the primary per 100 ms without acks, during external steps only. A round is newly `insufficient_acks` if the acks end while no commit waits for a replica,
 the controller still reaches the primary, and the hook or operator confirms over 500 ms before or after the last ack. An example is a slow hook that cuts the load's path before the replicas'. Its
-observations equal those of the false `zero_loss`.
+observations equal those of the false `zero_loss`. This is the known issue `slow-partition-hook`, with the expected failure
+`ExternalWindowTest.slowHookDoesNotPostponeAPartitionWithoutAWaitingCommit`.
 
 **What remains.** A hook that blocks the load, exits, and leaves the partition to a background job. These two runs give the same observations, so no rule can separate them:
 

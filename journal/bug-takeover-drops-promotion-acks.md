@@ -8,3 +8,6 @@ acks made up the difference, or else got `no_failover`.
 **Fix.** Once every worker has replied, the successor lowers the recovered counts to its own. It costs one status request.
 
 **Test.** `TakeoverTest.acksOfADeadWorkerDoNotHideThoseAfterThePromotion`, which fails without the fix.
+
+**What remains** (`takeover-with-silent-worker`). If a worker does not reply, the old counts stay, because its earlier acks would otherwise
+pass for new ones. The expected failure is `silentWorkerAtATakeoverDoesNotHideTheAcksAfterThePromotion`.

@@ -39,7 +39,7 @@ the project's own tests cover. **Broken** names a known issue of the README.
 | C14 | Each client's `before` and `after` markers enclose the fault; offsets count from `before` of the step `fault`; a missed marker gives ranges without offsets. | Offsets against markers; markers against the instant in /proc (built-in power cut, PostgreSQL pause). A wire tap and dumps on 9 stock presets with varied rounds (72 rounds), and on the random schedules. Compared each lost write's offset with its marker (the true instant was not checked) | 11a4a526, 6139edd5, 811da74a | held |
 | C15 | The first matching verdict applies: `invalid` (exit code 4), `loss` (3), `inconclusive` (5), `zero_loss` (0). | Verdicts of the trials above; invalid results have no counts. Checked verdicts against counts and reasons (not the exit codes) | 11a4a526, 811da74a | held |
 | C16 | `no_primary`, `multiple_primaries`, `final_read_failed`, `recording_damaged`, `harness_failed` and `deadline_missed` each give `invalid` without counts. | Verdicts of the trials above; invalid results have no counts. Caused no_primary and harness_failed; neither had counts | 11a4a526, 811da74a | held |
-| C17 | `zero_loss` needs load at the fault, an effect of every step, a failover and one settled primary; no error, timeout, rerun or missing observation leads to it. | Recorded step times against their real effect. Delayed link, then SIGKILL: built-in, and Redis against a tap. Delayed link, then `disk-full`. Workers stopped before and after the marker of the step `fault`. The scripts of the first independent testers. Got zero_loss without load by a ledger stall, paused routers and conditions.timeout_share, and after a controller pause | 11a4a526, 01941ead, 6139edd5, 414560f1, 811da74a | broken: `overstated-detection-timeout` |
+| C17 | `zero_loss` needs load at the fault, an effect of every step, a failover and one settled primary; no error, timeout, rerun or missing observation leads to it. | Recorded step times against their real effect. Delayed link, then SIGKILL: built-in, and Redis against a tap. Delayed link, then `disk-full`. Workers stopped before and after the marker of the step `fault`. The scripts of the first independent testers. Got zero_loss without load by a ledger stall, paused routers and conditions.timeout_share, and after a controller pause | 11a4a526, 01941ead, 6139edd5, 414560f1, 811da74a | broken: `overstated-detection-timeout`, `client-stall-behind-waiting-commit`, `step-masks-idle-primary` |
 | C18 | Each of the thirteen inconclusive reasons in any round prevents a trial's `zero_loss`. | `disk-full` exits are planned; a corruption exit and SIGKILL in the restore are unplanned. SIGHUP to a node that the restore starts. No trial with a reason in any round was zero_loss | 01941ead, 811da74a | fixed |
 | C19 | Under 90% acks in the 5 s before the first step gives `insufficient_acks`; under 97% offered load gives `under_load`. | All ledger nodes paused between the marker and an ack-triggered kill: `under_load`. Workers stopped before and after the marker of the step `fault`. Paused and killed workers before the promotion | 01941ead, 6139edd5, 414560f1, 811da74a | fixed |
 | C20 | A round is `fault_missed` unless every trigger fired and every step had an observed effect on each target. | Recorded step times against their real effect. Delayed link, then SIGKILL: built-in, and Redis against a tap. Delayed link, then `disk-full` | 11a4a526, 01941ead | fixed |
@@ -118,7 +118,7 @@ the project's own tests cover. **Broken** names a known issue of the README.
 | A23 | The listed account privileges suffice; an unreadable setting is `unknown` and rules out `yes`. | Only the listed privileges on Redis, MySQL, MariaDB and PostgreSQL; `unknown` settings not tried. Attached MySQL with a `PRIVILEGE_CHECKS_USER` that has the documented grants. One attached failover each with the documented privileges: MariaDB and PostgreSQL (transfers), Redis (ACL user) | 11a4a526, 7f006d29 | fixed |
 | A24 | Behind `database.endpoint`, acks are credited to the node that answered, and link faults are refused. | Redis behind HAProxy with TLS; PostgreSQL behind PgBouncer, with a crash and with `PAUSE`. Failed over existing MySQL, MariaDB and PostgreSQL behind HAProxy with TLS, and recounted the rows | 11a4a526, 811da74a | fixed |
 | A25 | `cleanup_hook` runs after every attempt, also an interrupted one, with `LOSSMETER_CLUSTER` and a two-minute timeout. | The scripts `cleanup-hook-skipped-after-agent-death` and `hook-child-survives-agent`. 100 s cleanup after a normal end, SIGTERM and SIGKILL of the coordinator; SIGKILL of the agent. Sent INT, TERM, HUP and KILL to the coordinator during a hook (TERM and KILL also with two agents), with a 70 s cleanup_hook on Redis | 414560f1, 11a4a526, 811da74a | fixed |
-| A26 | A hook gets the four `LOSSMETER_*` variables, must exit with 0, is judged by `expect`, and is killed if it outlives its attempt. | The scripts `cleanup-hook-skipped-after-agent-death` and `hook-child-survives-agent`. The four variables; a failing hook; SIGKILL of the coordinator and of the agent during a hook | 414560f1, 11a4a526 | fixed |
+| A26 | A hook gets the four `LOSSMETER_*` variables, must exit with 0, is judged by `expect`, and is killed if it outlives its attempt. | The scripts `cleanup-hook-skipped-after-agent-death` and `hook-child-survives-agent`. The four variables; a failing hook; SIGKILL of the coordinator and of the agent during a hook | 414560f1, 11a4a526 | broken: `slow-partition-hook` |
 | A27 | An `external` step without a hook waits for `lossmeter confirm`. | A manual step and `lossmeter confirm` on Redis | 11a4a526 | held |
 | A28 | Writes follow a fixed schedule, and each scheduled write is counted as sent, skipped or dropped. | `load.rate: auto` on PostgreSQL; sent plus skipped against scheduled | 11a4a526 | held |
 | A29 | `load.rate: auto` doubles from 352 writes/s and takes two thirds of the last sustained rate, once per profile. | `load.rate: auto` on PostgreSQL; sent plus skipped against scheduled | 11a4a526 | held |
