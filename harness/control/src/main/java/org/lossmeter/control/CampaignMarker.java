@@ -1,5 +1,6 @@
 package org.lossmeter.control;
 
+import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -38,12 +39,15 @@ public record CampaignMarker(
     List<Endpoint> unlistedAgents,
     List<String> collectedAttemptIds) {
 
+  /** Bounds the agents' disk usage, and expires before a weekly job reuses a directory's name. */
+  private static final Duration FINDING_RETENTION = Duration.ofDays(5);
+
   /** Within one generation, the status only advances. */
   public enum Status {
     /** The campaign runs, or was interrupted. */
     OPEN,
 
-    /** Its deadline left trials queued. It can be rebuilt until a later campaign has ended. */
+    /** Its deadline left trials queued. It can be rebuilt until a later campaign supersedes it. */
     DEADLINE_REACHED,
     /** The agents' copies are not needed. */
     ENDED
@@ -114,6 +118,19 @@ public record CampaignMarker(
     return generation == other.generation
         ? sequenceNumber > other.sequenceNumber
         : generation > other.generation;
+  }
+
+  /**
+   * Returns whether the end of {@code later} allows the deletion of this campaign's attempts. One
+   * disk may have held both directories, so findings at another path remain for {@link
+   * #FINDING_RETENTION}. A generation is its coordinator's start in epoch milliseconds.
+   */
+  public boolean isSupersededBy(CampaignMarker later) {
+    return status == Status.DEADLINE_REACHED
+        && later.isNewerThan(this)
+        && (findings.isEmpty()
+            || outputDirectory.equals(later.outputDirectory)
+            || later.generation - generation > FINDING_RETENTION.toMillis());
   }
 
   /** Returns the later of two copies, with the findings of both. */

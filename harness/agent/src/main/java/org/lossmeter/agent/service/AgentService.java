@@ -436,10 +436,10 @@ public final class AgentService implements AgentApi {
     return runAsync(() -> attempts.getAttempt(attemptId).commitRecording(checksums));
   }
 
-  /** Deletes the copies of the campaigns before {@code latest} that reached their deadline. */
+  /** Deletes the copies of the campaigns that {@code latest} supersedes. */
   private void endEarlierCampaigns(CampaignMarker latest) throws IOException {
     for (CampaignMarker marker : campaignMarkers.listAllMarkers()) {
-      if (marker.status() == CampaignMarker.Status.DEADLINE_REACHED && latest.isNewerThan(marker)) {
+      if (marker.isSupersededBy(latest)) {
         campaignMarkers.mergeMarker(marker.markEnded());
         for (String attemptId : marker.collectedAttemptIds()) {
           attempts.deleteAttempt(attemptId);

@@ -86,11 +86,12 @@ final class CampaignMarkers {
 
   /**
    * Returns whether {@code latest} provably lists every attempt. A coordinator writes its own
-   * copies first, whereas an agent's may date from before a partition.
+   * copies first, whereas an agent's may date from before a partition. The output directory's copy
+   * proves nothing, because that directory may be a restored backup.
    */
   boolean hasLocalCopyOf(CampaignMarker latest) throws IOException {
     // A final marker's only successor in its generation is the agents' own markEnded.
-    return loadLocalCopy()
+    return StateDirectory.findMarker(context.identity().campaignId())
         .map(local -> local.status() == CampaignMarker.Status.OPEN ? local : local.markEnded())
         .filter(local -> !latest.isNewerThan(local))
         .isPresent();

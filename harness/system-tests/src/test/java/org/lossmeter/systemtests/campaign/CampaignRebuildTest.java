@@ -14,8 +14,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Json;
 import org.lossmeter.common.KnownIssue;
+import org.lossmeter.coordinator.campaign.CampaignCopy;
+import org.lossmeter.coordinator.campaign.CampaignSnapshot;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.Reason;
+import org.lossmeter.report.CampaignResult;
 import org.lossmeter.result.TrialSummary;
 import org.lossmeter.result.Verdict;
 import org.lossmeter.systemtests.LossmeterProcess;
@@ -311,6 +314,69 @@ class CampaignRebuildTest extends SimulatedCampaignFixture {
     assertThat(
             fixture.startCampaign("backup", "--resume", "--deadline=1s").awaitExit(2).readStderr())
         .contains("lost 7 acknowledged writes");
+  }
+
+  @Test
+  void backupWithoutTheStateDirectoryIsPendingUntilEveryAgentHasReplied() throws Exception {
+    fixture.writeCampaign(1, 0, LOAD);
+    fixture.startCampaign("out", "--deadline=1s").awaitExit(5);
+    copyDirectory("out", "backup");
+    List<Endpoint> staleAgents = fleet.listAgents().subList(0, 6);
+    staleAgents.forEach(fleet::disconnectAgent);
+    LossmeterProcess original = startNight("out");
+    awaitNextController().finishAttempt(7);
+    original.awaitExit(3);
+    deleteDirectory("out");
+    deleteDirectory("state");
+    fleet.listAgents().subList(6, 12).forEach(fleet::disconnectAgent);
+    for (Endpoint agent : staleAgents) {
+      fleet.reconnectAgent(agent);
+    }
+
+    LossmeterProcess restored = startNight("backup");
+    awaitNextController().finishAttempt(0);
+
+    assertThat(restored.awaitExit(5).readStderr()).contains("have not replied");
+    assertThat(fixture.readVerifiedResult("backup").trials()).allMatch(TrialSummary::pending);
+  }
+
+  @Test
+  void copyWithoutAGenerationIsPendingUntilAnotherCountsItsUnlistedAttempts() throws Exception {
+    fixture.writeCampaign(1, 0, LOAD);
+    LossmeterProcess campaign = startNight("out");
+    awaitNextController().finishAttempt(0);
+    campaign.awaitExit(0);
+    Files.delete(directory.resolve("out/progress.json"));
+    TrialSummary counted = fixture.readVerifiedResult("out").trials().get(0);
+    TrialSummary empty = counted.withAttempts(List.of());
+    TrialSummary uncounted =
+        counted.withAttempts(List.of(counted.attempts().get(0).withCounts(null)));
+    copyDirectory("out", "backup");
+
+    assertThat(isBackupPending(empty, counted, /* running= */ false)).isFalse();
+    assertThat(isBackupPending(empty, counted, /* running= */ true)).isTrue();
+    assertThat(isBackupPending(empty, empty, /* running= */ false)).isTrue();
+    assertThat(isBackupPending(empty, uncounted, /* running= */ false)).isTrue();
+    assertThat(isBackupPending(empty.withPending(true), counted, /* running= */ false)).isTrue();
+  }
+
+  /** Publishes {@code backupTrial} in "backup", and pools it with {@code otherTrial} of "out". */
+  private boolean isBackupPending(
+      TrialSummary backupTrial, TrialSummary otherTrial, boolean running) throws Exception {
+    CampaignResult result = fixture.readVerifiedResult("out");
+    Path backupDirectory = directory.resolve("backup");
+    Files.write(
+        backupDirectory.resolve("campaign.json"),
+        Json.toBytes(
+            CampaignResult.of(result.campaigns(), result.settings(), List.of(backupTrial))));
+    CampaignCopy backup =
+        CampaignCopy.of(backupDirectory, CampaignSnapshot.read(backupDirectory).result(), running);
+    CampaignCopy other =
+        CampaignCopy.of(
+            directory.resolve("out"),
+            CampaignResult.of(result.campaigns(), result.settings(), List.of(otherTrial)),
+            /* running= */ false);
+    return backup.resolvePendingTrials(List.of(backup, other)).trials().get(0).pending();
   }
 
   private void assertRebuiltWithLoss() throws Exception {

@@ -64,7 +64,7 @@ class NightlyCampaignTest extends SimulatedCampaignFixture {
     tuesday.getHandle().destroy();
     tuesday.awaitExit(5);
     if (deadlinePassed) {
-      expireDeadline(fixture.readCampaignId("nights/tuesday"));
+      backdateMarkers(fixture.readCampaignId("nights/tuesday"), "deadline_millis", 1);
     }
     switch (event) {
       case "moved" -> Files.move(directory.resolve("nights/tuesday"), directory.resolve("archive"));
@@ -113,13 +113,7 @@ class NightlyCampaignTest extends SimulatedCampaignFixture {
 
   @Test
   void nightThatReachedItsDeadlineAfterALossIsNotContinuedAtItsPath() throws Exception {
-    fixture.writeCampaign(2, 0, LOAD);
-    LossmeterProcess first = startNight("night");
-    awaitNextController().finishAttempt(7);
-    awaitNextController();
-    first.getHandle().destroy();
-    first.awaitExit(3);
-    fixture.startCampaign("night", "--resume", "--deadline=1s").awaitExit(3);
+    runNightUntilDeadline("night", 7);
     Files.move(directory.resolve("night"), directory.resolve("archive"));
 
     fixture.startCampaign("night", "--resume", "--deadline=1s").awaitExit(5);
@@ -139,13 +133,7 @@ class NightlyCampaignTest extends SimulatedCampaignFixture {
   })
   void nightThatReachedItsDeadlineIsRebuiltOnlyAfterTheLossOfItsDisk(
       String deleted, String output, boolean outputExists, int expectedExitCode) throws Exception {
-    fixture.writeCampaign(2, 0, LOAD);
-    LossmeterProcess first = startNight("disk/night");
-    awaitNextController().finishAttempt(7);
-    awaitNextController();
-    first.getHandle().destroy();
-    first.awaitExit(3);
-    fixture.startCampaign("disk/night", "--resume", "--deadline=1s").awaitExit(3);
+    runNightUntilDeadline("disk/night", 7);
     deleteDirectory(deleted);
     if (outputExists) {
       Files.createDirectories(directory.resolve(output));
@@ -197,20 +185,61 @@ class NightlyCampaignTest extends SimulatedCampaignFixture {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"7,4,true", "7,6,false", "0,0,false"})
+  void rebuildOfALaterNightKeepsAnEarlierOne(int lostCount, int ageDays, boolean expectedRetained)
+      throws Exception {
+    runNightUntilDeadline("disk/monday", lostCount);
+    String expectedId = fixture.readCampaignId("disk/monday");
+    backdateMarkers(expectedId, "generation", ageDays);
+    LossmeterProcess tuesday = startNight("disk/tuesday");
+    awaitNextController();
+    tuesday.getHandle().destroy();
+    tuesday.awaitExit(5);
+    deleteDirectory("disk");
+    Files.createDirectories(directory.resolve("disk/tuesday"));
+    fixture.startCampaign("disk/tuesday", "--resume", "--deadline=1s").awaitExit(5);
+    Files.createDirectories(directory.resolve("disk/monday"));
+
+    fixture
+        .startCampaign("disk/monday", "--resume", "--deadline=1s")
+        .awaitExit(expectedRetained ? 3 : 5);
+
+    String actualId = fixture.readCampaignId("disk/monday");
+    Runnable assertion = () -> assertThat(actualId).isEqualTo(expectedId);
+    if (expectedRetained) {
+      assertion.run();
+    } else {
+      KnownIssue.expectFailure("expired-night-not-rebuilt", assertion);
+    }
+  }
+
   private void runCleanNight(String output) throws IOException {
     LossmeterProcess campaign = startNight(output);
     awaitNextController().finishAttempt(0);
     campaign.awaitExit(0);
   }
 
-  /** Moves the deadline in each agent's marker back by one day. */
-  private void expireDeadline(String campaignId) throws IOException {
+  private void runNightUntilDeadline(String output, int lostCount) throws Exception {
+    int expectedExitCode = lostCount > 0 ? 3 : 5;
+    fixture.writeCampaign(2, 0, LOAD);
+    LossmeterProcess night = startNight(output);
+    awaitNextController().finishAttempt(lostCount);
+    awaitNextController();
+    night.getHandle().destroy();
+    night.awaitExit(expectedExitCode);
+    fixture.startCampaign(output, "--resume", "--deadline=1s").awaitExit(expectedExitCode);
+  }
+
+  /** Moves the epoch time {@code property} in each agent's marker back by {@code dayCount}. */
+  private void backdateMarkers(String campaignId, String property, int dayCount)
+      throws IOException {
     for (int index = 0; index < fleet.listAgents().size(); index++) {
       Path file = directory.resolve("fleet/agent-" + index + "/campaigns/" + campaignId + ".json");
       ObjectNode marker = Json.fromBytes(Files.readAllBytes(file), ObjectNode.class);
       marker.put(
-          "deadline_millis",
-          marker.path("deadline_millis").asLong(Long.MAX_VALUE) - Duration.ofDays(1).toMillis());
+          property,
+          marker.path(property).asLong(Long.MAX_VALUE) - Duration.ofDays(dayCount).toMillis());
       Files.write(file, Json.toBytes(marker));
     }
   }
