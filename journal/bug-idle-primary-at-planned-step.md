@@ -35,3 +35,9 @@ and a `link-limit` to the clients, a long delay or another step on the primary e
 
 **Tests.** `IdlePrimaryTest.delayExplainsOnlyAProportionalIdleTime`, `recordsAnIdlePrimaryThatIsUnreachable` and `recordsRejectionsDuringASlowdown` were seen to fail without the fix.
 `recordsUnrelatedRejectionsDuringAPartition` is the expected failure.
+
+## A regression of the first fix
+
+**Found by** a developer (a model). If only the primary's server files made it synchronous, the trial's mode was async, so the watch never asked whether a commit waited. A `one-way-partition` of
+PostgreSQL was `insufficient_acks` in 4 of 4 runs. The primary is now asked in every mode, which costs an async one a query per sample without acks; 2 of 2 runs were conclusive.
+The async row with a waiting commit of `IdlePrimaryTest.recordsAnIdlePrimaryBeforeALaterStep` was seen to fail without the fix.

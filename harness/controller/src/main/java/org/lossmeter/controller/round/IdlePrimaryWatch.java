@@ -209,10 +209,10 @@ final class IdlePrimaryWatch {
 
   private void checkCommits(String primary) {
     TrialSettings settings = context.plan().settings();
-    if (settings.replication().mode() == ReplicationMode.ASYNC && !settings.load().waitForFsync()) {
-      idle = true;
-      return;
-    }
+    boolean waitExpected =
+        settings.replication().mode() != ReplicationMode.ASYNC || settings.load().waitForFsync();
+    // The query is still needed: a node's own server files can make it synchronous.
+    idle |= !waitExpected;
     LoadObservation ackSample = lastAckSample;
     context
         .timers()
@@ -222,7 +222,8 @@ final class IdlePrimaryWatch {
             (commit, failure) ->
                 failure == null
                     ? commit.isPresent()
-                    : Failures.unwrapFailure(failure) instanceof UnsupportedOperationException)
+                    : waitExpected
+                        && Failures.unwrapFailure(failure) instanceof UnsupportedOperationException)
         .thenAccept(
             mayWait -> {
               if (!ackSample.equals(lastAckSample)) {

@@ -14,6 +14,7 @@ class IdlePrimaryTest {
   @CsvSource({
     "async, replicas, 13000, false, true",
     "async, replicas, 14700, false, false",
+    "async, replicas, 10000, true, false",
     "async, clients, 13000, false, false",
     "semi-sync, replicas, 10000, false, true",
     "semi-sync, replicas, 10000, true, false"
