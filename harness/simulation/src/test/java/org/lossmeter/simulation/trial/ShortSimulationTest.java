@@ -2,11 +2,14 @@ package org.lossmeter.simulation.trial;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.common.Json;
+import org.lossmeter.common.KnownIssue;
+import org.lossmeter.recording.Reason;
 import org.lossmeter.result.Answer;
 import org.lossmeter.result.Verdict;
 import org.lossmeter.simulation.kernel.Seeds;
@@ -58,5 +61,19 @@ class ShortSimulationTest {
       assertThat(actual.eventCount()).isEqualTo(expected.eventCount());
       assertThat(Json.toBytes(actual.result())).isEqualTo(Json.toBytes(expected.result()));
     }
+  }
+
+  @Test
+  void failedStallIsNotChargedWithTheEndOfAnEarlierOne() {
+    assertThat(TrialSimulation.runSeed(5_021_966).result().reasons()).contains(Reason.FAULT_MISSED);
+  }
+
+  @Test
+  void boundsCoverOldRowsThatAReturningPrimaryLacked() {
+    Throwable violation = catchThrowable(() -> TrialSimulation.runSeed(5_026_094));
+
+    KnownIssue.expectFailure(
+        "deleted-rows-on-unread-primary", () -> assertThat(violation).isNull());
+    assertThat(violation).hasMessageContaining("TRUE_LOSS_IS_WITHIN_BOUNDS: 15 lost acks");
   }
 }

@@ -5,10 +5,12 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.observation.Observations;
+import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.result.Verdict;
 import org.lossmeter.result.WriteClass;
@@ -150,7 +152,9 @@ final class TrialChecker {
       FaultStep step = steps.get(index);
       Long endNanos =
           truth.findReversalNanos(step, node -> mayBeTarget(observed, step, node)).orElse(null);
-      if (step.duration() == null && endNanos != null) {
+      if (step.duration() == null
+          && endNanos != null
+          && !isEndOfEarlierStall(observed, step, endNanos)) {
         TrialInvariant.EFFECT_LASTS_UNTIL_REACTION.check(
             !hasPrecededReaction(endNanos),
             step.name() + " ended at " + endNanos / Simulator.MILLISECOND + " ms");
@@ -160,12 +164,26 @@ final class TrialChecker {
 
   /** Any node may be a target of a step that was not recorded. */
   private static boolean mayBeTarget(Observations observed, FaultStep step, String node) {
-    return Objects.requireNonNullElse(observed, Observations.NONE).rounds().stream()
-        .flatMap(round -> round.steps().stream())
-        .filter(recorded -> recorded.name().equals(step.name()))
+    return listRuns(observed, step)
         .reduce((first, second) -> second)
         .map(last -> last.targets().contains(node))
         .orElse(true);
+  }
+
+  /**
+   * The truth has one stall end per node, which is another step's if {@code step} never applied.
+   */
+  private static boolean isEndOfEarlierStall(Observations observed, FaultStep step, long endNanos) {
+    return step.action() == Action.APPLY_STALL
+        && listRuns(observed, step).noneMatch(run -> run.status() == StepObservation.Status.APPLIED)
+        && listRuns(observed, step)
+            .anyMatch(run -> endNanos < run.startMillis() * Simulator.MILLISECOND);
+  }
+
+  private static Stream<StepObservation> listRuns(Observations observed, FaultStep step) {
+    return Objects.requireNonNullElse(observed, Observations.NONE).rounds().stream()
+        .flatMap(round -> round.steps().stream())
+        .filter(recorded -> recorded.name().equals(step.name()));
   }
 
   private boolean hasPrecededReaction(long endNanos) {
