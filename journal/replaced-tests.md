@@ -55,3 +55,77 @@ Independent testers (models) read the later changes. The unlisted ones were as s
 | `ShortSimulationTest`, `FakeAgent` (a28e671f, 7c32e46c and others) | Stricter. Seeds were only added, and the new reply delay defaults to 0. |
 | `HtmlReportTest`, summary (c48c8f63) | As strict, justified. The old pattern credited the control with a fault that it had not run. |
 | `NodeReturnTest.nodesReturnToABlockedPrimaryOnlyAsReplicas` (700a7e3d) | As strict, justified. Both old cases keep their expectations under Patroni. The blocked `external` case is reversed, because the restart itself lost writes. The unblocked `external` case was gone, and is restored. No case uses Sentinel, where the bug showed. `FakeTrial` now creates one manager process per tool. |
+
+Four more independent testers (models) read the changes after 9d845424. Three gaps that they name are closed since: an unreadable file's link to the verdict (8bee2f98),
+the bounds of the controller's stop (52059cec), and the survivor's link stall (dd983f2e).
+
+| Test (commit) | Verdict |
+|---|---|
+| `ConfigurationInspectorTest.recordsAnUnreadableFileOfTheDataDirectory` (5fa2947d) | Weaker as a guard against a false `zero_loss`. The behaviour changed on purpose, and the exact list of unread files is asserted. But the refusal covered the whole path, while `EvidenceRulesTest.unreadServerFileRulesOutZeroLoss` inserts `UNREAD_FILES` by hand: neither test covers the link in `ServerInspection:57-60` or the plan's `unread_files` |
+| `ConfigurationInspectorTest.refusesAFileWithoutQuotingSecrets`, `replicatefrom` (5fa2947d) | As strict. The async shared file is accepted on purpose; two rows and a new test assert both sides of the new boundary |
+| `MysqlInspectionTest.unreadablePersistedVariablesNeedAListedCopy` (abd02d8d) | Weaker for the same missing link as in the first row. It does assert the `unread` change on every node |
+| `StartupSqlTest`, audit INSERT (1302d026) | As strict for the intended rule: one row moved to the accepted ones, and five refusals and the `init_file` INSERT were added. A plain `SELECT` from a view is now accepted, so the retained `configuring_view` row covers only `SET` |
+| `MysqlFenceTest`, trigger `contains("KILL")` (1bffb113) | As strict: same assertion, and the trigger matches a superset. The new leader-first test is stricter. The older test does not assert that its trigger fired |
+| `AttachedSetupTest`, applier's account (0d5c6401) | Stricter: `Last_SQL_Errno` must be 0 instead of 0, 1227 or 1142, no probe table may exist, and both refusals and the final attach are asserted |
+| `SqlWriteConnectionTest.creditsAHeldCommitToTheNodeThatThePoolerSentItTo` (97cb5ccf) | Stricter: the former case is unchanged, and a restart of the same node is added |
+| `UserVariablesTest` (344ca1d8), `RedisReplicationTest` (e4c33a42), `RedisAttachTest` (e3ba1688), `PostgresqlDialectTest` and `SlotCountersTest` (889b06a5) | Stricter: additions only |
+| `MysqlConnectorTest` (c5a3c902), `ParameterCheckTest` (3b780298), `PatroniCasesTest` (e705fae8), `PatroniRestoreTest` (ad341ebd), `StackTest` (425e7d8b), `ServerDirectoryTest` (1339b9ac) | Stricter: no assertion was changed or removed |
+| `PostgresqlReplicationTest.startBlockedCommit` (29a54e14) | As strict: the same wait, extracted |
+| `ExternalWindowTest.idleTimeBeforeAPartitionShowsWithAnOverstatedDetectionTimeout` (29a54e14) | Stricter: an expected failure became over 4,500 ms in three cases. The scenario differs, and the remainder stays an expected failure |
+| `ExternalWindowTest.positionsDoNotPostponeAPartitionThatDropsOnlyConfirmations` (29a54e14) | Stricter: a plain assertion with the same limit. The fake now supplies the waiting commit, which each adapter's test checks on a real server |
+| `AttemptPollTest` (c8e34682, 0c34703f) | Stricter: the full-disk rows keep their values and now pass through `AttemptSupervisor.findEnd`; the slow-agent test only moved; two tests are new |
+| `RedisFilesTest` (a1d2d966, 453ff878, 5363ad25) | Stricter: no row was removed, and the exact list of overridden names has one more secret. Its former input, `requirepass` without `masterauth`, is now asserted as refused |
+| `StateStoreTest` (7f006d29) | Stricter: `writeSegments(3)` equals the former loop, with the same part size and assertions, and `openStore` still fails on a reported corruption. Four tests are new. The other former tests now use small parts instead of the default size |
+| `SimulatedFleet` (3247dcca, 8b715b46) | As strict: a fixture without assertions. `countStoredAttempts` still covers each agent's current registry |
+| `AttachedInventoryTest` (6be6548d, 10a27750) | Stricter: the former test has the same arguments and assertions, and two are new. Its cluster now always has a `cleanup_hook`, so this class no longer covers a cluster without one |
+| Oracle's `PrimaryLosses` (5cc171a6) | Stricter: for a promoted period the set is identical, because the missing writes were already limited to those sent before its start. For a node that returns unpromoted, it is a superset |
+| `EvidenceRulesTest.slowStartMustNotCostAPrimaryItsRole` (d05ca912) | Stricter. The row "7000, 9500" is a 2.5 s start and now requires `fault_interrupted`; two new rows fix the 2,000 ms boundary |
+| `HarnessObservationTest`, two stall tests (0002e9bf) | As strict. The same cases assert `stalledSteps` instead of `droppedMillis >= 500`, and the new `stallOfEveryReplyIsUnderLoad` ties that field to `under_load` |
+| `EvidenceRulesTest`, `HarnessObservation` constructors (0002e9bf, d1f094c4) | As strict. Only empty lists were added |
+| `DirectedSimulationTest.outageOfEveryWorkerAtAStepIsUnderLoad` (0002e9bf) | Stricter. One more scenario, same assertion |
+| `SimulatedClusterPort.findUnconfirmedCommit` (d1f094c4) | As strict: no invariant changed. It now reports "unsupported", so the seeded simulation never applies the new idle-primary rule to semi-sync or sync |
+| `ExternalWindowTest.idleTimeBeforeAPartitionShowsWithAnOverstatedDetectionTimeout` (29a54e14) | Stricter. An expected failure became three assertions of over 4,500 ms instead of 500. The scenario moved to `failover.manager=external`, where a timeout can be overstated; the remaining case is still an expected failure |
+| `ExternalWindowTest.positionsDoNotPostponeAPartitionThatDropsOnlyConfirmations` (29a54e14) | Stricter. An expected failure became an assertion with the same bound. Its input gained a waiting commit, so the old input, which an adapter without `findUnconfirmedCommit` gives, is no longer tested there |
+| `PostgresqlReplicationTest.startBlockedCommit`, `FakeAgent.runHook` (29a54e14) | As strict. The same wait became a helper, and the hook still ends at once by default |
+| `RoundDrawTest.refusesMoreRoundsThanTheLedgerHolds` (2bae681b) | As strict. Still an exact boundary, at 1,287 because decisions are compressed |
+| `RoundScheduleTest.acceptedRoundsFitIntoTheLedger` (2bae681b) | As strict for safety (the same 7 MiB limit, one more row, exact counts). Weaker for utilization: the 6 MiB lower bound is gone, and the rows would fail it (3.0, 3.4 and 5.0 MiB). That can only refuse rounds that would fit. The 1,000-worker size is extrapolated |
+| `PowerCutOrderTest.survivingReplicaCannotCatchUpDuringADiskStall` (21d86d93) | As strict. It still compares exact lists, and the lone replica's row now requires a disk stall. The link stall is required only for a lagging survivor; the old input without lag is asserted, with the opposite result, by the next test |
+| `PowerCutOrderTest.powerCutAddsNoLagToASurvivingReplica` (21d86d93) | Stricter. An expected failure became an exact list. The commit adds another expected failure, `replica-confirms-during-power-cut`, which the README lists |
+| `ServerPowerCutTest.clusterPowerCutInterruptsTheStandbysFsync` (21d86d93) | Stricter. Both rows remain, and separate steps must also show the loss |
+| `ConfigurationInspectorTest.refusesAnUnreadableFileOfTheDataDirectory` (5fa2947d) | As strict for the verdict. The refusal became an exact list of unread files, and `unreadServerFileRulesOutZeroLoss` excludes `zero_loss` |
+| `ConfigurationInspectorTest.refusesAFileWithoutQuotingSecrets`, row `replicatefrom` (5fa2947d) | Weaker for one input, by intent: an async shared file with that tag now runs. Four assertions still require the refusal where a cascade can weaken commits or the member exists |
+| `PowerCutOrderTest.powerCutAddsNoLagToASurvivingReplica` (dd983f2e) | Weaker than in 21d86d93, as strict as in 9d845424. It is an expected failure again, and the README lists it |
+| `PowerCutOrderTest.survivingReplicaCannotCatchUpDuringADiskStall`, `survivorLagsAfterAStepOnItAloneUnlessItLeads` (dd983f2e) | Stricter against a false `zero_loss`: every survivor must be cut off. The rows that forbade cutting off a current survivor are gone; that is the expected failure above |
+| `PowerCutOrderTest.primaryThatAcknowledgesDuringTheStallGetsOneMoreWrite`, `WorkerTest.writeLimitSkipsSlotsUntilItIsReplacedOrExpires` (dd983f2e) | As strict: both were removed with the write limit that they tested, and a system test requires the loss that it hid. The replacement has a new expected failure, `async-power-cut-completes-fsync`, because async replicas no longer get a disk stall |
+| `PowerCutOrderTest.replicaConfirmsNoFullLoadDuringItsOwnPowerCut` (dd983f2e) | As strict. Still an expected failure, now on the stall's length |
+| `DiagnosisTest.stoppedWorkerReceivesNoAcksUntilItsKill` (c01821d3) | Stricter. Set-up moved into a helper, and two cases were added |
+| `SimulatedLedger.hasDecidedRead` (66f36166) | As strict as before 2bae681b. It decompresses the decisions that it searches |
+| `InventoryCampaignTest.stopsRunningTrialAtDeadlineWithPartialResult` (e8c74465) | Weaker on clean-up, stricter on retention: the agents must now hold the attempts after the deadline, and none only after the next campaign. K17 needs that. It also pins the deletion behind the find `later-campaign-ends-lost-night` |
+| `LocalCampaignTest.backupFromBeforeALossIsNotResumed` (770ec34c) | Stricter: every assertion stays, and `status`, `report` and `verify` must exit with 4. The expected failure is a new case |
+| `CampaignRebuildTest.userWithoutAPasswdEntryStoresFindingsUnderHome` (2b000282) | Stricter: the same assertions, with a second case without `HOME` |
+| `ClusterLeasesTest` (09ef4d79, abfb8151) | As strict: the two commits leave no net change |
+| `ClusterLeaseTest` (09ef4d79, abfb8151) | Stricter: `listsLeaseHoldersUntilTheirRemoval` asserts the same list after a restart. The removed tests covered only reverted code. `unattended-lease-expires` only negates the assertion before it, so a fix must replace both |
+| `Format2TrialTest` (261747ab) | Stricter: one added test, and no changed assertion |
+| `RoundDrawTest.refusesMoreRoundsThanTheLedgerHolds` (2bae681b) | As strict: both sides of the exact limit, which is 0.2.0's again |
+| `RoundScheduleTest.acceptedRoundsFitIntoTheLedger` (2bae681b) | As strict on overflow (7 MiB, with smaller measured sizes; the 1,000-worker size is extrapolated). Weaker on needless refusals: accepted rounds had to fill 6 MiB, and now fill 3.0 to 5.0. Exact counts pin the limit instead, but two repeat the product's formula |
+| `RoundsTest.decisionsGrowLinearlyWithTheRounds` (2bae681b) | Stricter: adds an absolute limit |
+| `PoolingTest` (aa257057) | Stricter: one added test, and no changed assertion |
+| `NightlyCampaignTest.nightThatReachedItsDeadlineIsRebuiltOnlyAfterTheLossOfItsDisk` (5c5a8f58) | Weaker for one input: a lost disk with an absent output directory expected the rebuilt loss (3), and now a new campaign (5), as in 0.2.0. The manual says so. As strict with an existing directory, and three rows are new |
+| `RecordedFieldsTest`, `RoutedDatabaseType` (80f6ae29) | Stricter: a new test; the fixture gains transactions, and no assertion changed |
+| `FaultStepsTest`, the row with `duration_from` (4d061f5f) | Weaker, by design: the refusal is gone. `controllerThatIsStoppedUntilThePromotionContinues` accepts any verdict except `invalid`, and has no upper limit that passes, so a stop far beyond `failover.deadline` plus the duration would pass |
+| `SlowExitTest`, `SimulatedAgent` (4d061f5f) | As strict: only a constructor argument and the shared timeout changed |
+| `Format3Test.campaignVerifiesAndKeepsItsCounts` (9798dcd5) | Stricter: the same assertions also run on format 4 |
+| `ServerPoolingTest`, `ConfigurationInspectorTest` (1d7951df) | Stricter: only added tests |
+| `WorkerTest.writeLimitSkipsSlotsUntilItIsReplacedOrExpires` (dd983f2e) | As strict. Removed with `limitWrites`, the only code that it tested |
+| `PowerCutOrderTest.survivingReplicaCannotCatchUpDuringADiskStall` (dd983f2e) | Stricter. The same rows must now hold without a target that leads the survivor |
+| `PowerCutOrderTest.powerCutAddsNoLagToASurvivingReplica` (dd983f2e) | Weaker. A passing assertion became the expected failure `power-cut-delays-survivor`, which the README lists |
+| `PowerCutOrderTest.survivorLagsAfterAStepOnItAloneUnlessItLeads`, now `delayedSurvivorCannotCatchUp` (dd983f2e) | Stricter against a false `zero_loss`: three delays, and the order of the parts. Weaker against added loss: the three rows that forbade a link stall are gone or inverted (the same known issue) |
+| `PowerCutOrderTest.primaryThatAcknowledgesDuringTheStallGetsOneMoreWrite`, now `asyncClusterStopsInOnePartWithoutAStall` (dd983f2e) | Weaker. Nothing limits the acks during a stall now, and an async replica's stall is an expected failure; the README lists both. The single signal and `ServerPowerCutTest.primaryCannotSyncItsAcknowledgedWritesBeforeTheCut` are new checks |
+| `PowerCutOrderTest`, expected failure `replica-confirms-during-power-cut` (dd983f2e) | As strict. It measures the stall instead of the removed write limit. It does not cover the issue's new triggers: a cut with the primary, or after a fallback |
+| `AttachedSetupTest.restrictedApplierKeepsRunningIfTheAccountCannotSeeIt` (5fb4b8b4) | Weaker. The fix was reverted, so a running applier is the expected failure `unchecked-applier-privileges`. The assertions that the documented grant alone gives a refusal before any write, and accepts an unrestricted applier, were removed too, although that behaviour is still claimed |
+| `MysqlConnectorTest.countHandshakesBeyondLimit` (a731d43c) | Stricter. Both callers keep their thresholds, the count is measured instead of derived, and the first phase has a new upper limit |
+| `SimulatedLedger.hasDecidedRead` (66f36166) | Stricter. No assertion changed, and the simulation's truth again includes the reads in compressed decisions |
+| `InventoryCampaignTest.rebuildsCampaignOnEmptyDiskAndFencesOldCoordinator` (e22b3032) | As strict. The assertions are unchanged; `NightlyCampaignTest.runningNightIsNotAdopted` asserts the intended refusal for the former input |
+| c1667eb5, c4f60cc6, b8d4f136, 68fad061, 69b6d45c | Stricter. They only add assertions |
+| `PatroniCasesTest` (77043b2f, bd59d2f9); fcf94e33, 252bdb2c, 3fe52400 | Stricter. The set-up moved into a helper, and the rest only adds assertions |
+| `EFFECT_LASTS_UNTIL_REACTION` (seed 5,021,966) | Narrowly weaker: it skipped an early end in one round if the step failed in the last. The exemption now needs a step that was never applied; that version had no second check |
