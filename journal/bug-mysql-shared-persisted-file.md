@@ -13,3 +13,9 @@ does not list it, it is refused by the variable's name. Nothing shows which node
 **Cost.** Such a configuration needs a copy, or an empty file, for each node. Its inspection resolves each node's options twice more.
 
 **Test.** `MysqlInspectionTest.unlistedPersistedVariablesDoNotMakeOtherNodesSemiSync` failed without the fix.
+
+## Nodes that differ only by `group_suffix`
+
+An independent tester (a model) got the same false `zero_loss` with one `my.cnf` and a `[mysqld_dbN]` group per node; the control lost 249 writes.
+The check compared only the nodes' files. It now also compares `group_suffix`, at the same cost for those configurations.
+`unlistedPersistedVariablesDoNotMakeOtherGroupsSemiSync` failed without the fix, and the tester's case is now refused.

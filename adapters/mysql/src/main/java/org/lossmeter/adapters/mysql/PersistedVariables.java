@@ -81,7 +81,7 @@ final class PersistedVariables {
         });
   }
 
-  /** Nodes that have separate files are not stated to be equally durable. */
+  /** Nodes that have separate files or option groups are not stated to be equally durable. */
   static void refuseSharedDurabilityChanges(
       ServerProgram server, Map<ConfigurationFiles, ServerOptions> optionsByFiles) {
     Map<Path, List<ConfigurationFiles>> nodesByFile = new HashMap<>();
@@ -98,7 +98,8 @@ final class PersistedVariables {
           }
         });
     for (List<ConfigurationFiles> nodes : nodesByFile.values()) {
-      if (nodes.stream().map(ConfigurationFiles::server).distinct().count() > 1) {
+      if (nodes.stream().map(ConfigurationFiles::server).distinct().count() > 1
+          || nodes.stream().map(ConfigurationFiles::groupSuffix).distinct().count() > 1) {
         nodes.stream()
             .filter(files -> files.server().stream().noneMatch(PersistedVariables::isPersistedFile))
             .forEach(

@@ -326,6 +326,25 @@ class MysqlInspectionTest {
   }
 
   @Test
+  void unlistedPersistedVariablesDoNotMakeOtherGroupsSemiSync() throws IOException {
+    ServerCluster.resolveSettings(LocalConfiguration.load(null), "mysql");
+    Path data = Files.createDirectory(directory.resolve("data"));
+    writeConfiguration(
+        MYSQL_PLUGINS + "|datadir=" + data + "|[mysqld_db1]|server_id=1|[mysqld_db3]|server_id=3");
+    Files.writeString(
+        data.resolve("mysqld-auto.cnf"),
+        """
+        {"mysql_server": {"rpl_semi_sync_source_enabled": {"Value": "ON"}}}
+        """);
+
+    assertThatThrownBy(
+            () ->
+                resolveMysqlFiles(
+                    "server: my.cnf, group_suffix: _db1, nodes: {database-3: {group_suffix: _db3}}"))
+        .hasMessageContaining("mysqld-auto.cnf changes rpl_semi_sync_source_enabled");
+  }
+
+  @Test
   void pluginDirectoryWithoutTheSemiSyncLibrariesIsRefused() {
     ServerCluster.resolveSettings(LocalConfiguration.load(null), "mysql");
 
