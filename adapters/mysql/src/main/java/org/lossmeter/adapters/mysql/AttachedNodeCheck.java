@@ -2,6 +2,7 @@ package org.lossmeter.adapters.mysql;
 
 import java.math.BigInteger;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -9,12 +10,14 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapters.sql.AccountTable;
 import org.lossmeter.adapters.sql.ParallelReads;
 import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.sql.SqlRow;
 import org.lossmeter.adapters.sql.SqlSession;
+import org.lossmeter.common.Polling;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.WorkloadType;
@@ -27,6 +30,8 @@ record AttachedNodeCheck(
     AttemptPlan plan, Flavor flavor, String node, SqlSession session, ServerVariables variables) {
   /** The connections beside those of the clients or of a parallel read. */
   private static final long ADMINISTRATIVE_SESSIONS = 4;
+
+  private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(5);
 
   /** A client stops adding rows to a commit at 48 KiB. */
   private static final int MAX_BATCH_BYTES = 48 << 10;
@@ -73,10 +78,7 @@ record AttachedNodeCheck(
         Math.max(load.clients() / load.clientsPerConnection(), ParallelReads.MAX_GROUP_COUNT)
             + ADMINISTRATIVE_SESSIONS;
     long otherCount =
-        ConnectionReserve.countConnections(session)
-            - Long.parseLong(
-                session.queryText(
-                    "SELECT COUNT(*) FROM information_schema.processlist WHERE user = SUBSTRING_INDEX(USER(), '@', 1)"));
+        sampleOtherConnections(Long.parseLong(variables.getText("max_connections")) - ownCount);
     String consequence =
         "it cannot serve load.clients=%s, which needs %s connections"
             .formatted(load.clients(), ownCount);
@@ -89,6 +91,28 @@ record AttachedNodeCheck(
     if (accountLimit > 0 && accountLimit < ownCount) {
       throw createRefusal("max_user_connections=" + accountLimit, consequence);
     }
+  }
+
+  /**
+   * Returns the first count of other accounts' connections that is at most {@code maxCount}, or the
+   * last one. A load connection has no account during its handshake, so one sample may be too high.
+   */
+  private long sampleOtherConnections(long maxCount) throws SQLException {
+    AtomicLong otherCount = new AtomicLong();
+    Polling.waitUntil(
+        maxCount < 0 ? Duration.ZERO : HANDSHAKE_TIMEOUT,
+        () -> {
+          otherCount.set(countOtherConnections());
+          return otherCount.get() <= maxCount;
+        });
+    return otherCount.get();
+  }
+
+  private long countOtherConnections() throws SQLException {
+    return ConnectionReserve.countConnections(session)
+        - Long.parseLong(
+            session.queryText(
+                "SELECT COUNT(*) FROM information_schema.processlist WHERE user = SUBSTRING_INDEX(USER(), '@', 1)"));
   }
 
   private void checkSizeLimits() throws PermanentSetupException {
