@@ -11,3 +11,10 @@ Found by an independent tester (a model) of existing clusters.
 **Cost.** Such a message gives only the file, line and name.
 
 **Test.** All 7 cases of `LocalConfigurationTest.errorQuotesNoPasswordOfAConnectionString` failed without the fix.
+
+## Keys, `.pgpass` lines and `cleanup_hook`
+
+A later check (by a model) found passwords in the errors for a URL as a key of `endpoints`, a `.pgpass` line in `nodes`, and a command line as `cleanup_hook`.
+The pattern now also covers keys, the list of a cluster's endpoints and `.pgpass` lines. A line with a numeric password no longer passes as `host:port`.
+An unknown `cleanup_hook` is never quoted. **Cost:** an error under a key with `@` gives only the file and line.
+All 6 cases of `errorQuotesNoPasswordOfAMisplacedValue`, and `unknownEndpointErrorListsNoPassword`, failed without the fix.

@@ -9,6 +9,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.UsageException;
+import org.lossmeter.settings.yaml.Value;
 
 /**
  * A database cluster that lossmeter did not start.
@@ -34,7 +35,11 @@ public record AttachedCluster(
     if (name != null && !endpoints.containsKey(name)) {
       throw new UsageException(
           "database.endpoint is \"%s\", but the endpoints of database.cluster are %s"
-              .formatted(name, endpoints.keySet()));
+              .formatted(
+                  name,
+                  endpoints.keySet().stream()
+                      .map(key -> Value.mayContainPassword(key) ? "(redacted)" : key)
+                      .toList()));
     }
     return Optional.ofNullable(name).map(endpoints::get);
   }

@@ -154,7 +154,8 @@ public record LocalConfiguration(
 
   private static String readHookName(Value hook, Set<String> hookNames) {
     if (!hookNames.contains(hook.asText())) {
-      throw hook.createMismatch("one of the hooks " + hookNames);
+      // The value may be a command line with a password.
+      throw hook.createError("names no hook; expected one of the hooks " + hookNames);
     }
     return hook.asText();
   }

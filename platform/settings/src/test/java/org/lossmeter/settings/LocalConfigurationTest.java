@@ -106,6 +106,36 @@ class LocalConfigurationTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "nodes: ['a:1', 'b:1'], endpoints: {'redis://probe:s3cret@a:1'}",
+        "nodes: ['a:1', 'b:1'], endpoints: {'redis://probe:s3cret@a:1': proxy}",
+        "nodes: ['a:5432:shop:probe:s3cret', 'b:1']",
+        "nodes: ['*:*:*:probe:s3cret', 'b:1']",
+        "nodes: ['a:5432:shop:probe:1234', 'b:1']",
+        "nodes: ['a:1', 'b:1'], cleanup_hook: 'mysql -ps3cret'"
+      })
+  void errorQuotesNoPasswordOfAMisplacedValue(String fields) {
+    Throwable error = catchThrowable(() -> loadText("clusters: {a: {" + fields + "}}"));
+
+    assertThat(error).isInstanceOf(UsageException.class).hasMessageContaining("line 1");
+    assertThat(ExceptionUtils.getStackTrace(error)).doesNotContain("s3cret", "probe:");
+  }
+
+  @Test
+  void unknownEndpointErrorListsNoPassword() throws IOException {
+    LocalConfiguration configuration =
+        loadText(
+            "clusters: {a: {nodes: ['a:1', 'b:1', 'c:1'], endpoints: {'probe:s3cret@a': 'a:1', proxy: 'a:2'}}}");
+    TrialSettings settings =
+        SettingsFixtures.loadOverrides(
+            "database={cluster: a, nodes: 3, endpoint: router}",
+            "fault.steps={action: external, target: primary}");
+
+    assertRefused(() -> configuration.findCluster(settings), "are [(redacted), proxy]");
+  }
+
   private LocalConfiguration loadText(String text) throws IOException {
     return LocalConfiguration.load(Files.writeString(directory.resolve("local.yaml"), text));
   }

@@ -32,7 +32,11 @@ import org.yaml.snakeyaml.nodes.Tag;
  */
 public record Value(String name, String source, Node node) {
   static final String COMMAND_LINE = "--set";
-  private static final Pattern CREDENTIALS = Pattern.compile("(?i)@|://|(pass(word)?|pwd)\\s*=");
+
+  /** Matches a URL, a connection string or a .pgpass line. */
+  private static final Pattern CREDENTIALS =
+      Pattern.compile("(?i)@|://|(pass(word)?|pwd)\\s*=|:(\\d+|\\*):[^:]+:[^:]+:");
+
   private static final int MAX_QUOTED_LENGTH = 80;
 
   public UsageException createError(String problem) {
@@ -40,8 +44,18 @@ public record Value(String name, String source, Node node) {
         source.equals(COMMAND_LINE)
             ? source
             : source + ", line " + (node.getStartMark().getLine() + 1);
-    return new UsageException(
-        location + ": " + (name.isEmpty() ? "the file" : name) + " " + problem);
+    return new UsageException(location + ": " + formatName() + " " + problem);
+  }
+
+  public static boolean mayContainPassword(String text) {
+    return CREDENTIALS.matcher(text).find();
+  }
+
+  private String formatName() {
+    if (mayContainPassword(name)) {
+      return "an entry whose key may contain a password";
+    }
+    return name.isEmpty() ? "the file" : name;
   }
 
   /** Returns a scalar with this value's name and location. */
@@ -142,7 +156,11 @@ public record Value(String name, String source, Node node) {
   public Endpoint asEndpoint() {
     String expected = "host:port, with a port from 1 to 65535";
     Endpoint endpoint = convertText(Endpoint::parse, expected);
-    if (!endpoint.hasValidPort() || StringUtils.containsAny(endpoint.host(), '/', '@', '=')) {
+    // No IPv6 address has this form.
+    boolean isPgpassLine = endpoint.host().matches("([^:]+:){3}[^:]+");
+    if (!endpoint.hasValidPort()
+        || isPgpassLine
+        || StringUtils.containsAny(endpoint.host(), '/', '@', '=')) {
       throw createMismatch(expected);
     }
     return endpoint;
@@ -199,7 +217,7 @@ public record Value(String name, String source, Node node) {
 
   /** Quotes the value, unless it may be a connection string with credentials. */
   public UsageException createMismatch(String expected) {
-    if (CREDENTIALS.matcher(asText()).find()) {
+    if (mayContainPassword(asText())) {
       return createError("is not shown because it may contain a password; expected " + expected);
     }
     return createError(
