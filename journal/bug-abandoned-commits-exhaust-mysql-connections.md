@@ -17,3 +17,21 @@ count as dropped by the harness, so they cannot support `zero_loss`.
 Clients must connect to be refused, so the limit can still be reached for a moment.
 
 **Test.** `ConnectionReserveTest` failed without the fix.
+
+## Two regressions of that fix
+
+Found by an independent tester (a model), with 8 clients and an account limit of 24 to 30.
+
+**Symptoms.** An unsafe demotion 5.5 s after a partition gave a false `zero_loss`. A safe failover was `under_load`, and the reason named no limit.
+
+**Causes.** The reserve of 20 also applied to the account's limit, so every reconnect was refused. A refusal only counted slots as late, of
+which the rules tolerate 1 s, so the claim above was wrong: a demotion acknowledges all waiting commits at one instant.
+
+**Fix.** The account's reserve is half of its connections beyond the clients', and at most 20. A refusal is a `ConnectionLimitException`;
+`harness.limit_refusal_count` records those during the fault, and one rules out `zero_loss` with a reason that names the limits. Only the
+holder of the interval's lock is refused, after up to 500 ms, so that the sessions of a simultaneous reconnect can close first.
+
+**Cost.** A fault that outlasts the spare connections, at one per `load.timeout`, is inconclusive even if it is safe. Earlier recordings lack the count.
+
+**Tests.** `ConnectionReserveTest.smallAccountLimitAdmitsAClientThatObservesTheDemotion` and
+`EvidenceRulesTest.oneRefusalAtTheConnectionLimitIsUnderLoad` failed without the fix. The two trials now give `loss` (1 write) and `zero_loss`.

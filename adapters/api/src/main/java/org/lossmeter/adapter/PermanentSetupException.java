@@ -7,7 +7,7 @@ import java.io.IOException;
  * the trial's settings. During set-up it ends the trial at once. The message names the node and
  * includes the server's own text.
  */
-public final class PermanentSetupException extends IOException {
+public sealed class PermanentSetupException extends IOException permits ConnectionLimitException {
   private static final long serialVersionUID = 1L;
 
   public PermanentSetupException(String message) {

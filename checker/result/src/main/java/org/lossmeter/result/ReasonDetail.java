@@ -53,6 +53,9 @@ public enum ReasonDetail {
   REPLIES_STALLED(
       Reason.UNDER_LOAD,
       "conditions.timeout_share stalled every connection to the primary at once, at or after step '%s'"),
+  CONNECTION_LIMIT(
+      Reason.UNDER_LOAD,
+      "clients could not reconnect during the fault, because waiting commits had nearly exhausted max_connections or max_user_connections; raise that limit or lower load.clients"),
   LOAD_OUTAGE(
       Reason.UNDER_LOAD,
       "the harness did not offer %,d ms of the load at once while the fault lasted"),

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param setupFailure why a load connection failed, if no retry can cure it
  * @param repliesStalled whether {@code conditions} stalled all of its connections at once within
  *     the last 250 ms, or since its previous status
+ * @param limitRefusalCount the connections that failed with a {@code ConnectionLimitException}
  */
 public record WorkerStatus(
     int incarnation,
@@ -39,7 +40,8 @@ public record WorkerStatus(
     long inFlight,
     RateSchedule rateSchedule,
     @Nullable String setupFailure,
-    boolean repliesStalled) {
+    boolean repliesStalled,
+    long limitRefusalCount) {
   public enum State {
     CONNECTING,
     READY,

@@ -1,10 +1,12 @@
 package org.lossmeter.adapters.mysql;
 
 import java.sql.SQLException;
-import org.lossmeter.adapter.PermanentSetupException;
+import java.time.Duration;
+import org.lossmeter.adapter.ConnectionLimitException;
 import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.sql.SqlRow;
 import org.lossmeter.adapters.sql.SqlSession;
+import org.lossmeter.common.Polling;
 import org.lossmeter.settings.LoadSettings;
 
 /**
@@ -17,6 +19,9 @@ final class ConnectionReserve {
 
   /** Kept from simultaneous reconnects, and then admitted at one per {@code load.timeout}. */
   private static final int THROTTLED_CONNECTION_COUNT = 20;
+
+  /** How long the refused sessions of a simultaneous reconnect may take to close. */
+  private static final Duration CLOSE_TIMEOUT = Duration.ofMillis(500);
 
   private static final String SESSION_QUERY =
       MysqlDialect.BIG_SELECT_PREFIX
@@ -34,10 +39,10 @@ final class ConnectionReserve {
    * Throws if the unregistered {@code session} must close. It never does while the server can
    * acknowledge a commit without a replica.
    *
-   * @throws PermanentSetupException if no further commit can be sent, which rules out zero_loss
+   * @throws ConnectionLimitException if no further commit can be sent, which rules out zero_loss
    */
   static void admitSession(SqlSession session, ProbeTable table, LoadSettings load)
-      throws SQLException, PermanentSetupException {
+      throws SQLException, ConnectionLimitException {
     if (SemiSyncStatus.queryStatus(session).findUnconfirmedCommit().isEmpty()) {
       return;
     }
@@ -46,27 +51,47 @@ final class ConnectionReserve {
     if (sessions.getLong("load_count") < connectionCount) {
       return;
     }
-    long spareCount = countFreeConnections(session, sessions) - RESERVED_CONNECTION_COUNT;
+    long spareCount = countSpareConnections(session, sessions, connectionCount);
     if (spareCount >= connectionCount + THROTTLED_CONNECTION_COUNT) {
       return;
     }
     String message =
         "abandoned commits that wait for a replica have nearly exhausted max_connections or max_user_connections";
-    if (spareCount < 0 && sessions.getLong("blocked_count") > 0) {
-      throw new PermanentSetupException(message);
-    }
-    if (spareCount < 0 || !acquireIntervalLock(session, table, load)) {
+    if (!acquireIntervalLock(session, table, load)) {
       throw new SQLException(message);
+    }
+    if (spareCount < 0
+        && sessions.getLong("blocked_count") > 0
+        && !awaitSpareConnection(session, table, connectionCount)) {
+      throw new ConnectionLimitException(message);
     }
   }
 
-  private static long countFreeConnections(SqlSession session, SqlRow sessions)
-      throws SQLException {
-    long freeCount = sessions.getLong("server_limit") - countConnections(session);
+  /** Also returns false if the waiting commits ended meanwhile, because no client observed how. */
+  private static boolean awaitSpareConnection(
+      SqlSession session, ProbeTable table, int connectionCount) throws SQLException {
+    return Polling.waitUntil(
+            CLOSE_TIMEOUT,
+            () -> {
+              SqlRow sessions = session.queryRow(SESSION_QUERY, table.name());
+              return countSpareConnections(session, sessions, connectionCount) >= 0;
+            })
+        && SemiSyncStatus.queryStatus(session).findUnconfirmedCommit().isPresent();
+  }
+
+  /** Returns the free connections beyond the reserve, which is negative within it. */
+  private static long countSpareConnections(
+      SqlSession session, SqlRow sessions, int connectionCount) throws SQLException {
+    long spareCount =
+        sessions.getLong("server_limit") - countConnections(session) - RESERVED_CONNECTION_COUNT;
     long accountLimit = sessions.getLong("account_limit");
-    return accountLimit > 0
-        ? Math.min(freeCount, accountLimit - sessions.getLong("account_count"))
-        : freeCount;
+    if (accountLimit == 0) {
+      return spareCount;
+    }
+    // No replica or application depends on the account's limit.
+    long reservedCount =
+        Math.min(RESERVED_CONNECTION_COUNT, Math.max(1, (accountLimit - connectionCount) / 2));
+    return Math.min(spareCount, accountLimit - sessions.getLong("account_count") - reservedCount);
   }
 
   /** Returns the number of connections of all accounts. */

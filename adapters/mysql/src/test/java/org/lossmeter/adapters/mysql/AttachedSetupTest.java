@@ -158,9 +158,8 @@ class AttachedSetupTest {
                 .isEqualTo("10"));
   }
 
-  @Test
-  void restrictedApplierKeepsRunningIfTheAccountCannotSeeIt(@TempDir Path directory)
-      throws IOException {
+  /** Returns an account that has only the grants of 0.2.0. */
+  private DatabaseLogin startClusterWithRestrictedApplier(Path directory) throws IOException {
     cluster.startCluster(directory, "mysql");
     restrictApplier(NODE_3);
     DatabaseLogin login = new DatabaseLogin("limited", "example");
@@ -174,6 +173,44 @@ class AttachedSetupTest {
           "FLUSH LOCAL PRIVILEGES");
     }
     runWithRetries(() -> cluster.getObserver().confirmReplication(NODE_1));
+    return login;
+  }
+
+  @Test
+  void documentedGrantRevealsARestrictedApplierBeforeAnyWrite(@TempDir Path directory)
+      throws IOException {
+    DatabaseLogin login = startClusterWithRestrictedApplier(directory);
+    for (String replica : List.of(NODE_2, NODE_3)) {
+      executeStatements(
+          replica,
+          "SET sql_log_bin = 0",
+          "INSERT INTO mysql.tables_priv (host, db, user, table_name, table_priv) VALUES ('%', 'performance_schema', 'limited', 'replication_applier_configuration', 'Select')",
+          "FLUSH LOCAL PRIVILEGES");
+    }
+
+    cluster.assertAttachRefused(NODE_3 + " has PRIVILEGE_CHECKS_USER", login);
+    assertThat(queryApplierError(NODE_3)).isEqualTo("0");
+    assertThat(hasProbeTable(NODE_1)).isFalse();
+
+    executeStatements(
+        NODE_3,
+        "STOP REPLICA",
+        "CHANGE REPLICATION SOURCE TO PRIVILEGE_CHECKS_USER = NULL",
+        "START REPLICA");
+    runWithRetries(() -> cluster.attachCluster(login));
+  }
+
+  private String queryApplierError(String node) throws IOException {
+    return MysqlStatements.runQuery(
+        cluster,
+        node,
+        session -> session.queryRow("SHOW REPLICA STATUS").getText("Last_SQL_Errno"));
+  }
+
+  @Test
+  void restrictedApplierKeepsRunningIfTheAccountCannotSeeIt(@TempDir Path directory)
+      throws IOException {
+    DatabaseLogin login = startClusterWithRestrictedApplier(directory);
 
     runWithRetries(
         () ->
@@ -181,11 +218,7 @@ class AttachedSetupTest {
                 .isInstanceOf(PermanentSetupException.class)
                 .hasMessageContaining(NODE_3));
 
-    String applierError =
-        MysqlStatements.runQuery(
-            cluster,
-            NODE_3,
-            session -> session.queryRow("SHOW REPLICA STATUS").getText("Last_SQL_Errno"));
+    String applierError = queryApplierError(NODE_3);
     // MySQL reports a missing global privilege as 1227, and one on a table as 1142.
     assertThat(applierError).isIn("0", "1227", "1142");
     KnownIssue.expectFailure(

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
-import org.lossmeter.adapter.PermanentSetupException;
+import org.lossmeter.adapter.ConnectionLimitException;
 import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.adapters.testkit.LoadSession;
 import org.lossmeter.adapters.testkit.RecordingListener;
@@ -25,6 +25,30 @@ import org.lossmeter.adapters.testkit.ServerCluster;
 @Tag("extended")
 class ConnectionReserveTest {
   @RegisterExtension final ServerCluster cluster = new ServerCluster();
+
+  @Test
+  void smallAccountLimitAdmitsAClientThatObservesTheDemotion(@TempDir Path directory)
+      throws Exception {
+    cluster.startCluster(directory, "mysql", "load.clients=4");
+    cluster.getAdmin().fence(NODE_2, 2);
+    cluster.getAdmin().fence(NODE_3, 2);
+    try (Connection connection =
+            MysqlConnector.forAdmin(cluster.getContext()).openConnection(NODE_1, TIMEOUT);
+        LoadSession load = new LoadSession(cluster.getContext())) {
+      SqlSession primary = new SqlSession(connection);
+      primary.executeStatement("SET GLOBAL max_user_connections = 12");
+      for (int index = 0; index < 4; index++) {
+        load.sendWrite(NODE_1, "abandoned" + index);
+      }
+      runWithRetries(
+          () -> assertThat(SemiSyncStatus.queryStatus(primary).waitingSessionCount()).isPositive());
+
+      RecordingListener reconnected = load.sendWrite(NODE_1, "reconnected");
+
+      primary.executeStatement("SET GLOBAL rpl_semi_sync_source_enabled = OFF");
+      assertThat(awaitReply(reconnected)).isEqualTo("ACKNOWLEDGED");
+    }
+  }
 
   @Test
   void waitingCommitsLeaveFreeConnectionsAndHideNoAck(@TempDir Path directory) throws Exception {
@@ -54,7 +78,7 @@ class ConnectionReserveTest {
       runWithRetries(
           () ->
               assertThatThrownBy(() -> load.sendWrite(NODE_1, "refused"))
-                  .hasCauseInstanceOf(PermanentSetupException.class));
+                  .hasCauseInstanceOf(ConnectionLimitException.class));
 
       primary.executeStatement("SET GLOBAL rpl_semi_sync_source_enabled = OFF");
       assertThat(awaitReply(throttled)).isEqualTo("ACKNOWLEDGED");

@@ -19,6 +19,8 @@ import java.util.TreeMap;
  * @param stalledSteps the steps at or after which {@code conditions} discarded the replies of every
  *     client that reached the primary
  * @param idleSteps the steps at which the primary acknowledged nothing, without an observed cause
+ * @param limitRefusalCount the load connections that it closed after the first injection to keep a
+ *     server's last connections free
  */
 @RecordBuilder
 public record HarnessObservation(
@@ -30,7 +32,8 @@ public record HarnessObservation(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<String> stalledSteps,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<String> idleSteps)
+        List<String> idleSteps,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long limitRefusalCount)
     implements HarnessObservationBuilder.With {
   /**
    * A step was due at {@code dueMillis}, and had reached its targets' machines by {@code millis}.

@@ -155,6 +155,10 @@ public record LoadRules(RoundRules round, TrialFacts facts, Reasons reasons) {
       reasons.add(ReasonDetail.LOAD_UNOBSERVED);
       return;
     }
+    HarnessObservation harness = round.observed().harness();
+    if (harness != null && harness.limitRefusalCount() > 0) {
+      reasons.add(ReasonDetail.CONNECTION_LIMIT);
+    }
     round.rounds().observations.harnessSteps().stream()
         .filter(step -> obstructsWorker(step) && overlaps(step, interval))
         .forEach(

@@ -404,21 +404,30 @@ class EvidenceRulesTest {
   void harnessMustOfferTheLoadUntilTheEffectsEnd(
       long offeredCount, long outageMillis, boolean expected) {
     harness =
-        new HarnessObservation(10_000, offeredCount, outageMillis, Map.of(), List.of(), List.of());
+        new HarnessObservation(
+            10_000, offeredCount, outageMillis, Map.of(), List.of(), List.of(), 0);
 
     assertThat(findReasons().containsKey(Reason.UNDER_LOAD)).isEqualTo(expected);
   }
 
   @Test
   void idlePrimaryAtAStepHasInsufficientAcks() {
-    harness = new HarnessObservation(10_000, 10_000, 0, Map.of(), List.of(), List.of("fault"));
+    harness = new HarnessObservation(10_000, 10_000, 0, Map.of(), List.of(), List.of("fault"), 0);
 
     assertThat(findReasons()).containsOnlyKeys(Reason.INSUFFICIENT_ACKS);
   }
 
   @Test
+  void oneRefusalAtTheConnectionLimitIsUnderLoad() {
+    harness = new HarnessObservation(10_000, 10_000, 0, Map.of(), List.of(), List.of(), 1);
+
+    assertThat(findReasons()).containsOnlyKeys(Reason.UNDER_LOAD);
+    assertThat(findReasons().toString()).contains("max_user_connections");
+  }
+
+  @Test
   void stallOfEveryReplyIsUnderLoad() {
-    harness = new HarnessObservation(10_000, 10_000, 0, Map.of(), List.of("fault"), List.of());
+    harness = new HarnessObservation(10_000, 10_000, 0, Map.of(), List.of("fault"), List.of(), 0);
 
     assertThat(findReasons()).containsOnlyKeys(Reason.UNDER_LOAD);
     assertThat(findReasons().toString())
@@ -448,7 +457,8 @@ class EvidenceRulesTest {
             0,
             Map.of("late", new HarnessObservation.Delay(dueMillis, millis)),
             List.of(),
-            List.of());
+            List.of(),
+            0);
 
     assertThat(findReasons().containsKey(Reason.FAULT_INTERRUPTED)).isEqualTo(expected);
   }
@@ -478,7 +488,8 @@ class EvidenceRulesTest {
                 ? Map.of()
                 : Map.of("last", new HarnessObservation.Delay(6_200, responseMillis)),
             List.of(),
-            List.of());
+            List.of(),
+            0);
 
     assertThat(findReasons().containsKey(Reason.FAULT_INTERRUPTED)).isEqualTo(expected);
   }

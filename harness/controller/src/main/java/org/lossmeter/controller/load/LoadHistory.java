@@ -130,6 +130,10 @@ public final class LoadHistory {
     return sumCounter(statusByStream, WorkerStatus::rejected);
   }
 
+  public long countLimitRefusals() {
+    return sumCounter(statusByStream, WorkerStatus::limitRefusalCount);
+  }
+
   public int countKnownWorkers() {
     return statusByWorker.size();
   }

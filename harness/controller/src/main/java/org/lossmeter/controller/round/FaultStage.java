@@ -53,6 +53,7 @@ final class FaultStage {
   private boolean stepsRunning;
   private boolean effectsLasting;
   private boolean liftRetried;
+  private long earlierLimitRefusalCount;
   private WindowCounters counters = new WindowCounters(null, null);
 
   /** The counters at the window's marker and at the marker of the first injection. */
@@ -335,7 +336,9 @@ final class FaultStage {
                       Math.max(outages.computeOutageMillis(), primarySide.computeOutageMillis()),
                       run.getDelays(),
                       List.of(),
-                      List.of()));
+                      List.of(),
+                      context.workers().getHistory().countLimitRefusals()
+                          - earlierLimitRefusalCount));
             });
   }
 
@@ -365,6 +368,7 @@ final class FaultStage {
       context.timers().superviseTask(context.log().decideValue(windowKey, counters));
       injectionListener.accept(marked.millis());
       outages.recordSample(marked);
+      earlierLimitRefusalCount = context.workers().getHistory().countLimitRefusals();
       context
           .workers()
           .setSampleListener(

@@ -47,7 +47,8 @@ class LoadHistoryTest {
         0,
         RateSchedule.UNCHANGED,
         null,
-        repliesStalled);
+        repliesStalled,
+        0);
   }
 
   @Test

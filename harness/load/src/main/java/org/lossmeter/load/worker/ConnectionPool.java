@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.adapter.ConnectionLimitException;
 import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapter.WriteClient;
 import org.lossmeter.adapter.WriteConnection;
@@ -52,6 +53,7 @@ final class ConnectionPool {
   private boolean repliesStalled;
   private boolean stallUnreported;
   private boolean draining;
+  private long limitRefusalCount;
   private @Nullable String setupFailure;
 
   /** {@code cancelsOnTimeout} selects, by index, the connections that cancel before they close. */
@@ -157,6 +159,10 @@ final class ConnectionPool {
     return setupFailure;
   }
 
+  long getLimitRefusalCount() {
+    return limitRefusalCount;
+  }
+
   boolean isConnected() {
     return Arrays.stream(connections)
         .allMatch(connection -> connection != null && connection.isWritable());
@@ -214,6 +220,9 @@ final class ConnectionPool {
     connected.whenComplete(
         (connection, failure) -> {
           timer.cancel(false);
+          if (failure instanceof ConnectionLimitException) {
+            limitRefusalCount++;
+          }
           if (failure instanceof PermanentSetupException) {
             setupFailure = "the load connection to " + node + " failed: " + failure.getMessage();
             refusedNodes.add(node);

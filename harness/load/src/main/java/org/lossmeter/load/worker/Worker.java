@@ -335,7 +335,8 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
         slots.sent() - recorder.getResolvedCount() - stalledInFlightCount,
         generator.getSchedule(),
         pool.findSetupFailure(),
-        pool.areRepliesStalled());
+        pool.areRepliesStalled(),
+        pool.getLimitRefusalCount());
   }
 
   private long readClockMicros() {

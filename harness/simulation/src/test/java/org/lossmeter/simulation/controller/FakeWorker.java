@@ -35,6 +35,7 @@ final class FakeWorker implements WorkerApi {
   boolean excessRejected;
 
   boolean repliesStalled;
+  long limitRefusalCount;
   long lastStartMillis;
   long markerDelayMillis;
 
@@ -103,7 +104,8 @@ final class FakeWorker implements WorkerApi {
                 0,
                 schedule,
                 setupFailure,
-                repliesStalled));
+                repliesStalled,
+                limitRefusalCount));
   }
 
   @Override

@@ -31,6 +31,15 @@ class HarnessObservationTest {
   }
 
   @Test
+  void countsTheRefusalsAtTheConnectionLimitFromTheFirstInjection() {
+    FakeTrial trial = createTrial(STALL);
+    trial.runAt(2_000, () -> trial.worker.limitRefusalCount += 5);
+    trial.runAt(30_000, () -> trial.worker.limitRefusalCount++);
+
+    assertThat(trial.runRound().harness().limitRefusalCount()).isEqualTo(1);
+  }
+
+  @Test
   void missedPollsAreNoOutage() {
     FakeTrial trial = createTrial(STALL);
     trial.runAt(30_000, () -> trial.worker.replyDelayMillis = 5_000);

@@ -248,6 +248,7 @@ final class SimulatedWorker implements WorkerApi {
         client.getPendingCount(),
         schedule,
         null,
-        false);
+        false,
+        0);
   }
 }
