@@ -43,7 +43,7 @@ final class ConnectionReserve {
    */
   static void admitSession(SqlSession session, ProbeTable table, LoadSettings load)
       throws SQLException, ConnectionLimitException {
-    if (SemiSyncStatus.queryStatus(session).findUnconfirmedCommit().isEmpty()) {
+    if (querySemiSyncStatus(session).findUnconfirmedCommit().isEmpty()) {
       return;
     }
     int connectionCount = load.clients() / load.clientsPerConnection();
@@ -76,7 +76,7 @@ final class ConnectionReserve {
               SqlRow sessions = session.queryRow(SESSION_QUERY, table.name());
               return countSpareConnections(session, sessions, connectionCount) >= 0;
             })
-        && SemiSyncStatus.queryStatus(session).findUnconfirmedCommit().isPresent();
+        && querySemiSyncStatus(session).findUnconfirmedCommit().isPresent();
   }
 
   /** Returns the free connections beyond the reserve, which is negative within it. */
@@ -92,6 +92,15 @@ final class ConnectionReserve {
     long reservedCount =
         Math.min(RESERVED_CONNECTION_COUNT, Math.max(1, (accountLimit - connectionCount) / 2));
     return Math.min(spareCount, accountLimit - sessions.getLong("account_count") - reservedCount);
+  }
+
+  /** A load session has the server's {@code max_join_size}, which may reject these queries. */
+  private static SemiSyncStatus querySemiSyncStatus(SqlSession session) throws SQLException {
+    String previous = session.queryText("SELECT @@SESSION.sql_big_selects + 0");
+    session.executeStatement("SET SESSION sql_big_selects = 1");
+    SemiSyncStatus status = SemiSyncStatus.queryStatus(session);
+    session.executeStatement("SET SESSION sql_big_selects = " + previous);
+    return status;
   }
 
   /** Returns the number of connections of all accounts. */
