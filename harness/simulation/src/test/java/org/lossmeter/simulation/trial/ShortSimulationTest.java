@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.common.Json;
 import org.lossmeter.common.KnownIssue;
@@ -75,5 +76,18 @@ class ShortSimulationTest {
     KnownIssue.expectFailure(
         "deleted-rows-on-unread-primary", () -> assertThat(violation).isNull());
     assertThat(violation).hasMessageContaining("TRUE_LOSS_IS_WITHIN_BOUNDS: 15 lost acks");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "5354128, FINDINGS_LIST_ONLY_TRUE_LOSS",
+    "5394683, ZERO_LOSS_NEEDS_LOAD",
+    "5400126, FINDINGS_COVER_TRUE_LOSS"
+  })
+  void openCounterexampleSatisfiesEveryInvariant(long seed, String invariant) {
+    Throwable violation = catchThrowable(() -> TrialSimulation.runSeed(seed));
+
+    KnownIssue.expectFailure("failing-simulation-seeds", () -> assertThat(violation).isNull());
+    assertThat(violation).hasMessageContaining(invariant);
   }
 }
