@@ -129,3 +129,6 @@ the bounds of the controller's stop (52059cec), and the survivor's link stall (d
 | c1667eb5, c4f60cc6, b8d4f136, 68fad061, 69b6d45c | Stricter. They only add assertions |
 | `PatroniCasesTest` (77043b2f, bd59d2f9); fcf94e33, 252bdb2c, 3fe52400 | Stricter. The set-up moved into a helper, and the rest only adds assertions |
 | `EFFECT_LASTS_UNTIL_REACTION` (seed 5,021,966) | Narrowly weaker: it skipped an early end in one round if the step failed in the last. The exemption now needs a step that was never applied; that version had no second check |
+
+`PatroniAccessTest` failed once without a response, probably because Patroni closes a refused request without reading its body. It now sends no body, and still
+requires status 401. That change has no independent check.

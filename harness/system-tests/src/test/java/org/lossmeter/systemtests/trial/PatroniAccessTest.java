@@ -58,7 +58,7 @@ class PatroniAccessTest {
     }
   }
 
-  /** Returns the response's status. */
+  /** Returns the response's status. An unread body would make Patroni reset the connection. */
   private static int patchConfiguration(JsonNode configuration, String login) throws Exception {
     String address = configuration.at("/restapi/connect_address").asText();
     HttpRequest request =
@@ -66,7 +66,7 @@ class PatroniAccessTest {
             .header(
                 "Authorization",
                 "Basic " + Base64.getEncoder().encodeToString(login.getBytes(UTF_8)))
-            .method("PATCH", HttpRequest.BodyPublishers.ofString("{\"check_timeline\": false}"))
+            .method("PATCH", HttpRequest.BodyPublishers.noBody())
             .build();
     return HttpClient.newBuilder()
         .version(HttpClient.Version.HTTP_1_1)
