@@ -29,7 +29,7 @@ import org.lossmeter.result.Verdict;
 import org.lossmeter.rules.trial.VerdictRules;
 
 /**
- * A {@code result.json} that was published with a recording of format 2 to 4. It must agree with
+ * A {@code result.json} that was published with a recording of format 2 to 5. It must agree with
  * itself and with the current result, except where a corrected rule explains the difference.
  */
 final class EarlierResult {
@@ -181,8 +181,8 @@ final class EarlierResult {
   /**
    * Returns whether a corrected rule applies. Only the recording and the current result decide
    * that, and no such rule finds more lost writes than were published. Format 2 has neither
-   * findings nor reads of deposed primaries, and format 4 has the corrected rules, so their counts
-   * never change.
+   * findings nor reads of deposed primaries, and formats after 3 have the corrected rules, so their
+   * counts never change.
    */
   private boolean mayBeReclassified() {
     long removedLoss =

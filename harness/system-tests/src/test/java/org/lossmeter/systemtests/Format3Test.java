@@ -30,9 +30,9 @@ class Format3Test {
 
   @TempDir Path directory;
 
-  /** The build of format 4 ran the same campaign file. */
+  /** The builds of formats 4 and 5 ran the same profiles. */
   @ParameterizedTest
-  @ValueSource(strings = {"format-3-campaign", "format-4-campaign"})
+  @ValueSource(strings = {"format-3-campaign", "format-4-campaign", "format-5-campaign"})
   void campaignVerifiesAndKeepsItsCounts(String fixture) throws IOException {
     Path campaign = CAMPAIGN.resolveSibling(fixture);
     JsonNode published =
