@@ -14,8 +14,11 @@ tap's 3,281 ms. With a SIGSTOP from outside, it gave 3,435 ms.
 Another tester (a model) found that a second SIGSTOP step hid the gap again. Overlapping pauses now count from the earliest, at no
 cost. `DiagnosisTest.secondStopDoesNotShortenAPause` fails without that.
 
-**Open** as `undated-worker-stop`. Only polls, 10 s apart, date a stop that no step caused. If no other worker has acks, the downtime
-can be that much too long, and a stop that no poll sees just before the kill still hides a gap. A fix needs the worker to record its progress.
+Only polls, 10 s apart, dated a stop that no step caused. With one worker, stopped for 7 s and then killed, the longest gap was
+14,007 ms against the tap's 9,102 ms. The agent now samples each worker's state every 50 ms, and records `worker_stopped` and
+`worker_continued`. The same trial gave 9,763 ms against 9,797 ms. That costs 20 reads of `/proc` per worker and second.
+`DiagnosisTest.datesTheLastAckBeforeAnUnplannedStop`, `usesAWorkerStopThatNoPollSaw` and
+`SupervisionTest.recordsAWorkersPausesAndExitCode` were seen failing without it.
 
 ## A takeover
 

@@ -145,7 +145,7 @@ the project's own tests cover. **Broken** names a known issue of the README.
 | O15 | `writes --class` lists every write of the class, also when `result.json` is shortened; for an invalid trial it lists the rounds' lost writes and exits with 4. | `analyze`, its JSON against `result.json`, line counts of `writes` against the counts. Compared writes with the counts of each round in 16 recordings | 11a4a526, 811da74a | held |
 | O16 | `report` verifies, pools, compares the latest two campaigns, and exits with the pooled verdict's code, or 4 if verification fails. | Pooled a killed campaign with its copy, a link, and its resumed or rebuilt version. Damaged checksums; stray `.DS_Store` files; a read-only directory; two diverged copies. The scripts of the first independent testers | 7f13eb76, 414560f1, 11a4a526 | fixed |
 | O17 | `report --output` writes six formats; in JUnit a loss fails, `not_yet` is skipped, and an inconclusive result is an error. | HTML, Markdown, CSV and JUnit with markup, quotes and formulas in profile and fault names | 11a4a526 | held |
-| O18 | Downtime is the sum of a round's ack gaps of at least 80 ms, accurate to 100 ms per gap. | Gaps on the wire, with stopped workers and takeovers | 9d845424 | broken: `starved-worker-downtime`, `undated-worker-stop` |
+| O18 | Downtime is the sum of a round's ack gaps of at least 80 ms, accurate to 100 ms per gap. | Gaps on the wire, with stopped workers and takeovers | 9d845424 | broken: `starved-worker-downtime` |
 | O19 | A loss gets an observation, a cause, a fix and a rerun command; a setting is named only if the round shows its mechanism. | Checked cause, fix and rerun command for fallback and async losses; did not run the commands | 811da74a | fixed |
 | O20 | `verify` exits with 0 only if checksums, results and totals match and no recording is unlisted; otherwise with 4. | Nine alterations of `result.json` and `campaign.json` of 11a4a526; eight pass. Damaged checksums; stray `.DS_Store` files; a read-only directory; two diverged copies. `verify` on 31 format 3 recordings and one campaign; `analyze` on 9. Four came from fresh runs of the release. The scripts of the first independent testers. A losing campaign interrupted in 28 cases; random kills, pauses, backups and rebuilds | 7f13eb76, 414560f1, 11a4a526, 6139edd5, 9d845424 | fixed |
 | O21 | `docs/recount.sql` reproduces the bounds apart from unverified primaries; `examples/audit` has 3,012 issued, 2,620 present, 0 lost and 392 indeterminate. | `recount.sql` in DuckDB on 7 trials of formats 1 to 3. Ran recount.sql in DuckDB on 16 recordings | 11a4a526, 811da74a | held |

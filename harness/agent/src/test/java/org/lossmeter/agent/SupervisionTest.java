@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.lossmeter.agent.process.OsProcesses;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.EventKinds;
 import org.lossmeter.control.BoundStep;
@@ -51,6 +52,34 @@ class SupervisionTest extends AgentFixture {
         .filteredOn(event -> event.kind().equals(EventKinds.PROCESS_EXIT))
         .extracting(event -> event.details().get("planned"))
         .containsExactly("false", "true");
+  }
+
+  @Test
+  void recordsAWorkersPausesAndExitCode() throws IOException {
+    startAttempt("worker-1");
+    waitUntil(() -> getProcess().running());
+    List<ProcessHandle> worker = List.of(ProcessHandle.of(getProcess().pid()).orElseThrow());
+
+    OsProcesses.sendSignal(Signal.STOP, worker);
+    assertThat(awaitAgentEvent(0).kind()).isEqualTo(EventKinds.WORKER_STOPPED);
+    OsProcesses.sendSignal(Signal.CONT, worker);
+    assertThat(awaitAgentEvent(1).kind()).isEqualTo(EventKinds.WORKER_CONTINUED);
+    OsProcesses.sendSignal(Signal.KILL, worker);
+    assertThat(awaitAgentEvent(2).details()).containsEntry("exit_code", "137");
+  }
+
+  private Event awaitAgentEvent(int index) {
+    waitUntil(() -> listAgentEvents().size() > index);
+    return listAgentEvents().get(index);
+  }
+
+  private List<Event> listAgentEvents() {
+    return new EventTransfer(api, ATTEMPT_ID)
+        .readEvents().join().stream()
+            .filter(
+                event ->
+                    event.source().equals("agent") && !event.kind().equals(EventKinds.AGENT_PAUSED))
+            .toList();
   }
 
   @Test

@@ -15,7 +15,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.EventKinds;
-import org.lossmeter.common.KnownIssue;
 import org.lossmeter.common.fact.ActionProperties;
 import org.lossmeter.controller.EvidenceSummaries;
 import org.lossmeter.recording.Outcome;
@@ -117,14 +116,25 @@ class DiagnosisTest {
     events.add(new Event("worker-2", EventKinds.ACKS_STARTED, OLD, Map.of()).withMillis(0));
     unplannedFaults.add(
         new UnplannedFault(UnplannedFault.Kind.STOPPED, "worker-2", "", 4_000L, 14_000L));
+    events.add(createEvent(EventKinds.WORKER_STOPPED, "worker-2", 10_040));
     events.add(
         new Event("agent", EventKinds.PROCESS_EXIT, "worker-2", Map.of()).withMillis(14_500));
     addAcks(NEW, 15_100, 30_000);
 
-    Long downtimeMillis = diagnoseTrial().writeDowntimeMillis().get(0);
-    assertThat(downtimeMillis).isNotNull();
-    KnownIssue.expectFailure(
-        "undated-worker-stop", () -> assertThat(downtimeMillis).isBetween(5_000L, 5_200L));
+    assertThat(diagnoseTrial().writeDowntimeMillis()).containsExactly(5_060L);
+  }
+
+  /** A killed worker leaves the stopped state shortly before its exit. */
+  @ParameterizedTest
+  @CsvSource({"14480, 5100", "10050, 600"})
+  void usesAWorkerStopThatNoPollSaw(long continueMillis, long expectedMillis) {
+    events.add(new Event("worker-2", EventKinds.ACKS_STARTED, OLD, Map.of()).withMillis(0));
+    events.add(createEvent(EventKinds.WORKER_STOPPED, "worker-2", 10_000));
+    events.add(createEvent(EventKinds.WORKER_CONTINUED, "worker-2", continueMillis));
+    events.add(createEvent(EventKinds.PROCESS_EXIT, "worker-2", 14_500));
+    addAcks(NEW, 15_100, 30_000);
+
+    assertThat(diagnoseTrial().writeDowntimeMillis()).containsExactly(expectedMillis);
   }
 
   @Test

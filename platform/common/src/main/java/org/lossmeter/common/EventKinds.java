@@ -30,7 +30,7 @@ public final class EventKinds {
   /** Details: discarded_bytes. */
   public static final String POWER_CUT = "power_cut";
 
-  /** Details: planned. */
+  /** Details: planned, exit_code. */
   public static final String PROCESS_EXIT = "process_exit";
 
   public static final String PROCESS_RESTART = "process_restart";
@@ -46,6 +46,12 @@ public final class EventKinds {
 
   /** Accompanies {@link #NEW_CONNECTION}: the server process that accepted it, if that is known. */
   public static final String PROCESS_IDENTITY = "process_identity";
+
+  /** The agent saw that a signal has stopped the worker that is the node. */
+  public static final String WORKER_STOPPED = "worker_stopped";
+
+  /** The end of a {@link #WORKER_STOPPED}. It can also be the start of the worker's exit. */
+  public static final String WORKER_CONTINUED = "worker_continued";
 
   /** The agent of the node did not run for the preceding {@link #PAUSE_MILLIS}. */
   public static final String AGENT_PAUSED = "agent_paused";

@@ -146,7 +146,10 @@ public final class Rounds {
 
   List<AckRun> listAckRuns(String node) {
     return ackRunsByNode.computeIfAbsent(
-        node, absent -> AckRun.listRuns(recording.events(), node, new WorkerPauses(observations)));
+        node,
+        absent ->
+            AckRun.listRuns(
+                recording.events(), node, new WorkerPauses(observations, recording.events())));
   }
 
   LongStream countByRound(IdentitySet writes) {

@@ -124,6 +124,9 @@ public final class ManagedProcess {
     if (configuration.incarnation() > 1) {
       recordEvent(EventKinds.PROCESS_RESTART, Map.of());
     }
+    if (getRole() == Role.WORKER) {
+      new WorkerPauseRecorder(incarnation, kind -> recordEvent(kind, Map.of())).startSampling();
+    }
     return Optional.of(incarnation);
   }
 
@@ -324,7 +327,13 @@ public final class ManagedProcess {
     if (!planned) {
       unplannedExits.incrementAndGet();
     }
-    recordEvent(EventKinds.PROCESS_EXIT, Map.of("planned", Boolean.toString(planned)));
+    recordEvent(
+        EventKinds.PROCESS_EXIT,
+        Map.of(
+            "planned",
+            Boolean.toString(planned),
+            "exit_code",
+            Integer.toString(incarnation.getExitCode())));
     exitListener.accept(configuration);
     changeListener.run();
     scheduleRestart(RESTART_INTERVAL.minus(incarnation.getAge()));

@@ -52,7 +52,7 @@ public record RoundFacts(
   public static Map<Integer, RoundFacts> indexRounds(TrialRecord trial, List<Event> events) {
     Observations observed = Objects.requireNonNullElse(trial.observations(), Observations.NONE);
     RoleHistory history = new RoleHistory(observed.roles());
-    AckHistory acks = new AckHistory(events, new WorkerPauses(observed));
+    AckHistory acks = new AckHistory(events, new WorkerPauses(observed, events));
     NavigableMap<Long, List<Event>> eventsByMillis =
         events.stream()
             .collect(
