@@ -13,3 +13,17 @@ options, of which one round tests only the first primary, and a step on `synchro
 **Cost.** None. Adding `wal_log_hints` to every trial was tried first, and rightly failed `PostgresqlDifferentialTest`.
 
 **Tests.** `ServerPoolingTest` and `ConfigurationInspectorTest.poolingKeyDoesNotDependOnTheRoundCount`, which failed without the fixes. The tester's scripts pass.
+
+## Stored campaigns stayed split
+
+**Found by** an independent tester (a model), as a lead. A PostgreSQL 18 campaign of version 0.2.0, with faults of one and two rounds,
+still gave two variants.
+
+**Cause.** Pooling used the digest that the recording stores.
+
+**Fix.** It computes the digest again from the recorded lines and changes. That campaign now has one profile, and `verify` passes and
+names the correction.
+
+**Cost.** One more hash per node and attempt.
+
+**Test.** `ServerPoolingTest.storedDigestDoesNotSplitAProfileByRoundCount`, which failed without the fix.

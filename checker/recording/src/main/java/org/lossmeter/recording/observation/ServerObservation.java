@@ -44,12 +44,18 @@ public record ServerObservation(
         name, value + STEP_PREFIX + stepName, (usual, changed) -> usual + CHANGE_PREFIX + changed);
   }
 
-  /** Returns the settings without the notes of {@link #addStepChange}, which describe the fault. */
+  /**
+   * Returns the settings without what depends on the fault: the notes of {@link #addStepChange},
+   * and the summary of {@code configuration} that an earlier release stored.
+   */
   public SortedMap<String, String> listSettingsBeforeFault() {
     SortedMap<String, String> reported = new TreeMap<>(settings);
     reported.replaceAll(
         (name, value) -> value.contains(STEP_PREFIX) ? value.split(CHANGE_PREFIX, 2)[0] : value);
     reported.values().removeIf(value -> value.contains(STEP_PREFIX));
+    if (configuration != null && reported.containsKey(ConfigurationObservation.DIGEST_SETTING)) {
+      reported.putAll(configuration.summarizeConfiguration());
+    }
     return reported;
   }
 }

@@ -8,7 +8,9 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.recording.observation.ConfigurationObservation;
 import org.lossmeter.recording.observation.ServerObservation;
+import org.lossmeter.recording.observation.SettingChange;
 import org.lossmeter.result.ServerSummary;
 
 class ServerPoolingTest {
@@ -38,6 +40,31 @@ class ServerPoolingTest {
             .addTrial(attempt -> attempt.servers = summarizeServers(name, secondValues));
 
     assertThat(campaign.listProfiles()).hasSize(expectedVariantCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"wal_log_hints,1", "max_connections,2"})
+  void storedDigestDoesNotSplitAProfileByRoundCount(String addedName, int expectedVariantCount) {
+    List<SettingChange> changes = List.of(SettingChange.createRequired(addedName, "off", "on"));
+    CampaignModel campaign =
+        new CampaignModel()
+            .addTrial(attempt -> attempt.servers = summarizeFormat3Server("", List.of()))
+            .addTrial(attempt -> attempt.servers = summarizeFormat3Server(addedName, changes));
+
+    assertThat(campaign.listProfiles()).hasSize(expectedVariantCount);
+  }
+
+  /** In format 3, the stored digest and names depend on all of {@code changes}. */
+  private static ServerSummary summarizeFormat3Server(
+      String addedName, List<SettingChange> changes) {
+    Map<String, String> settings =
+        Map.of("configuration.digest", "digest " + addedName, "configuration.added", addedName);
+    ConfigurationObservation configuration =
+        new ConfigurationObservation(List.of("fsync = on"), changes);
+    return ServerSummary.of(
+        List.of(
+            new ServerObservation(
+                "database-1", "1.0", new TreeMap<>(settings), null, configuration)));
   }
 
   private static ServerSummary summarizeServers(String name, String valuesByNode) {
