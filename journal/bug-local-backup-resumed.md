@@ -20,3 +20,18 @@ two histories: the campaign stopped at the backup and was moved, or it continued
 bytes in both, and a local campaign has no agent to ask. Refusing both would refuse every moved campaign.
 
 **Test.** `LocalCampaignTest.backupFromBeforeALossIsNotResumed`.
+
+## Why `backup-on-another-machine` cannot be fixed
+
+| | History 1 | History 2 |
+|---|---|---|
+| On machine M, the campaign stops and is copied. Then | M is switched off | M resumes it, loses writes and is switched off |
+| Command on machine N | `report` or `--resume` on the copy | The same |
+| Expected | The copy's result | A refusal |
+
+The copy is complete before the histories diverge, so no format can record the difference in it. Everything later is written on M or on the
+campaign's agents, and the issue's trigger is that N has neither. N's input is therefore identical, and so is its output.
+
+A rule that refuses both, or withholds "yes" from both, would do so for every campaign that is read on another machine. Only storage that
+all machines share and never restore could distinguish them. An inventory's agents are such storage, and `--resume`
+[asks them](bug-backup-marker-counts-as-complete.md).

@@ -28,3 +28,18 @@ system. The file with the ctime shows an intact disk even without hard links.
 unwritable or on another device. The next night then finishes the campaign, which costs trials and hides no finding (`archived-parent`).
 
 **Test.** `NightlyCampaignTest.archivedNightIsNotTakenForOneThatLostItsDisk`.
+
+## Why `archived-parent` cannot be fixed
+
+| | History 1 | History 2 |
+|---|---|---|
+| `nights/tuesday` is interrupted, and then | `nights` is copied to another machine and deleted | The disk of `nights` is replaced |
+| Command | `campaign --output nights/wednesday --resume` | The same |
+| Expected | A new campaign | Tuesday's campaign, with its losses |
+
+Copying changes nothing outside `nights`, so the arguments, the files, the state directory and the agents' replies are equal. The rows
+`nightWhoseParentWasArchivedIsNotContinued(false)` and `archivedNightIsNotTakenForOneThatLostItsDisk("disk lost")` are these histories.
+With an unwritable parent, or a parent on another disk, the same holds for `nights/tuesday` itself: no file on its disk outlasts it.
+
+A rule must give both the same result. The manual of 0.2.0 promises the second: `--resume` continues "an unfinished one on the agents".
+It is also the safe one, because the first would drop findings. Without `--resume`, history 1 gets its new campaign.

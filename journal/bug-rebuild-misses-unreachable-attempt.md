@@ -41,3 +41,20 @@ a first night with dead machines. No rule can distinguish them, so it starts a n
 `rebuildKnowsAnAttemptThatNoReachableAgentKnows` and `deadAgentDelaysARebuildOnlyWithoutTheStateDirectory`. Each failed without the fix.
 
 With two real agents, the rebuild from the stale one stayed pending and named the other. After that one's return, it counted 455 lost writes.
+
+## Why `rebuild-without-any-copy` cannot be fixed
+
+The inventory has the agents A and B.
+
+| | History 1 | History 2 |
+|---|---|---|
+| While A is off | A campaign loses writes on B. The coordinator's machine is then replaced | Nothing runs. The coordinator's machine is installed |
+| Then | A starts and B fails | The same |
+| Command | `campaign --resume` in an empty directory | The same |
+| Expected | No result without B | A new campaign on A |
+
+In history 1, only B and the replaced machine ever received a byte about the campaign, so no additional marker would help. A's disk, the
+new machine and B's silence are equal in both. Only two rules exclude the error, and both refuse ordinary runs: starting no campaign
+while any agent is unreachable, or starting and resuming campaigns only with a majority, which stops a night on two machines when one fails.
+
+The new campaign has its own ID and claims nothing about the old one, whose attempts stay on B.

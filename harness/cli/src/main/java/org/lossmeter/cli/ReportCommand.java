@@ -24,6 +24,8 @@ import org.lossmeter.coordinator.campaign.BackupCheck;
 import org.lossmeter.coordinator.campaign.CampaignCopy;
 import org.lossmeter.coordinator.campaign.CampaignSnapshot;
 import org.lossmeter.coordinator.campaign.OutputLock;
+import org.lossmeter.coordinator.campaign.UnpublishedCampaign;
+import org.lossmeter.report.CampaignFiles;
 import org.lossmeter.report.CampaignPool;
 import org.lossmeter.report.CampaignReport;
 import org.lossmeter.report.ReportFormat;
@@ -78,7 +80,12 @@ final class ReportCommand implements Callable<Integer> {
     }
     CampaignPool pool = new CampaignPool(outputDirectory == null ? Path.of("") : outputDirectory);
     List<CampaignCopy> copies = new ArrayList<>();
+    List<Path> unpublishedDirectories = new ArrayList<>();
     for (Path directory : campaignDirectories) {
+      if (UnpublishedCampaign.matchesDirectory(directory)) {
+        unpublishedDirectories.add(directory);
+        continue;
+      }
       boolean running =
           Files.isReadable(directory.resolve(OutputLock.FILE_NAME))
               && OutputLock.isLocked(directory);
@@ -93,6 +100,15 @@ final class ReportCommand implements Callable<Integer> {
         return VerifyCommand.reportProblems(directory, problems);
       }
       copies.add(CampaignCopy.of(directory, snapshot.result(), running));
+    }
+    for (Path directory : unpublishedDirectories) {
+      if (copies.isEmpty()) {
+        throw CampaignFiles.createMissingFileException(directory);
+      }
+      System.err.println(
+          directory
+              + " has no campaign.json yet, so every trial is pending; wait for its campaign, or continue it with --resume.");
+      pool.markAllTrialsPending();
     }
     for (CampaignCopy copy : copies) {
       List<String> problems = BackupCheck.listProblems(campaignDirectories, copy.result().trials());

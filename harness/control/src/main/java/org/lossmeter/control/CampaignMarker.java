@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Endpoint;
 
@@ -24,6 +25,8 @@ import org.lossmeter.common.Endpoint;
  *     hold one that {@code openAttempts} omits
  * @param collectedAttemptIds with {@link Status#DEADLINE_REACHED}, the attempts that the agents
  *     keep only for a rebuild
+ * @param inventory the agents of all of the campaign's runs
+ * @param intactCampaignIds the earlier campaigns whose disks this run found intact at its end
  */
 public record CampaignMarker(
     String campaignId,
@@ -37,7 +40,9 @@ public record CampaignMarker(
     Map<String, Finding> findings,
     List<OpenAttempt> openAttempts,
     List<Endpoint> unlistedAgents,
-    List<String> collectedAttemptIds) {
+    List<String> collectedAttemptIds,
+    List<Endpoint> inventory,
+    List<String> intactCampaignIds) {
 
   /** Bounds the agents' disk usage, and expires before a weekly job reuses a directory's name. */
   private static final Duration FINDING_RETENTION = Duration.ofDays(5);
@@ -95,6 +100,8 @@ public record CampaignMarker(
     findings = Map.copyOf(findings);
     collectedAttemptIds = List.copyOf(Objects.requireNonNullElse(collectedAttemptIds, List.of()));
     openAttempts = List.copyOf(openAttempts);
+    inventory = List.copyOf(Objects.requireNonNullElse(inventory, List.of()));
+    intactCampaignIds = List.copyOf(Objects.requireNonNullElse(intactCampaignIds, List.of()));
     unlistedAgents = List.copyOf(Objects.requireNonNullElse(unlistedAgents, List.of()));
   }
 
@@ -111,7 +118,9 @@ public record CampaignMarker(
         findings,
         openAttempts,
         unlistedAgents,
-        List.of());
+        List.of(),
+        inventory,
+        intactCampaignIds);
   }
 
   public boolean isNewerThan(CampaignMarker other) {
@@ -122,15 +131,20 @@ public record CampaignMarker(
 
   /**
    * Returns whether the end of {@code later} allows the deletion of this campaign's attempts. One
-   * disk may have held both directories, so findings at another path remain for {@link
-   * #FINDING_RETENTION}. A generation is its coordinator's start in epoch milliseconds.
+   * disk may have held both directories, so a campaign at another path remains for {@link
+   * #FINDING_RETENTION} unless it has no findings and an intact disk. A generation is its
+   * coordinator's start in epoch milliseconds.
    */
   public boolean isSupersededBy(CampaignMarker later) {
     return status == Status.DEADLINE_REACHED
         && later.isNewerThan(this)
-        && (findings.isEmpty()
+        && ((findings.isEmpty() && later.intactCampaignIds.contains(campaignId))
             || outputDirectory.equals(later.outputDirectory)
-            || later.generation - generation > FINDING_RETENTION.toMillis());
+            || isExpiredAt(later.generation));
+  }
+
+  public boolean isExpiredAt(long laterGeneration) {
+    return laterGeneration - generation > FINDING_RETENTION.toMillis();
   }
 
   /** Returns the later of two copies, with the findings of both. */
@@ -151,6 +165,8 @@ public record CampaignMarker(
         merged,
         latest.openAttempts,
         latest.unlistedAgents,
-        latest.collectedAttemptIds);
+        latest.collectedAttemptIds,
+        Stream.concat(inventory.stream(), other.inventory.stream()).distinct().toList(),
+        latest.intactCampaignIds);
   }
 }

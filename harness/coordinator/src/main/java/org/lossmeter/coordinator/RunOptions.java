@@ -21,7 +21,7 @@ public record RunOptions(
     long dataBudgetBytes,
     Cancellation cancellation,
     Consumer<String> log) {
-  static final String DATA_DIRECTORY_NAME = "data";
+  public static final String DATA_DIRECTORY_NAME = "data";
 
   /** Returns the data directory of the agent that a run without an inventory starts. */
   public static Path resolveDataDirectory(Path outputDirectory) {

@@ -50,11 +50,7 @@ public final class CampaignFiles {
   public static CampaignResult read(Path campaignDirectory) throws IOException {
     Path file = campaignDirectory.resolve(CAMPAIGN_JSON);
     if (!Files.isRegularFile(file)) {
-      throw new UsageException(
-          campaignDirectory
-              + " has no "
-              + CAMPAIGN_JSON
-              + "; expected the --output directory of a campaign");
+      throw createMissingFileException(campaignDirectory);
     }
     byte[] content = Files.readAllBytes(file);
     try {
@@ -75,6 +71,14 @@ public final class CampaignFiles {
     } catch (UncheckedIOException | IllegalArgumentException e) {
       throw new UsageException(file + " is malformed: " + e.getMessage(), e);
     }
+  }
+
+  public static UsageException createMissingFileException(Path campaignDirectory) {
+    return new UsageException(
+        campaignDirectory
+            + " has no "
+            + CAMPAIGN_JSON
+            + "; expected the --output directory of a campaign");
   }
 
   /**

@@ -27,6 +27,7 @@ public final class CampaignPool {
       new TreeSet<>(
           Comparator.comparing((CampaignInfo campaign) -> Instant.parse(campaign.startedAt()))
               .thenComparing(CampaignInfo::campaignId));
+  private boolean allTrialsPending;
 
   /** The pooled report refers to attempts by paths relative to {@code baseDirectory}. */
   public CampaignPool(Path baseDirectory) {
@@ -46,11 +47,19 @@ public final class CampaignPool {
     }
   }
 
+  /**
+   * Stands for a campaign whose trials are unknown: it may be the rebuild of any profile's loss.
+   */
+  public void markAllTrialsPending() {
+    allTrialsPending = true;
+  }
+
   public CampaignReport buildReport(double targetBound) {
     List<CampaignInfo> ordered = List.copyOf(campaigns);
     List<String> ids = ordered.stream().map(CampaignInfo::campaignId).toList();
     List<TrialSummary> merged =
         Pooling.mergeCopies(trials).stream()
+            .map(trial -> allTrialsPending ? trial.withPending(true) : trial)
             .sorted(Comparator.comparingInt(trial -> ids.indexOf(trial.campaignId())))
             .toList();
     int count = ordered.size();

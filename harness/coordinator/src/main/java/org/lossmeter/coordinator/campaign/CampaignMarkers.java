@@ -29,7 +29,7 @@ import org.lossmeter.coordinator.fleet.Replies;
  * finding. Confined to the scheduler's thread.
  */
 final class CampaignMarkers {
-  private static final String FILE_NAME = "marker.json";
+  static final String FILE_NAME = "marker.json";
   private static final Duration REPLY_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration STORE_TIMEOUT = Duration.ofSeconds(15);
 
@@ -179,7 +179,23 @@ final class CampaignMarkers {
             .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),
         local ? List.of() : List.copyOf(openAttempts.values()),
         queue.getUnlistedAgents(),
-        collectedAttemptIds);
+        collectedAttemptIds,
+        local ? List.of() : context.getFleet().listAgents(),
+        local || status == CampaignMarker.Status.OPEN ? List.of() : listIntactCampaignIds());
+  }
+
+  private List<String> listIntactCampaignIds() {
+    return StateDirectory.listAllMarkers().stream()
+        .filter(marker -> marker.status() == CampaignMarker.Status.DEADLINE_REACHED)
+        .filter(marker -> !marker.isExpiredAt(context.getFleet().getGeneration()))
+        .filter(
+            marker ->
+                new IdentityLink(
+                        Path.of(marker.outputDirectory()),
+                        CampaignIdentity.parseLabels(marker.labels()))
+                    .hasIntactDisk())
+        .map(CampaignMarker::campaignId)
+        .toList();
   }
 
   /** An account without a writable home directory can still run campaigns. */

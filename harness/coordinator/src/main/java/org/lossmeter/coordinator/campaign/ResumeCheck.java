@@ -133,7 +133,7 @@ final class ResumeCheck {
     }
   }
 
-  private static boolean hasEvidence(Path attemptDirectory) throws IOException {
+  static boolean hasEvidence(Path attemptDirectory) throws IOException {
     return TrialFiles.hasOutcome(attemptDirectory)
         || new AttemptDirectory(attemptDirectory).hasFindings();
   }

@@ -27,9 +27,9 @@ final class StateDirectory {
   }
 
   /** An account that cannot read the directory has no markers. */
-  static List<CampaignMarker> listMarkers(String planDigest) {
+  static List<CampaignMarker> listAllMarkers() {
     try {
-      return new CampaignMarkerStore(findPath()).listMarkers(planDigest);
+      return new CampaignMarkerStore(findPath()).listAllMarkers();
     } catch (IOException unreadable) {
       return List.of();
     }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -46,12 +47,19 @@ public final class UnfinishedCampaigns {
     Map<String, CampaignMarker> markers =
         new HashMap<>(CampaignMarkers.listMarkers(fleet, planDigest));
     String path = outputDirectory.toRealPath().toString();
-    // Any other local marker may belong to another inventory.
-    for (CampaignMarker local : StateDirectory.listMarkers(planDigest)) {
-      if (!fleet.isLocal()
-          && local.generation() > 0
-          && (local.outputDirectory().equals(path) || markers.containsKey(local.campaignId()))) {
+    for (CampaignMarker local : StateDirectory.listAllMarkers()) {
+      if (fleet.isLocal() || local.generation() == 0 || !local.planDigest().equals(planDigest)) {
+        continue;
+      }
+      boolean samePath = local.outputDirectory().equals(path);
+      if (markers.containsKey(local.campaignId())
+          || (samePath
+              && !Collections.disjoint(Set.copyOf(local.inventory()), fleet.listAgents()))) {
         markers.merge(local.campaignId(), local, CampaignMarker::mergeWith);
+      } else if (samePath && local.status() == CampaignMarker.Status.OPEN) {
+        log.accept(
+            "The campaign of %s is unfinished on another inventory; --resume with that inventory and an empty directory rebuilds it."
+                .formatted(CampaignIdentity.parseLabels(local.labels()).startedAt()));
       }
     }
     Set<String> storedIds = new HashSet<>();
@@ -110,6 +118,8 @@ public final class UnfinishedCampaigns {
         /* sequenceNumber= */ 0,
         CampaignMarker.Status.OPEN,
         Map.of(),
+        List.of(),
+        List.of(),
         List.of(),
         List.of(),
         List.of());

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -15,6 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.common.Json;
 import org.lossmeter.common.KnownIssue;
+import org.lossmeter.result.TrialSummary;
 import org.lossmeter.result.Verdict;
 import org.lossmeter.systemtests.LossmeterProcess;
 
@@ -82,6 +84,60 @@ class NightlyCampaignTest extends SimulatedCampaignFixture {
 
     assertThat(wednesday.awaitExit(5).readStderr())
         .contains(expectedNew ? "Starting campaign" : "Resuming the campaign");
+  }
+
+  @Test
+  void killedNightIsNotRebuiltWithAnotherInventory() throws Exception {
+    fixture.writeCampaign(1, 0, LOAD);
+    Path inventoryFile = directory.resolve("fleet/inventory.yaml");
+    Files.write(inventoryFile, Json.toBytes(Map.of("hosts", fleet.listAgents().subList(0, 6))));
+    LossmeterProcess killed = startNight("night");
+    awaitNextController();
+    killed.killProcess();
+    deleteDirectory("night");
+    Files.write(inventoryFile, Json.toBytes(Map.of("hosts", fleet.listAgents().subList(6, 12))));
+    fleet.disconnectAgent(fleet.listAgents().get(6));
+
+    LossmeterProcess later = fixture.startCampaign("night", "--resume", "--deadline=1s");
+
+    assertThat(later.awaitExit(5).readStderr()).contains("Starting campaign", "another inventory");
+    assertThat(fixture.readVerifiedResult("night").trials()).noneMatch(TrialSummary::pending);
+  }
+
+  @Test
+  void nightKilledBeforeItsFirstResultIsPooledAsPending() throws Exception {
+    fixture.writeCampaign(1, 0, LOAD);
+    runCleanNight("monday");
+    fixture.startCampaign("template", "--deadline=1s").awaitExit(5);
+    String[] report = {"report", "monday", "tuesday", "--bound=96%"};
+
+    // A coordinator creates these entries in this order.
+    for (String name : List.of("", ".lock", "identity.json", "trials", "marker.json")) {
+      Files.copy(directory.resolve("template/" + name), directory.resolve("tuesday/" + name));
+      assertThat(fixture.runCommand(5, report))
+          .contains("Profile safe: not yet", "tuesday has no campaign.json yet");
+    }
+
+    fixture.startCampaign("tuesday", "--resume", "--deadline=1s").awaitExit(5);
+    assertThat(fixture.runCommand(5, report)).contains("Profile safe: yes");
+  }
+
+  @Test
+  void nightThatLostItsResultFilesIsNotPooled() throws Exception {
+    fixture.writeCampaign(1, 0, LOAD);
+    runCleanNight("monday");
+    LossmeterProcess tuesday = startNight("tuesday");
+    awaitNextController().finishAttempt(7);
+    tuesday.awaitExit(3);
+    copyDirectory("tuesday/trials", "attempts/trials");
+    Files.copy(
+        directory.resolve("tuesday/identity.json"),
+        Files.createDirectory(directory.resolve("identity")).resolve("identity.json"));
+    Files.delete(directory.resolve("tuesday/campaign.json"));
+
+    for (String name : List.of("tuesday", "attempts", "identity", "missing")) {
+      assertThat(fixture.runCommand(2, "report", "monday", name)).contains("no campaign.json");
+    }
   }
 
   @Test
@@ -186,7 +242,7 @@ class NightlyCampaignTest extends SimulatedCampaignFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"7,4,true", "7,6,false", "0,0,false"})
+  @CsvSource({"7,4,true", "7,6,false", "0,0,true"})
   void rebuildOfALaterNightKeepsAnEarlierOne(int lostCount, int ageDays, boolean expectedRetained)
       throws Exception {
     runNightUntilDeadline("disk/monday", lostCount);
@@ -203,7 +259,7 @@ class NightlyCampaignTest extends SimulatedCampaignFixture {
 
     fixture
         .startCampaign("disk/monday", "--resume", "--deadline=1s")
-        .awaitExit(expectedRetained ? 3 : 5);
+        .awaitExit(expectedRetained && lostCount > 0 ? 3 : 5);
 
     String actualId = fixture.readCampaignId("disk/monday");
     Runnable assertion = () -> assertThat(actualId).isEqualTo(expectedId);
