@@ -1,10 +1,18 @@
-# A setting change that ends before the final read is unnoticed (open)
+# A setting change that ended before the final read was unnoticed
 
-**Found by** an independent tester (a model), by reading. It was confirmed with a scripted controller only.
+**Found by** an independent tester (a model), by reading. A developer (a model) reproduced it on Redis: `CONFIG SET repl-timeout` on the
+primary during the load, and then `kill-9`, gave `zero_loss` for the original settings.
 
-**Cause.** Servers are described at set-up and at the final read, and replication is confirmed before each fault. A change from outside
-the trial is missed if its node dies or reverts it in between. The counts are right, but are attributed to the recorded settings.
+**Cause.** Servers were described only at set-up and at the final read, when the changed primary is usually dead.
 
-**No fix was tried.** Further queries would narrow the interval, but no poll sees a change just before a kill.
+**Fix.** Each check of replication also describes every node: just before each round's fault, and every 10 s before that unless the
+trial has harness faults. The ledger keeps a node's first differing description, which replaces its entry in `final_servers`, so the
+existing rule applies. The Redis case is now inconclusive. Nodes that report no settings, like the built-in ones, are not queried.
 
-**Test.** `SetupTest.serverChangeThatEndsWithThePrimaryIsRecorded`, expected to fail.
+**Cost.** One description per node and check, in parallel with that check. A silent node delays the fault by up to 10 s.
+
+**Tests.** `SetupTest.serverChangeThatEndsWithThePrimaryIsRecorded` and `settingChangeBeforeTheFaultSurvivesATakeover` failed without the fix.
+
+**Open** as `transient-setting-change`: a change that begins and ends between two answered queries. No interval removes that, because a
+change can directly precede the kill, and by default neither `SET GLOBAL` nor `CONFIG SET` leaves a trace outside the dead process.
+`SetupTest.settingChangeBetweenTwoQueriesIsRecorded` is expected to fail.

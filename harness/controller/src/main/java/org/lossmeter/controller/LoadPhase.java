@@ -113,6 +113,7 @@ final class LoadPhase {
           context.processWatch().startRecording();
           context.events().startSamplingClocks();
         };
+    context.serverChanges().setBaseline(setup.servers());
     metrics.markLoadStart();
     return loadStart
         .recoverPosition()

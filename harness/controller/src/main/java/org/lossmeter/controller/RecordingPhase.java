@@ -190,7 +190,7 @@ final class RecordingPhase {
                     context.processWatch().listFaults().stream())
                 .toList(),
             setup.servers(),
-            finalRead.servers(),
+            context.serverChanges().mergeChanges(finalRead.servers()),
             plan.settings().load().autoRate(),
             sealedLoad,
             load.report().end().earlyEnd(),

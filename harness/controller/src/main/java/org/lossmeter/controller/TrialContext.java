@@ -10,6 +10,7 @@ import org.lossmeter.controller.agents.ProgressReporter;
 import org.lossmeter.controller.async.LoadClock;
 import org.lossmeter.controller.async.Timers;
 import org.lossmeter.controller.cluster.RoleMonitor;
+import org.lossmeter.controller.cluster.ServerChangeWatch;
 import org.lossmeter.controller.load.WorkerGroup;
 import org.lossmeter.controller.log.ControllerLog;
 import org.lossmeter.controller.port.ClusterPort;
@@ -30,6 +31,7 @@ public record TrialContext(
     WorkerGroup workers,
     ClusterPort cluster,
     RoleMonitor monitor,
+    ServerChangeWatch serverChanges,
     ProgressReporter progress) {
 
   static TrialContext create(
@@ -50,6 +52,7 @@ public record TrialContext(
         workers,
         ports.cluster(),
         new RoleMonitor(plan, ports.cluster(), timers, clock, log),
+        new ServerChangeWatch(ports.cluster(), timers, log),
         new ProgressReporter(
             ports.progress(), () -> workers.getHistory().createSample(clock.getMillis())));
   }

@@ -15,7 +15,8 @@ import org.lossmeter.common.fact.ProcessGraph;
  * @param roles the first observation of each database node and every later change, in order
  * @param rounds one for each time that the fault was due; empty if the attempt ended before that
  * @param servers what each node reported at set-up
- * @param finalServers what the reachable nodes reported at the final read
+ * @param finalServers what the reachable nodes reported at the final read, or a node's first report
+ *     before a fault that differed from the one at set-up
  * @param rateMeasured whether the recorded {@code load.rate} was chosen by {@code auto}
  * @param totalLoad the workers' counters at the end of the load
  * @param earlyEnd why fewer than {@code fault.count} rounds ran, or null; only its migration from

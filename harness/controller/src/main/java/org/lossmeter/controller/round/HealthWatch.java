@@ -95,8 +95,9 @@ final class HealthWatch {
     return confirmReplication()
         .thenApply(unused -> List.<UnplannedFault>of())
         .exceptionally(failure -> List.of(describeOutage(startMillis, failure)))
-        .thenApply(
-            faults ->
+        .thenCombine(
+            context.serverChanges().checkServers(),
+            (faults, unused) ->
                 faults.isEmpty() && !hasUnplannedPromotion()
                     ? Optional.empty()
                     : Optional.of(faults));

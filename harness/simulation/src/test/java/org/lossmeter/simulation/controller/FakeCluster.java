@@ -33,6 +33,7 @@ final class FakeCluster implements ClusterPort {
   boolean electing;
   OptionalLong unconfirmedCommit = OptionalLong.empty();
   String version = "1";
+  String fsync = "on";
 
   /** The offset in each status that is set from now on; likewise {@link #replicaSilenceMillis}. */
   long offset;
@@ -113,7 +114,8 @@ final class FakeCluster implements ClusterPort {
 
   @Override
   public CompletableFuture<ServerObservation> describeServer(String node) {
-    return CompletableFuture.completedFuture(new ServerObservation(node, version, new TreeMap<>()));
+    return CompletableFuture.completedFuture(
+        new ServerObservation(node, version, new TreeMap<>(Map.of("fsync", fsync))));
   }
 
   @Override

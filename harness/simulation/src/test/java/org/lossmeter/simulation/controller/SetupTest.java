@@ -50,12 +50,38 @@ class SetupTest {
 
     trial.runToRecording();
 
-    KnownIssue.expectFailure(
-        "transient-setting-change",
-        () ->
-            assertThat(trial.getObservations().finalServers())
-                .extracting(ServerObservation::version)
-                .contains("2"));
+    assertThat(trial.getObservations().finalServers())
+        .extracting(ServerObservation::version)
+        .contains("2");
+  }
+
+  @Test
+  void settingChangeBeforeTheFaultSurvivesATakeover() {
+    trial.runAt(9_990, () -> trial.cluster.fsync = "off");
+    trial.agent.killListener = () -> trial.cluster.fsync = "on";
+    trial.runAt(12_000, trial::startController);
+    trial.electAt(13_000, "database-2", 2);
+
+    trial.runToRecording();
+
+    assertSettingChangeIsRecorded();
+  }
+
+  @Test
+  void settingChangeBetweenTwoQueriesIsRecorded() {
+    trial.runAt(4_000, () -> trial.cluster.fsync = "off");
+    trial.runAt(9_990, () -> trial.cluster.fsync = "on");
+    trial.electAt(13_000, "database-2", 2);
+
+    trial.runToRecording();
+
+    KnownIssue.expectFailure("transient-setting-change", this::assertSettingChangeIsRecorded);
+  }
+
+  private void assertSettingChangeIsRecorded() {
+    assertThat(trial.getObservations().finalServers())
+        .extracting(server -> server.settings().get("fsync"))
+        .contains("off");
   }
 
   @Test
