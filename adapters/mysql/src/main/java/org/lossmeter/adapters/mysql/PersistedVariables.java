@@ -140,12 +140,7 @@ final class PersistedVariables {
   /** Also returns a file that may exist in a directory which this user cannot enter. */
   private static Optional<Path> findInDataDirectory(
       ServerProgram server, List<ServerOption> fileOptions) {
-    return ServerOption.findLast(fileOptions, "datadir")
-        .map(ServerOption::value)
-        .map(Path::of)
-        .filter(Path::isAbsolute)
-        .or(() -> server.resolveDataDirectory(fileOptions))
-        .map(directory -> directory.resolve(FILE_NAME))
+    return Optional.of(server.resolveDataDirectory(fileOptions).resolve(FILE_NAME))
         .filter(file -> !Files.notExists(file));
   }
 

@@ -12,7 +12,6 @@ import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.lossmeter.adapters.server.ServerPrograms;
 import org.lossmeter.common.UsageException;
 
@@ -24,6 +23,11 @@ record ServerProgram(Path path, Flavor flavor) {
       Pattern.compile("\\[ERROR].*Error while setting value '.*' to '([\\w-]+)'");
   private static final Pattern UNKNOWN_OPTION =
       Pattern.compile("\\[ERROR].* unknown (?:variable|option) '(?:--)?([^=']*)");
+
+  private static final Path PACKAGE_BASE_DIRECTORY = Path.of("/usr");
+
+  /** The default datadir of the DEB and RPM layouts. */
+  private static final Path PACKAGE_DATA_DIRECTORY = Path.of("/var/lib/mysql");
 
   /**
    * Returns the arguments that the server takes from {@code file}, as it prints them. They may hold
@@ -90,19 +94,30 @@ record ServerProgram(Path path, Flavor flavor) {
     return ServerVariables.normalizeNames(values);
   }
 
-  /** Returns the absolute datadir: the default and a relative value both depend on basedir. */
-  Optional<Path> resolveDataDirectory(List<ServerOption> options) {
-    List<ServerOption> directories =
-        Stream.of("basedir", "datadir")
-            .flatMap(name -> ServerOption.findLast(options, name).stream())
-            .toList();
-    return VARIABLE_ROW
-        .matcher(runProgram(directories, List.of("--verbose", "--help")))
-        .results()
-        .filter(row -> row.group(1).equals("datadir"))
-        .map(row -> Path.of(row.group(2)))
-        .filter(Path::isAbsolute)
-        .findFirst();
+  /**
+   * Returns the absolute datadir: the default and a relative value both depend on basedir. The
+   * program must not resolve it, because even {@code --help} creates a test file there.
+   */
+  Path resolveDataDirectory(List<ServerOption> options) {
+    Optional<Path> stated =
+        ServerOption.findLast(options, "datadir").map(ServerOption::value).map(Path::of);
+    if (stated
+        .filter(
+            directory ->
+                directory.isAbsolute() || directory.startsWith(".") || directory.startsWith(".."))
+        .isPresent()) {
+      return stated.get().toAbsolutePath();
+    }
+    if (stated.isEmpty() && resolveBaseDirectory(List.of()).equals(PACKAGE_BASE_DIRECTORY)) {
+      return PACKAGE_DATA_DIRECTORY;
+    }
+    return resolveBaseDirectory(options).resolve(stated.orElse(Path.of("data")));
+  }
+
+  private Path resolveBaseDirectory(List<ServerOption> options) {
+    return Path.of(
+        resolveVariables(ServerOption.findLast(options, "basedir").stream().toList())
+            .getText("basedir"));
   }
 
   /** Throws a {@link UsageException} if the server would refuse to start with {@code options}. */

@@ -7,6 +7,7 @@ import static org.lossmeter.adapters.testkit.ServerCluster.NODE_1;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -244,9 +245,11 @@ class MysqlInspectionTest {
         Files.createDirectory(directory.resolve(dataDirectory)).resolve("mysqld-auto.cnf"),
         "{\"mysql_server\": {\"rpl_semi_sync_source_enabled\": {\"Value\": \"OFF\"}}}");
     String lines = MYSQL_PLUGINS + "|rpl_semi_sync_source_enabled|basedir=" + directory;
+    Path data = Files.setLastModifiedTime(directory.resolve(dataDirectory), FileTime.fromMillis(0));
 
     assertThat(inspectFile("mysql", lines + "|" + line).origin())
         .isEqualTo("mysqld-auto.cnf: rpl_semi_sync_source_enabled is OFF");
+    assertThat(Files.getLastModifiedTime(data).toMillis()).as("mtime of datadir").isZero();
   }
 
   @Test
