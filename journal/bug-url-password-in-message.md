@@ -18,3 +18,9 @@ A later check (by a model) found passwords in the errors for a URL as a key of `
 The pattern now also covers keys, the list of a cluster's endpoints and `.pgpass` lines. A line with a numeric password no longer passes as `host:port`.
 An unknown `cleanup_hook` is never quoted. **Cost:** an error under a key with `@` gives only the file and line.
 All 6 cases of `errorQuotesNoPasswordOfAMisplacedValue`, and `unknownEndpointErrorListsNoPassword`, failed without the fix.
+
+## A bare password
+
+A reading of the code (by a model) found that `PASSWORD` or `user:PASSWORD` in `nodes` matched no pattern. No pattern can tell it from
+a host without a port, so a rejected address is never quoted. **Cost:** a mistyped address is identified by its line alone.
+Four new cases of `errorQuotesNoPasswordOfAMisplacedValue` failed without the fix.

@@ -112,6 +112,10 @@ class LocalConfigurationTest {
         "nodes: ['a:1', 'b:1'], endpoints: {'redis://probe:s3cret@a:1'}",
         "nodes: ['a:1', 'b:1'], endpoints: {'redis://probe:s3cret@a:1': proxy}",
         "nodes: ['a:5432:shop:probe:s3cret', 'b:1']",
+        "nodes: ['a:1', 'b:1', s3cret]",
+        "nodes: ['probe:s3cret', 'b:1']",
+        "nodes: ['probe:123456', 'b:1']",
+        "nodes: ['a:1', 'b:1'], endpoints: {password: s3cret}",
         "nodes: ['*:*:*:probe:s3cret', 'b:1']",
         "nodes: ['a:5432:shop:probe:1234', 'b:1']",
         "nodes: ['a:1', 'b:1'], cleanup_hook: 'mysql -ps3cret'"

@@ -153,15 +153,21 @@ public record Value(String name, String source, Node node) {
     return duration;
   }
 
+  /** An error never quotes the value, because a misplaced password looks like a host name. */
   public Endpoint asEndpoint() {
     String expected = "host:port, with a port from 1 to 65535";
-    Endpoint endpoint = convertText(Endpoint::parse, expected);
+    Endpoint endpoint;
+    try {
+      endpoint = Endpoint.parse(asText().strip());
+    } catch (IllegalArgumentException e) {
+      throw createRedactedMismatch(expected);
+    }
     // No IPv6 address has this form.
     boolean isPgpassLine = endpoint.host().matches("([^:]+:){3}[^:]+");
     if (!endpoint.hasValidPort()
         || isPgpassLine
         || StringUtils.containsAny(endpoint.host(), '/', '@', '=')) {
-      throw createMismatch(expected);
+      throw createRedactedMismatch(expected);
     }
     return endpoint;
   }
@@ -218,10 +224,14 @@ public record Value(String name, String source, Node node) {
   /** Quotes the value, unless it may be a connection string with credentials. */
   public UsageException createMismatch(String expected) {
     if (mayContainPassword(asText())) {
-      return createError("is not shown because it may contain a password; expected " + expected);
+      return createRedactedMismatch(expected);
     }
     return createError(
         "is \"" + StringUtils.abbreviate(asText(), MAX_QUOTED_LENGTH) + "\"; expected " + expected);
+  }
+
+  private UsageException createRedactedMismatch(String expected) {
+    return createError("is not shown because it may contain a password; expected " + expected);
   }
 
   private BigDecimal parseNumber(String text, String pattern, String expected) {
