@@ -40,3 +40,17 @@ nodes keeps the earlier rule, because the manual of 0.2.0 says that listing one 
 
 **Tests.** `commonFileDoesNotHideSeparateNodes` and `unlistedBaseFileDoesNotMakeOtherNodesSynchronous` failed without the fix.
 `commonConfigurationFileImpliesItsSibling` guards the input of 0.2.0.
+
+## The exception for a sibling was too wide
+
+Found by a reading of the code (by a model), and reproduced by a developer (a model) in the inspection, which planned semi-sync.
+
+**Symptom.** The `synchronous_standby_names` beside a shared `postgresql.conf` reached a node with a `postgresql.conf` of its own.
+It also reached nodes with other files of their own if the shared file was listed in place, in one server's data directory.
+
+**Fix.** Both are refused by the parameter's name. The exception remains for a pair that the user copied to a directory without
+`PG_VERSION` and listed for several nodes: as in 0.2.0, that states that they all run both files.
+
+**Cost.** These configurations must list the file, for all nodes or for each.
+
+**Test.** Both cases of `siblingOfOneServerDoesNotMakeOtherNodesSynchronous` failed without the fix.

@@ -73,10 +73,21 @@ record ServerFiles(
     return new ServerFiles(List.of(), altered, unread, dataDirectories);
   }
 
-  /** Returns whether {@code file} is in the directory of a postgresql.conf in {@code base}. */
-  boolean isConfigurationSibling(String file) {
+  /**
+   * Returns whether the user copied {@code file} beside a postgresql.conf in {@code base}, outside
+   * any server's data directory.
+   */
+  boolean isCopiedSibling(String file) {
     return base.contains(
-        Path.of(file).resolveSibling(PostgresqlSetup.CONFIGURATION_FILE).toString());
+            Path.of(file).resolveSibling(PostgresqlSetup.CONFIGURATION_FILE).toString())
+        && Files.notExists(Path.of(file).resolveSibling("PG_VERSION"));
+  }
+
+  /** Returns the files in {@code base} that are named postgresql.conf. */
+  List<String> listMainFiles() {
+    return base.stream()
+        .filter(file -> Path.of(file).endsWith(PostgresqlSetup.CONFIGURATION_FILE))
+        .toList();
   }
 
   /**

@@ -91,11 +91,16 @@ final class SharedAlteredFile {
                             .isEmpty());
   }
 
-  /** A postgresql.conf that is listed for several nodes implies its sibling {@code file}. */
+  /**
+   * A shared postgresql.conf implies its copied sibling {@code file}, except for a node with a
+   * postgresql.conf of its own.
+   */
   private static List<Object> identifyNode(String file, UserConfiguration node) {
     PatroniFile patroni = node.patroni();
-    if (node.files().isConfigurationSibling(file)) {
-      return List.of(patroni == null ? node.files().base().get(0) : node.getStandbyName());
+    if (node.files().isCopiedSibling(file)) {
+      return List.of(
+          node.files().listMainFiles(),
+          patroni == null ? node.files().base().get(0) : node.getStandbyName());
     }
     return List.of(node.files().base(), patroni == null ? "" : patroni.content());
   }

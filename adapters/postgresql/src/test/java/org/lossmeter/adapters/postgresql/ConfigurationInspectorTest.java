@@ -558,6 +558,29 @@ class ConfigurationInspectorTest {
         .isEqualTo(ReplicationMode.SEMI_SYNC);
   }
 
+  @ParameterizedTest
+  @CsvSource({"b/postgresql.conf, false", "b/standby.conf, true"})
+  void siblingOfOneServerDoesNotMakeOtherNodesSynchronous(String nodeFile, boolean isDataDirectory)
+      throws IOException {
+    String nodes = ", nodes: {database-2: {server: " + nodeFile + "}}";
+    Files.createDirectory(directory.resolve("b"));
+    Files.writeString(directory.resolve(nodeFile), "work_mem = 8MB");
+    Files.writeString(directory.resolve("postgresql.conf"), "");
+    Files.writeString(directory.resolve("postgresql.auto.conf"), "synchronous_standby_names = '*'");
+    if (isDataDirectory) {
+      Files.writeString(directory.resolve("PG_VERSION"), "18");
+    }
+
+    assertThatThrownBy(() -> inspectConfiguration("server: postgresql.conf" + nodes, "builtin"))
+        .hasMessageContaining("postgresql.auto.conf, line 1: synchronous_standby_names may differ");
+    assertThat(
+            inspectConfiguration(
+                    "server: [postgresql.conf, postgresql.auto.conf]" + nodes, "builtin")
+                .replication()
+                .mode())
+        .isEqualTo(ReplicationMode.SEMI_SYNC);
+  }
+
   @Test
   void unlistedBaseFileDoesNotMakeOtherNodesSynchronous() throws IOException {
     String files = "failover_tool: a.yml, nodes: {database-2: {failover_tool: b.yml}}";
