@@ -16,7 +16,7 @@
   one attempt by up to 400 s. An attempt [outlives its coordinator](bug-lease-stops-unattended-attempt.md) only while all agents reply, and
   is not resumed on a rebooted machine.
   The agents' API has three new operations.
-- **Limits.** An agent that returns after the run, with an expired lease, logs a warning and cleans up before the next run's
-  first attempt. No other agent does so in its place. A hook or worker that was paused
+- **Limits.** An agent that returns after the run, with an expired lease, [cleans up](bug-cleanup-awaits-next-run.md) once the
+  agents and the cluster are idle. No other agent does so in its place. A hook or worker that was paused
   with its machine continues for about a second, until the agent kills it. The lease assumes that the uptime advances in a pause.
 - **Test.** `ClusterLeaseTest`, `ClusterLeasesTest` and `AttachedInventoryTest.renewsTheLeaseAndRunsADeferredCleanupHookOnce`.

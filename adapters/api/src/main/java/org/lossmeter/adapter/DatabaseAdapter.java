@@ -86,6 +86,14 @@ public interface DatabaseAdapter extends DatabaseType {
   RowReader createRowReader(AdapterContext context);
 
   /**
+   * Returns whether any attempt may be loading or polling {@code node} of an attached cluster. A
+   * rebooted machine leaves open sessions, so those that were idle for a minute do not count.
+   */
+  default boolean isNodeInUse(AdapterContext context, String node) throws IOException {
+    return true;
+  }
+
+  /**
    * Returns the ways in which {@code server} can lose writes under its reported settings, besides
    * those that the {@code replication.*} and {@code failover.*} settings show. The recording stores
    * them, and a report names one only if a round's observations show its mechanism at work.

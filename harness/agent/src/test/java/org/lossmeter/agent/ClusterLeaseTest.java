@@ -10,6 +10,7 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -186,9 +187,6 @@ class ClusterLeaseTest extends AgentFixture {
     assertThat(api.getAttempt(ATTEMPT_ID).join().active()).isFalse();
     assertThat(hookLog).hasContent("fault");
     assertThat(api.listClusterLeases().join()).containsExactly(ATTEMPT_ID);
-    // No coordinator is connected, and there may never be another.
-    KnownIssue.expectFailure(
-        "cleanup-awaits-next-run", () -> assertThat(hookLog).hasContent("fault\ncleanup"));
 
     api.grantClusterLease(GENERATION, ATTEMPT_ID, api.readUptime().join()).join();
     api.stopAttempt(GENERATION, ATTEMPT_ID, false).join();
@@ -198,12 +196,81 @@ class ClusterLeaseTest extends AgentFixture {
   }
 
   @Test
+  void cleansUpAfterALongPauseWithoutACoordinator() throws IOException {
+    api.setLeaseApprovers(GENERATION, ATTEMPT_ID, List.of(server.getEndpoint())).join();
+
+    setLeaseAge(Duration.ofHours(1));
+
+    waitUntil(() -> api.listClusterLeases().join().isEmpty());
+    assertThat(hookLog).hasContent("fault\ncleanup");
+    server.close();
+    startConfiguredAgent();
+    assertThat(api.listCleanupHolders().join()).hasSize(1);
+    api.addLeaseHolders(GENERATION, api.listCleanupHolders().join()).join();
+    assertThat(api.listCleanupHolders().join()).isEmpty();
+  }
+
+  @Test
+  void deferredCleanupWaitsWhileAnUnrelatedRunUsesTheCluster() throws IOException {
+    awaitRefusedCleanup(FakeAdapter.BUSY_FILE);
+    assertThat(hookLog).hasContent("fault");
+
+    Files.delete(directory.resolve(FakeAdapter.BUSY_FILE));
+
+    waitUntil(() -> api.listClusterLeases().join().isEmpty());
+    assertThat(hookLog).hasContent("fault\ncleanup");
+  }
+
+  @Test
+  void deferredCleanupNeedsAReachableNode() throws IOException {
+    awaitRefusedCleanup(FakeAdapter.UNREACHABLE_FILE);
+
+    KnownIssue.expectFailure(
+        "cleanup-awaits-next-run", () -> assertThat(hookLog).hasContent("fault\ncleanup"));
+  }
+
+  @Test
+  void approvesACleanupOnlyWithoutAnotherUserOfTheCluster() {
+    Endpoint holder = server.getEndpoint();
+    Endpoint laterHolder = new Endpoint("127.0.0.1", 1);
+    assertThat(api.approveCleanup(ATTEMPT_ID, holder, List.of(holder)).join())
+        .as("active attempt")
+        .isFalse();
+    api.stopAttempt(GENERATION, ATTEMPT_ID, false).join();
+    api.renewClaim(GENERATION, "run").join();
+    assertThat(api.approveCleanup(ATTEMPT_ID, holder, List.of(holder)).join())
+        .as("coordinator")
+        .isFalse();
+    api.renewClaim(GENERATION, "").join();
+    api.addLeaseHolders(GENERATION, List.of(laterHolder)).join();
+    assertThat(api.approveCleanup(ATTEMPT_ID, holder, List.of(holder)).join())
+        .as("omitted holder")
+        .isFalse();
+    assertThat(api.listCleanupHolders().join()).isEmpty();
+
+    assertThat(api.approveCleanup(ATTEMPT_ID, holder, List.of(holder, laterHolder)).join())
+        .isTrue();
+  }
+
+  @Test
   void restartWithinTheLeaseResumesTheAttempt() throws IOException {
     server.close();
     startConfiguredAgent();
 
     assertThat(api.getAttempt(ATTEMPT_ID).join().active()).isTrue();
     assertThat(hookLog).hasContent("fault");
+  }
+
+  /** Lets the lease expire, and waits until the agent starts its second check of the cluster. */
+  private void awaitRefusedCleanup(String conditionFileName) throws IOException {
+    Files.createFile(directory.resolve(conditionFileName));
+    Path queryLog = Files.createFile(directory.resolve(FakeAdapter.QUERY_LOG_FILE));
+    api.setLeaseApprovers(GENERATION, ATTEMPT_ID, List.of(server.getEndpoint())).join();
+    setLeaseAge(Duration.ofHours(1));
+    waitUntil(
+        () ->
+            Collections.frequency(Files.readAllLines(queryLog), APPENDER) > 1
+                || api.listClusterLeases().join().isEmpty());
   }
 
   private List<String> createLogCommand(String line) {

@@ -1,7 +1,9 @@
 package org.lossmeter.agent;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import org.lossmeter.adapter.AdapterContext;
@@ -22,6 +24,14 @@ import org.lossmeter.settings.topology.Topology;
 /** Launches {@link AppenderMain} as database-1, a forking shell as database-2, and fails for 3. */
 public final class FakeAdapter implements DatabaseAdapter, NodeLauncher {
   static final String NEWER_LOG_FILE = "log.1";
+
+  /** Files beside an attached cluster's password file, which set the result of a usage query. */
+  static final String BUSY_FILE = "cluster-busy";
+
+  static final String UNREACHABLE_FILE = "cluster-unreachable";
+
+  /** Has a line with the node of each usage query. */
+  static final String QUERY_LOG_FILE = "cluster-queries.log";
 
   @Override
   public String getType() {
@@ -76,6 +86,27 @@ public final class FakeAdapter implements DatabaseAdapter, NodeLauncher {
   @Override
   public ClusterObserver createClusterObserver(AdapterContext context) {
     throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public boolean isNodeInUse(AdapterContext context, String node) throws IOException {
+    Path passwordFile =
+        Path.of(
+            context
+                .localConfiguration()
+                .findCluster(context.plan().settings())
+                .orElseThrow()
+                .passwordFile());
+    Files.writeString(
+        passwordFile.resolveSibling(QUERY_LOG_FILE),
+        node + "\n",
+        StandardOpenOption.CREATE,
+        StandardOpenOption.APPEND);
+    if (node.equals(AgentFixture.APPENDER)
+        || Files.exists(passwordFile.resolveSibling(UNREACHABLE_FILE))) {
+      throw new IOException(node + " is unreachable");
+    }
+    return Files.exists(passwordFile.resolveSibling(BUSY_FILE));
   }
 
   @Override

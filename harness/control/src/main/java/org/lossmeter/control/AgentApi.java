@@ -62,8 +62,8 @@ public interface AgentApi {
   CompletableFuture<Void> renewClusterLease(long generation, String attemptId, Uptime start);
 
   /**
-   * Lets the agent renew the attempt's lease itself while every agent of {@code inventory}
-   * approves.
+   * Lets the agent renew the attempt's lease, or run its deferred clean-up, while every agent of
+   * {@code inventory} approves.
    */
   CompletableFuture<Void> setLeaseApprovers(
       long generation, String attemptId, List<Endpoint> inventory);
@@ -74,7 +74,23 @@ public interface AgentApi {
   /** Returns the time since the last approval, or since this agent's start. */
   CompletableFuture<Duration> getLeaseApprovalAge();
 
-  /** Stores in memory which agents may hold a lease, for a coordinator with another inventory. */
+  /**
+   * Returns whether this agent has no coordinator and no active attempt, and no attempt except
+   * {@code attemptId} may still run a hook.
+   */
+  CompletableFuture<Boolean> allowsCleanup(String attemptId);
+
+  /**
+   * Durably approves a deferred {@code cleanup_hook} on {@code holder}, if {@link #allowsCleanup}
+   * holds and {@code approvers} includes all of {@link #listLeaseHolders}.
+   */
+  CompletableFuture<Boolean> approveCleanup(
+      String attemptId, Endpoint holder, List<Endpoint> approvers);
+
+  /** Returns each holder of {@link #approveCleanup} until {@link #addLeaseHolders} names it. */
+  CompletableFuture<List<Endpoint>> listCleanupHolders();
+
+  /** Stores which agents may hold a lease, for a coordinator with another inventory. */
   CompletableFuture<Void> addLeaseHolders(long generation, List<Endpoint> holders);
 
   CompletableFuture<Void> removeLeaseHolders(long generation, List<Endpoint> holders);

@@ -19,6 +19,7 @@ import org.lossmeter.adapter.WriteClient;
 import org.lossmeter.adapters.server.ServerFaults;
 import org.lossmeter.adapters.server.ServerLauncher;
 import org.lossmeter.adapters.server.ServerPrograms;
+import org.lossmeter.adapters.sql.SqlSessionPool;
 import org.lossmeter.adapters.sql.SqlWriteClient;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.recording.cause.LossCause;
@@ -186,6 +187,18 @@ abstract class MysqlFamilyAdapter implements DatabaseAdapter {
     return context.plan().settings().database().cluster() == null
         ? new MysqlClusterAdmin(context, flavor)
         : new AttachedMysqlAdmin(context, flavor);
+  }
+
+  @Override
+  public boolean isNodeInUse(AdapterContext context, String node) throws IOException {
+    String sql =
+        "SELECT id FROM information_schema.processlist WHERE id <> CONNECTION_ID() AND db = ? AND time < 60";
+    try (SqlSessionPool pool = new SqlSessionPool(MysqlConnector.forReads(context))) {
+      return pool.runQuery(
+          node,
+          ClusterChecks.STATUS_TIMEOUT,
+          session -> !session.queryRows(sql, NodeSchema.DATABASE).isEmpty());
+    }
   }
 
   @Override

@@ -19,6 +19,7 @@ import org.lossmeter.adapter.RowReader;
 import org.lossmeter.adapter.WriteClient;
 import org.lossmeter.adapters.server.ServerFaults;
 import org.lossmeter.adapters.server.ServerLauncher;
+import org.lossmeter.adapters.sql.SqlSessionPool;
 import org.lossmeter.adapters.sql.SqlWriteClient;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.recording.ProbeCodec;
@@ -222,6 +223,21 @@ public final class PostgresqlAdapter implements DatabaseAdapter {
     return context.plan().settings().database().cluster() == null
         ? new PostgresqlClusterAdmin(context)
         : new PostgresqlObserver(context);
+  }
+
+  @Override
+  public boolean isNodeInUse(AdapterContext context, String node) throws IOException {
+    String sql =
+        """
+        SELECT pid FROM pg_stat_activity
+        WHERE pid <> pg_backend_pid() AND backend_type = 'client backend'
+          AND application_name LIKE 'lossmeter%'
+          AND coalesce(state_change, now()) > now() - interval '1 minute'
+        """;
+    try (SqlSessionPool pool = new SqlSessionPool(PostgresqlConnector.forAdministration(context))) {
+      return pool.runQuery(
+          node, PostgresqlObserver.STATUS_TIMEOUT, session -> !session.queryRows(sql).isEmpty());
+    }
   }
 
   @Override

@@ -156,6 +156,12 @@ public class RedisAdapter implements DatabaseAdapter {
   }
 
   @Override
+  public boolean isNodeInUse(AdapterContext context, String node) throws IOException {
+    return new RedisConnector(context)
+        .runQuery(node, RedisConnector.STATUS_TIMEOUT, NodeUsage::isInUse);
+  }
+
+  @Override
   public RowReader createRowReader(AdapterContext context) {
     return new RedisRowReader(context);
   }

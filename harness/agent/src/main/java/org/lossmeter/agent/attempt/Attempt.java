@@ -27,6 +27,7 @@ import org.lossmeter.common.Json;
 import org.lossmeter.control.AttemptListing;
 import org.lossmeter.control.AttemptProgress;
 import org.lossmeter.control.AttemptStatus;
+import org.lossmeter.control.ClusterLeaseLimits;
 import org.lossmeter.control.KeptData;
 import org.lossmeter.control.Phase;
 import org.lossmeter.control.RoundFindingsStore;
@@ -50,6 +51,7 @@ public final class Attempt {
   private static final String FAULT_MARKER = "fault-began";
   private static final String ABORT_FILE_NAME = "abort.json";
   private static final String CLUSTER_LEASE_FILE_NAME = "cluster-lease.json";
+  private static final String APPROVERS_FILE_NAME = "lease-approvers.json";
 
   private final String attemptId;
   private final AttemptFiles files;
@@ -60,6 +62,7 @@ public final class Attempt {
   private final ChangeCounter changes = new ChangeCounter();
   private final Set<String> confirmedSteps = ConcurrentHashMap.newKeySet();
   private NetworkBackend network;
+  private boolean cleanupScheduled;
   private volatile State state = new State(List.of(), null, false);
   private volatile @Nullable Deployment deployment;
   private volatile @Nullable AttemptProgress progress;
@@ -201,8 +204,9 @@ public final class Attempt {
     if (cleanupDeferred) {
       LoggerFactory.getLogger(Attempt.class)
           .warn(
-              "The cluster lease of attempt {} has expired; its cleanup_hook, if any, is deferred until a coordinator allows it",
+              "The cluster lease of attempt {} has expired; its cleanup_hook, if any, is deferred until a coordinator or all agents allow it",
               attemptId);
+      scheduleDeferredCleanup();
       return;
     }
     if (Files.deleteIfExists(resolveMarker(RUNNING_MARKER))) {
@@ -220,8 +224,17 @@ public final class Attempt {
     clusterLease.renewLease(start);
   }
 
-  public void startLeaseRenewal(List<Endpoint> approvers) {
-    new UnattendedLeaseRenewal(clusterLease, approvers, context, this::isActive).scheduleRenewal();
+  public void startLeaseRenewal(List<Endpoint> approvers) throws IOException {
+    DurableFiles.replace(resolveApproversFile(), Json.toBytes(approvers));
+    new UnattendedLeaseRenewal(clusterLease, new Approvers(approvers, context), this::isActive)
+        .scheduleRenewal();
+  }
+
+  public boolean blocksCleanupOf(String otherAttemptId) {
+    return isActive()
+        || (!attemptId.equals(otherAttemptId)
+            && clusterLease.isPresent()
+            && clusterLease.isYoungerThan(ClusterLeaseLimits.RELEASE_AGE));
   }
 
   public boolean hasClusterLease() {
@@ -451,6 +464,23 @@ public final class Attempt {
   private void requireClusterLease() throws IOException {
     if (!clusterLease.allowsRun()) {
       throw new IOException("the cluster lease of attempt " + attemptId + " has expired");
+    }
+  }
+
+  private Path resolveApproversFile() {
+    return files.getDataDirectory().resolveSibling(APPROVERS_FILE_NAME);
+  }
+
+  private void scheduleDeferredCleanup() throws IOException {
+    AttemptPlan plan = state.plan();
+    if (!cleanupScheduled
+        && plan != null
+        && getDeployment().needsClusterCleanup()
+        && Files.exists(resolveApproversFile())) {
+      cleanupScheduled = true;
+      Endpoint[] agents =
+          Json.fromBytes(Files.readAllBytes(resolveApproversFile()), Endpoint[].class);
+      new DeferredCleanup(this, plan, new Approvers(List.of(agents), context)).scheduleCleanup();
     }
   }
 

@@ -180,12 +180,16 @@ public final class Deployment {
         .join();
   }
 
-  /** Restores an attached cluster if this agent hosts the controller or has run a hook. */
-  void cleanUpCluster() {
-    if (plan.settings().database().cluster() != null
+  /** An attached cluster is restored by the agent that hosts the controller or has run a hook. */
+  boolean needsClusterCleanup() {
+    return plan.settings().database().cluster() != null
         && (hooks.hasStartedHook()
             || processes.values().stream()
-                .anyMatch(process -> process.getRole() == Role.CONTROLLER))) {
+                .anyMatch(process -> process.getRole() == Role.CONTROLLER));
+  }
+
+  void cleanUpCluster() {
+    if (needsClusterCleanup()) {
       hooks.runCleanupHook(
           LocalConfiguration.load(options.localConfigurationFile()), plan.settings());
     }

@@ -56,13 +56,15 @@ public final class AgentService implements AgentApi {
   private final CampaignMarkerStore campaignMarkers;
   private final ClaimTracker claims = new ClaimTracker();
   private final LeaseHolderStore leaseHolders;
+  private final LeaseHolderStore cleanupHolders;
   private volatile long highestGeneration;
 
   public AgentService(AgentOptions options, AttemptRegistry attempts) throws IOException {
     this.options = options;
     this.attempts = attempts;
     campaignMarkers = new CampaignMarkerStore(options.dataDirectory());
-    leaseHolders = new LeaseHolderStore(options.dataDirectory());
+    leaseHolders = new LeaseHolderStore(options.dataDirectory().resolve("lease-holders.json"));
+    cleanupHolders = new LeaseHolderStore(options.dataDirectory().resolve("cleanup-holders.json"));
     generationFile = options.dataDirectory().resolve("generation.json");
     highestGeneration =
         Files.exists(generationFile)
@@ -189,11 +191,43 @@ public final class AgentService implements AgentApi {
   }
 
   @Override
+  public CompletableFuture<Boolean> allowsCleanup(String attemptId) {
+    return callAsync(() -> isIdleExceptFor(attemptId));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> approveCleanup(
+      String attemptId, Endpoint holder, List<Endpoint> approvers) {
+    return callAsync(
+        () -> {
+          // A coordinator that prepares an attempt after the check must find the holder listed.
+          synchronized (cleanupHolders) {
+            boolean approved =
+                isIdleExceptFor(attemptId)
+                    && Set.copyOf(approvers).containsAll(leaseHolders.listHolders());
+            if (approved) {
+              cleanupHolders.addHolders(List.of(holder));
+            }
+            return approved;
+          }
+        });
+  }
+
+  @Override
+  public CompletableFuture<List<Endpoint>> listCleanupHolders() {
+    return callAsync(cleanupHolders::listHolders);
+  }
+
+  @Override
   public CompletableFuture<Void> addLeaseHolders(long generation, List<Endpoint> holders) {
     return runAsync(
         () -> {
           checkGeneration(generation);
-          leaseHolders.addHolders(holders);
+          try {
+            leaseHolders.addHolders(holders);
+          } finally {
+            cleanupHolders.removeHolders(holders);
+          }
         });
   }
 
@@ -434,6 +468,12 @@ public final class AgentService implements AgentApi {
   @Override
   public CompletableFuture<Void> commitRecording(String attemptId, String checksums) {
     return runAsync(() -> attempts.getAttempt(attemptId).commitRecording(checksums));
+  }
+
+  private boolean isIdleExceptFor(String attemptId) {
+    return !claims.hasCoordinator()
+        && attempts.listAttempts().stream()
+            .noneMatch(attempt -> attempt.blocksCleanupOf(attemptId));
   }
 
   /** Deletes the copies of the campaigns that {@code latest} supersedes. */

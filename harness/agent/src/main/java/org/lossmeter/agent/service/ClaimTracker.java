@@ -22,8 +22,12 @@ final class ClaimTracker {
     return new RunClaim(runId, renewalCount, Duration.ofNanos(System.nanoTime() - renewalNanos));
   }
 
+  synchronized boolean hasCoordinator() {
+    return !runId.isEmpty() && getClaim().age().compareTo(CONTACT_TIMEOUT) < 0;
+  }
+
   synchronized boolean approveLeaseRenewal() {
-    if (!runId.isEmpty() && getClaim().age().compareTo(CONTACT_TIMEOUT) < 0) {
+    if (hasCoordinator()) {
       return false;
     }
     approvalNanos = System.nanoTime();

@@ -15,8 +15,8 @@ final class LeaseHolderStore {
   private final Path file;
   private final Set<Endpoint> holders = new LinkedHashSet<>();
 
-  LeaseHolderStore(Path dataDirectory) throws IOException {
-    file = dataDirectory.resolve("lease-holders.json");
+  LeaseHolderStore(Path file) throws IOException {
+    this.file = file;
     if (Files.exists(file)) {
       holders.addAll(List.of(Json.fromBytes(Files.readAllBytes(file), Endpoint[].class)));
     }
@@ -28,8 +28,9 @@ final class LeaseHolderStore {
   }
 
   synchronized void removeHolders(List<Endpoint> agents) throws IOException {
-    agents.forEach(holders::remove);
-    DurableFiles.replace(file, Json.toBytes(holders));
+    if (holders.removeIf(agents::contains)) {
+      DurableFiles.replace(file, Json.toBytes(holders));
+    }
   }
 
   synchronized List<Endpoint> listHolders() {

@@ -71,6 +71,7 @@ public final class ClusterLeases {
   public void grantLeases(String attemptId, Collection<Endpoint> holders) throws IOException {
     sendGrants(attemptId, holders).requireAll("set-up");
     List<Endpoint> leasedAgents = holders.stream().filter(agents::contains).toList();
+    requireNoCleanup(leasedAgents);
     // An unreachable agent must not fail an attempt that does not use it.
     caller.callAgents(
         agents,
@@ -97,6 +98,7 @@ public final class ClusterLeases {
    * attempt may start. Call only while no attempt runs.
    */
   public boolean tryAcquireCluster() {
+    adoptCleanupHolders();
     finishAttempts();
     if (!leaseStartNanos.isEmpty()) {
       removeExpiredLeases();
@@ -124,6 +126,39 @@ public final class ClusterLeases {
     }
   }
 
+  /** Treats each clean-up that the agents approved among themselves as a lease that starts now. */
+  private void adoptCleanupHolders() {
+    List<Endpoint> holders = mergeHolders(queryCleanupHolders(agents, OPERATION_TIMEOUT).values());
+    if (!holders.isEmpty()) {
+      caller.callAgents(
+          agents,
+          OPERATION_TIMEOUT,
+          (agent, api) -> api.addLeaseHolders(generation.getAsLong(), holders));
+      knownAgents.addAll(holders);
+      holders.forEach(holder -> leaseStartNanos.put(holder, nanoClock.getAsLong()));
+    }
+  }
+
+  /** {@code leasedAgents} approve no clean-up now, but may have during a pause of this process. */
+  private void requireNoCleanup(List<Endpoint> leasedAgents) throws IOException {
+    Replies<List<Endpoint>> replies = queryCleanupHolders(leasedAgents, OPERATION_TIMEOUT);
+    replies.requireAll("set-up");
+    replies.values().putAll(queryCleanupHolders(agents, RENEWAL_TIMEOUT).values());
+    List<Endpoint> holders = mergeHolders(replies.values());
+    if (!holders.isEmpty()) {
+      throw new IOException(
+          "the agents " + holders + " may be running an earlier attempt's cleanup_hook");
+    }
+  }
+
+  private Replies<List<Endpoint>> queryCleanupHolders(List<Endpoint> recipients, Duration timeout) {
+    return caller.callAgents(recipients, timeout, (agent, api) -> api.listCleanupHolders());
+  }
+
+  private static List<Endpoint> mergeHolders(Map<Endpoint, List<Endpoint>> holdersByAgent) {
+    return holdersByAgent.values().stream().flatMap(List::stream).distinct().toList();
+  }
+
   private void addKnownAgent(Endpoint agent) {
     if (knownAgents.add(agent)) {
       leaseStartNanos.put(agent, nanoClock.getAsLong());
@@ -136,7 +171,7 @@ public final class ClusterLeases {
         caller
             .callAgents(agents, OPERATION_TIMEOUT, (agent, api) -> api.listLeaseHolders())
             .values();
-    List<Endpoint> holders = replies.values().stream().flatMap(List::stream).distinct().toList();
+    List<Endpoint> holders = mergeHolders(replies);
     holders.forEach(this::addKnownAgent);
     List<Endpoint> released =
         holders.stream().filter(holder -> !leaseStartNanos.containsKey(holder)).toList();

@@ -32,6 +32,7 @@ class ClusterLeasesTest {
 
   private final Set<String> leasedAttemptIds = new HashSet<>();
   private final Set<Object> storedHolders = new HashSet<>();
+  private final Set<Object> cleanupHolders = new HashSet<>();
   private final List<String> calls = new ArrayList<>();
   private final List<String> log = new ArrayList<>();
   private Duration now = Duration.ZERO;
@@ -127,6 +128,32 @@ class ClusterLeasesTest {
   }
 
   @Test
+  void waitsOnceForACleanupThatTheAgentsApprovedDuringItsPause() {
+    ClusterLeases successor = createLeases(IDLE_AGENT);
+    assertThat(successor.tryAcquireCluster()).isTrue();
+    cleanupHolders.add(AGENT);
+
+    assertThat(successor.tryAcquireCluster()).isFalse();
+    now = RELEASE_AGE.minusNanos(1);
+    assertThat(successor.tryAcquireCluster()).isFalse();
+    now = RELEASE_AGE;
+    assertThat(successor.tryAcquireCluster()).isTrue();
+    assertThat(createLeases(IDLE_AGENT).tryAcquireCluster()).isTrue();
+  }
+
+  @Test
+  void cleanupThatWasApprovedAfterTheAcquisitionFailsTheSetUp() throws IOException {
+    assertThat(leases.tryAcquireCluster()).isTrue();
+    cleanupHolders.add(AGENT);
+
+    assertThatThrownBy(() -> leases.grantLeases("first", AGENTS))
+        .hasMessageContaining("cleanup_hook");
+
+    assertThat(leases.tryAcquireCluster()).isTrue();
+    leases.grantLeases("second", AGENTS);
+  }
+
+  @Test
   void returningAgentCleansUpBeforeTheNextAttempt() {
     leasedAttemptIds.add("first");
     reachable = false;
@@ -206,6 +233,7 @@ class ClusterLeasesTest {
     }
     if (method.equals("addLeaseHolders")) {
       storedHolders.addAll((List<?>) arguments[1]);
+      cleanupHolders.removeAll((List<?>) arguments[1]);
     } else if (method.equals("removeLeaseHolders")) {
       storedHolders.removeAll((List<?>) arguments[1]);
     }
@@ -213,6 +241,7 @@ class ClusterLeasesTest {
         switch (method) {
           case "listClusterLeases" -> List.of();
           case "listLeaseHolders" -> List.copyOf(storedHolders);
+          case "listCleanupHolders" -> List.copyOf(cleanupHolders);
           case "getLeaseApprovalAge" -> now.minus(approvalTime);
           default -> null;
         });
@@ -230,7 +259,7 @@ class ClusterLeasesTest {
     }
     return CompletableFuture.completedFuture(
         switch (method) {
-          case "listLeaseHolders" -> List.of();
+          case "listLeaseHolders", "listCleanupHolders" -> List.of();
           case "readUptime" -> new Uptime("boot", now.toMillis());
           case "listClusterLeases" -> List.copyOf(leasedAttemptIds);
           case "getLeaseApprovalAge" -> now.minus(approvalTime);

@@ -3,6 +3,9 @@ package org.lossmeter.systemtests.trial;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -96,6 +99,34 @@ class AttachedInventoryTest {
     }
   }
 
+  @Test
+  void rebootedAgentCleansUpWithoutACoordinator() throws Exception {
+    AdapterContractTest.assumeInstalled("redis");
+    try (RedisDeployment deployment = new RedisDeployment(directory);
+        Socket reservation = new Socket()) {
+      deployment.startServers();
+      reservation.setReuseAddress(true);
+      reservation.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+      try (LossmeterProcess agent = startAgent(deployment, reservation.getLocalPort())) {
+        List<String> arguments = listTrialArguments(agent);
+        arguments.addAll(List.of("load.duration=10m", "load.rate=100"));
+        try (RunningTrial trial = new RunningTrial(directory, arguments.toArray(String[]::new))) {
+          trial.process.awaitStderr("writing to");
+          trial.process.killProcess();
+        }
+        agent.killProcess();
+      }
+      Path leaseFile = findLeaseFile();
+      DurableFiles.replace(leaseFile, Json.toBytes(new Uptime("earlier", 0)));
+      assertThat(directory.resolve("restored")).doesNotExist();
+
+      try (LossmeterProcess agent = startAgent(deployment, reservation.getLocalPort())) {
+        agent.waitUntil(() -> !Files.exists(leaseFile));
+        assertThat(directory.resolve("restored")).hasContent("staging");
+      }
+    }
+  }
+
   private Path findLeaseFile() throws IOException {
     try (Stream<Path> attempts = Files.list(directory.resolve("agent/attempts"))) {
       return attempts.findFirst().orElseThrow().resolve("cluster-lease.json");
@@ -121,7 +152,13 @@ class AttachedInventoryTest {
   }
 
   private LossmeterProcess startAgent(RedisDeployment deployment) throws IOException {
-    Credentials.generate(directory.resolve("credentials"));
+    return startAgent(deployment, 0);
+  }
+
+  private LossmeterProcess startAgent(RedisDeployment deployment, int port) throws IOException {
+    if (!Files.exists(directory.resolve("credentials"))) {
+      Credentials.generate(directory.resolve("credentials"));
+    }
     Files.writeString(directory.resolve("password"), RedisDeployment.PASSWORD);
     Files.writeString(
         directory.resolve("local.yaml"),
@@ -139,7 +176,7 @@ class AttachedInventoryTest {
         directory,
         "agent",
         "--data-directory=agent",
-        "--listen=127.0.0.1:0",
+        "--listen=127.0.0.1:" + port,
         "--credentials=credentials",
         "--local-config=local.yaml");
   }

@@ -1,0 +1,49 @@
+package org.lossmeter.adapters.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static org.lossmeter.adapters.testkit.ServerCluster.NODE_1;
+import static org.lossmeter.adapters.testkit.ServerCluster.NODE_2;
+import static org.lossmeter.adapters.testkit.ServerCluster.TIMEOUT;
+
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import org.lossmeter.adapter.AdapterContext;
+import org.lossmeter.adapter.Adapters;
+import org.lossmeter.adapter.ClusterObserver;
+import org.lossmeter.adapter.DatabaseAdapter;
+import org.lossmeter.adapter.DatabaseLogin;
+import org.lossmeter.process.BlockingTasks;
+
+/** Checks {@link DatabaseAdapter#isNodeInUse}. */
+public final class NodeUsageCheck {
+  private NodeUsageCheck() {}
+
+  /** {@code cluster} must be newly started. Closes its observer. */
+  public static void checkNodeUsage(ServerCluster cluster, DatabaseLogin login) throws IOException {
+    AdapterContext context = cluster.createAttachedContext(login);
+    DatabaseAdapter adapter = Adapters.find(context.plan().settings().database().type());
+    cluster.getObserver().close();
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () -> !adapter.isNodeInUse(context, NODE_1) && !adapter.isNodeInUse(context, NODE_2));
+
+    ServerCluster.awaitReply(cluster.sendWrite(NODE_1, "value"));
+    assertThat(adapter.isNodeInUse(context, NODE_1)).as("a primary under load").isTrue();
+
+    try (ClusterObserver observer = adapter.createClusterObserver(context)) {
+      await("a polled replica")
+          .atMost(TIMEOUT)
+          .until(
+              () -> {
+                CompletableFuture<Boolean> inUse =
+                    BlockingTasks.callAsync(() -> adapter.isNodeInUse(context, NODE_2));
+                while (!inUse.isDone()) {
+                  observer.getStatus(NODE_2);
+                }
+                return inUse.join();
+              });
+    }
+  }
+}
