@@ -49,3 +49,23 @@ agent would break the promise as before. A fixed maximum term: every dead agent 
 
 **Open.** With a dead coordinator and an unreachable agent, the attempt stops after 4 minutes (`unattended-lease-expires`, in
 `ClusterLeaseTest.unreachableApproverPreventsTheRenewal`).
+
+## Why no protocol among the agents can fix it
+
+Agent H runs an attempt. Agent U has been unreachable since before its grant, and the coordinator dies.
+
+| History | Events | Required |
+|---|---|---|
+| 1 | U is dead | H finishes the attempt, however long it is |
+| 2 | H is dead. A new coordinator reaches U | It starts an attempt after a bounded wait |
+| 3 | Both are alive but partitioned. A new coordinator reaches U | No overlap |
+
+H receives the same messages in 1 and 3, and the new coordinator in 2 and 3. The first two requirements therefore violate the third.
+H and U may each be a group of agents. The lease gives up the first, which costs one rerun and no finding.
+
+A developer (a model) considered two ways to narrow it, and built neither:
+
+- **Majorities.** A night that reaches only a minority could not run. Removing the dead agents from the inventory would make that
+  minority a majority, and allow an overlap that is impossible today.
+- **A lease in the cluster,** such as a session of H on each node. The argument does not exclude it while both sides reach the nodes.
+  But faults stop nodes. If H dies with most of them stopped, no successor could start the attempt whose `cleanup_hook` restores them.
