@@ -6,10 +6,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.lossmeter.adapter.Adapters;
 import org.lossmeter.common.BuildInfo;
+import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.UsageException;
+import org.lossmeter.control.AttemptListing;
 import org.lossmeter.coordinator.attempt.AttemptContext;
 import org.lossmeter.coordinator.attempt.DataRetention;
 import org.lossmeter.coordinator.campaign.CampaignContext;
@@ -84,13 +87,14 @@ public final class CampaignRun {
         fresh.writeTo(directory);
       }
       try (Fleet fleet = options.openFleet()) {
-        Collection<StoredAttempt> stored = StoredAttempt.listAttempts(fleet).values();
+        Map<Endpoint, List<AttemptListing>> listings = StoredAttempt.fetchListings(fleet);
+        Collection<StoredAttempt> stored = StoredAttempt.mergeListings(listings).values();
         CampaignIdentity identity =
             saved.isPresent() || !resume
                 ? saved.orElse(fresh)
                 : UnfinishedCampaigns.selectCampaign(
                         fleet,
-                        stored,
+                        listings,
                         planDigest,
                         directory,
                         lock.hasCreatedDirectory(),

@@ -3,7 +3,6 @@ package org.lossmeter.coordinator.campaign;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -17,6 +16,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.UsageException;
+import org.lossmeter.control.AttemptListing;
 import org.lossmeter.control.CampaignMarker;
 import org.lossmeter.coordinator.fleet.Fleet;
 import org.lossmeter.coordinator.fleet.StoredAttempt;
@@ -38,7 +38,7 @@ public final class UnfinishedCampaigns {
    */
   public static Optional<CampaignIdentity> selectCampaign(
       Fleet fleet,
-      Collection<StoredAttempt> attempts,
+      Map<Endpoint, List<AttemptListing>> listings,
       String planDigest,
       Path outputDirectory,
       boolean directoryCreated,
@@ -63,20 +63,23 @@ public final class UnfinishedCampaigns {
       }
     }
     Set<String> storedIds = new HashSet<>();
-    for (StoredAttempt attempt : attempts) {
+    for (StoredAttempt attempt : StoredAttempt.mergeListings(listings).values()) {
       CampaignIdentity identity = CampaignIdentity.parseLabels(attempt.plan().labels());
       if (identity.planDigest().equals(planDigest)) {
         storedIds.add(identity.campaignId());
         markers.putIfAbsent(identity.campaignId(), createPlaceholder(identity));
       }
     }
-    // With every agent reachable, a campaign without attempts was pruned or never started one.
-    boolean agentMissing = fleet.listAgents().stream().anyMatch(fleet::isLost);
+    // With every listing, a campaign without attempts has lost them or never started one. Its
+    // findings make a rebuild fail, but must not block every later night in a new directory.
+    boolean agentMissing = !listings.keySet().containsAll(fleet.listAgents());
     Predicate<CampaignMarker> rebuildable =
         marker ->
             marker.status() != CampaignMarker.Status.ENDED
                 && (storedIds.contains(marker.campaignId())
                     || agentMissing
+                    || (!marker.findings().isEmpty()
+                        && (!directoryCreated || marker.outputDirectory().equals(path)))
                     || hasUnreachableAttempt(marker, fleet));
     Comparator<CampaignMarker> byAge = Comparator.comparingLong(CampaignMarker::generation);
 

@@ -65,6 +65,30 @@ class CampaignRebuildTest extends SimulatedCampaignFixture {
     assertRebuiltWithLoss();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void unlistedLossStartsNoNewCampaign(boolean agentDisksLost) throws Exception {
+    fixture.writeCampaign(2, 0, LOAD);
+    LossmeterProcess first = startNight("out");
+    awaitNextController().finishAttempt(7);
+    awaitNextController();
+    first.getHandle().destroy();
+    first.awaitExit(3);
+    deleteDirectory("out");
+    if (agentDisksLost) {
+      fleet.restartAgents(/* keepFiles= */ false);
+    } else {
+      fleet.failCallsEverywhere("listAttempts");
+    }
+
+    LossmeterProcess second = fixture.startCampaign("out", "--resume", "--deadline=1s");
+
+    assertThat(second.awaitExit(2).readStderr()).contains("lost 7 acknowledged writes");
+    fleet.failCallsEverywhere();
+    assertThat(fixture.startCampaign("next", "--resume", "--deadline=1s").awaitExit(5).readStderr())
+        .contains("Starting campaign");
+  }
+
   @Test
   void resumeReopensNoAttemptWhoseAgentsHoldNothingNew() throws Exception {
     fixture.writeCampaign(3, 0, LOAD);
