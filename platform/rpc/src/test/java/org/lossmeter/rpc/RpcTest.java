@@ -110,9 +110,18 @@ public class RpcTest {
 
     assertThatThrownBy(api.echoBytes(new byte[13 << 20])::join)
         .hasMessageContaining("exceeds the limit");
-    assertThatThrownBy(
-            api.repeatRule(createRule(LinkRule.Kind.STALL, "x".repeat(1 << 20), "y"), 17)::join)
-        .hasMessageContaining("exceeds the limit");
+    assertThat(pending).isNotDone();
+  }
+
+  @Test
+  void deliversRepliesThatExceedAFrame() {
+    CompletableFuture<Void> pending = api.withholdReply();
+    LinkRule rule = createRule(LinkRule.Kind.STALL, "x".repeat(1 << 20), "y");
+
+    for (int ruleCount : new int[] {17, 33, 1}) {
+      assertThat(Collections.frequency(api.repeatRule(rule, ruleCount).join(), rule))
+          .isEqualTo(ruleCount);
+    }
     assertThat(pending).isNotDone();
   }
 

@@ -5,6 +5,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.io.IOException;
 import java.lang.reflect.Method;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -32,11 +33,22 @@ public final class RequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
     invokeMethod(request)
         .thenApply(
             result ->
-                RpcProtocol.encodeMessage(
+                RpcProtocol.encodeResponse(
                     new RpcProtocol.Response(
                         request.id(), Json.getMapper().valueToTree(result), null)))
         .exceptionally(failure -> encodeFailure(request, failure))
-        .thenAccept(context::writeAndFlush);
+        // One task writes all frames, so that those of two responses never interleave.
+        .thenAcceptAsync(
+            frames -> frames.forEach(context::writeAndFlush),
+            task -> runOnEventLoop(context, task));
+  }
+
+  private static void runOnEventLoop(ChannelHandlerContext context, Runnable task) {
+    if (context.executor().inEventLoop()) {
+      task.run();
+    } else {
+      context.executor().execute(task);
+    }
   }
 
   private CompletableFuture<?> invokeMethod(RpcProtocol.Request request) {
@@ -60,9 +72,9 @@ public final class RequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
     }
   }
 
-  private static ByteBuf encodeFailure(RpcProtocol.Request request, Throwable failure) {
+  private static List<ByteBuf> encodeFailure(RpcProtocol.Request request, Throwable failure) {
     LOGGER.debug("Call of {} failed", request.method(), failure);
-    return RpcProtocol.encodeMessage(
+    return RpcProtocol.encodeResponse(
         new RpcProtocol.Response(request.id(), null, Failures.describeFailure(failure)));
   }
 

@@ -2,6 +2,8 @@ package org.lossmeter.rpc.call;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
@@ -10,7 +12,9 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import java.io.IOException;
 import java.lang.reflect.Method;
 import java.lang.reflect.ParameterizedType;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +28,10 @@ import org.lossmeter.rpc.RpcException;
  */
 public final class RpcConnection extends SimpleChannelInboundHandler<ByteBuf> {
   private static final int MAX_PENDING_CALLS = 4_096;
+
+  /** A longer response does not fit into an array. */
+  private static final int MAX_RESPONSE_FRAMES = Integer.MAX_VALUE / RpcProtocol.MAX_FRAME_BYTES;
+
   private static final long MAX_UNSENT_BYTES = 4L * RpcProtocol.MAX_FRAME_BYTES;
 
   private record Call(
@@ -32,6 +40,7 @@ public final class RpcConnection extends SimpleChannelInboundHandler<ByteBuf> {
   private final String peer;
   private final EventLoop loop;
   private final Map<Long, Call> pendingCalls = new LinkedHashMap<>();
+  private final List<byte[]> responseFrames = new ArrayList<>();
   private @Nullable Channel channel;
   private long nextId;
   private boolean failed;
@@ -97,7 +106,16 @@ public final class RpcConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) throws IOException {
-    RpcProtocol.Response response = RpcProtocol.decodeMessage(frame, RpcProtocol.Response.class);
+    responseFrames.add(ByteBufUtil.getBytes(frame));
+    if (frame.readableBytes() == RpcProtocol.MAX_FRAME_BYTES) {
+      if (responseFrames.size() >= MAX_RESPONSE_FRAMES) {
+        throw new IOException("the response exceeds " + MAX_RESPONSE_FRAMES + " frames");
+      }
+      return;
+    }
+    ByteBuf message = Unpooled.wrappedBuffer(responseFrames.toArray(byte[][]::new));
+    responseFrames.clear();
+    RpcProtocol.Response response = RpcProtocol.decodeMessage(message, RpcProtocol.Response.class);
     Call call = pendingCalls.get(response.id());
     if (call == null) {
       return;

@@ -8,13 +8,15 @@ import java.io.IOException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.Type;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Json;
 
-/** The messages of an RPC connection, one JSON document per frame. */
+/** The JSON messages of an RPC connection. A request is one frame, and a response one or more. */
 public final class RpcProtocol {
   public static final int MAX_FRAME_BYTES = 16 << 20;
 
@@ -49,6 +51,17 @@ public final class RpcProtocol {
           "RPC message of " + bytes.length + " bytes exceeds the limit of " + MAX_FRAME_BYTES);
     }
     return Unpooled.wrappedBuffer(bytes);
+  }
+
+  /** Every frame except the last has {@link #MAX_FRAME_BYTES}, so the last may be empty. */
+  static List<ByteBuf> encodeResponse(Response response) {
+    byte[] bytes = Json.toBytes(response);
+    List<ByteBuf> frames = new ArrayList<>();
+    for (int offset = 0; offset <= bytes.length; offset += MAX_FRAME_BYTES) {
+      frames.add(
+          Unpooled.wrappedBuffer(bytes, offset, Math.min(MAX_FRAME_BYTES, bytes.length - offset)));
+    }
+    return frames;
   }
 
   static <T> T decodeMessage(ByteBuf frame, Class<T> type) {
