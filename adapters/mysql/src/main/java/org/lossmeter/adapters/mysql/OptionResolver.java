@@ -64,6 +64,9 @@ final class OptionResolver {
     if (semiSyncFiles) {
       unsafeOptions.refuseOptions();
     }
+    if (configured.isEnabled("gtid_strict_mode")) {
+      StartupSql.refuseLoggedStatements(fileOptions);
+    }
     NamedTimeZone.findZone(configured);
     resolver.addRequiredOptions(configured, semiSyncFiles);
     server.validateOptions(resolver.options);
@@ -122,6 +125,8 @@ final class OptionResolver {
     if (flavor instanceof MysqlFlavor) {
       fileOptions.addAll(PersistedVariables.readOptions(server, files, fileOptions, changes));
     }
+    fileOptions.addAll(
+        StartupSql.listAssignedOptions(fileOptions.stream().map(isolation::expandName).toList()));
     List<ServerOption> expanded = fileOptions.stream().map(isolation::expandName).toList();
     for (ClusterPlugin plugin : ClusterPlugin.values()) {
       refuseClusterPlugin(expanded, plugin);

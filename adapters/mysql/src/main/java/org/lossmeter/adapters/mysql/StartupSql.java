@@ -4,8 +4,11 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -13,11 +16,13 @@ import org.lossmeter.common.UsageException;
 
 /**
  * Checks the SQL that a user's server runs when it starts, or when a session or applier does. A
- * trial runs none of it, so every statement must be of a kind that cannot affect replication.
+ * trial runs none of it, so every statement must have equivalent options, or be of a kind that
+ * cannot affect replication.
  */
 final class StartupSql {
+  private static final String INIT_FILE = "init_file";
   private static final List<String> OPTION_NAMES =
-      List.of("init_file", "init_connect", "init_replica");
+      List.of(INIT_FILE, "init_connect", "init_replica");
 
   /** A quoted text or a comment. The server executes a comment that starts with ! or M!. */
   private static final Pattern QUOTE_OR_COMMENT =
@@ -32,6 +37,19 @@ final class StartupSql {
 
   private static final Pattern INSTRUMENTATION_STATEMENT =
       Pattern.compile("(?is)update performance_schema ?\\. ?setup_\\w+ set .*");
+
+  private static final Pattern INSTRUMENTATION_CALL =
+      Pattern.compile(
+          "(?i)call sys ?\\. ?ps_setup_(en|dis)able_(consumer|instrument) ?\\( ?'{2} ?\\)");
+
+  /** It can be repeated, creates no row, and leaves the system schema unchanged. */
+  private static final Pattern SCHEMA_STATEMENT =
+      Pattern.compile(
+          "(?is)create (database|schema|table) if not exists (?!mysql\\b|.*\\b(select|table|values)\\b).*");
+
+  private static final Pattern LOGGED_STATEMENT =
+      Pattern.compile(
+          "(?i)(create|alter|drop|rename|grant|revoke|flush|set (password|default role))\\b");
 
   private static final String BUILTIN_FUNCTIONS =
       "concat(_ws)?|replace|substring(_index)?|left|length|crc32|if(null)?|coalesce|cast|count|sum|avg|min|max"
@@ -66,10 +84,21 @@ final class StartupSql {
           "(?is)(names|character set|charset) .*|@\\w+ ?:?=.*|(session |local |@@(session\\.|local\\.)?)?"
               + "(character_set_\\w+|collation_\\w+|time_zone|lc_\\w+|sql_mode|autocommit|(\\w*wait|interactive|net_\\w+)_timeout"
               + "|max_(execution|statement)_time|long_query_time|sql_(safe_updates|select_limit)|max_join_size|(sort|join)_buffer_size"
+              + "|default_collation_for_utf8mb4|sql_big_selects|(tmp|max_heap)_table_size|information_schema_stats_expiry"
               + "|group_concat_max_len|optimizer_\\w+|(tx|transaction)_isolation) ?:?=.*"
               + "|session transaction isolation level [\\w ]+");
 
   private static final Pattern PARENTHESES = Pattern.compile("\\([^()]*\\)");
+
+  private static final Pattern LITERAL = Pattern.compile("''");
+
+  /**
+   * One statement of an option's SQL.
+   *
+   * @param code without comments, and with each quoted text as {@code ''}
+   * @param options those that have the statement's effect, if any
+   */
+  private record Statement(int number, String code, List<ServerOption> options) {}
 
   private StartupSql() {}
 
@@ -80,7 +109,29 @@ final class StartupSql {
     }
   }
 
-  private static void checkOption(ServerOption option) {
+  /** Returns the options that replace the init_file's SET GLOBAL statements. */
+  static List<ServerOption> listAssignedOptions(List<ServerOption> options) {
+    return ServerOption.findLast(options, INIT_FILE).stream()
+        .flatMap(option -> parseStatements(option).stream())
+        .flatMap(statement -> statement.options().stream())
+        .toList();
+  }
+
+  /** Throws if the init_file writes to the binary log, which a replica does despite read_only. */
+  static void refuseLoggedStatements(List<ServerOption> options) {
+    for (ServerOption option : ServerOption.findLast(options, INIT_FILE).stream().toList()) {
+      for (Statement statement : parseStatements(option)) {
+        if (LOGGED_STATEMENT.matcher(statement.code()).lookingAt()) {
+          throw new UsageException(
+              "%s logs a transaction on each replica in statement %s, which stops its applier under gtid_strict_mode; if each of your nodes has its own gtid_domain_id, put an empty %s in a second file"
+                  .formatted(option, statement.number(), option.name()));
+        }
+      }
+    }
+  }
+
+  private static List<Statement> parseStatements(ServerOption option) {
+    Queue<String> literals = new ArrayDeque<>();
     String code =
         QUOTE_OR_COMMENT
             .matcher(readSql(option))
@@ -89,11 +140,32 @@ final class StartupSql {
                   if (match.group(1) != null) {
                     return match.group(1).replaceAll("\\W", "");
                   }
-                  return match.group(2) == null ? "''" : " ";
+                  if (match.group(2) != null) {
+                    return " ";
+                  }
+                  literals.add(match.group().substring(1, match.group().length() - 1));
+                  return "''";
                 });
-    String[] statements = code.replaceAll("\\s+", " ").split(";", -1);
-    for (int index = 0; index < statements.length; index++) {
-      if (!isIsolated(option, statements[index].strip())) {
+    List<Statement> statements = new ArrayList<>();
+    for (String text : code.replaceAll("\\s+", " ").split(";", -1)) {
+      int number = statements.size() + 1;
+      List<String> ownLiterals =
+          LITERAL.matcher(text).results().map(unused -> literals.remove()).toList();
+      statements.add(
+          new Statement(
+              number,
+              text.strip(),
+              option.getVariableName().equals(INIT_FILE)
+                  ? GlobalAssignments.convertStatement(
+                      text.strip(), ownLiterals, INIT_FILE + ", statement " + number)
+                  : List.of()));
+    }
+    return statements;
+  }
+
+  private static void checkOption(ServerOption option) {
+    for (Statement statement : parseStatements(option)) {
+      if (statement.options().isEmpty() && !isIsolated(option, statement.code())) {
         String remedy =
             PersistedVariables.isPersistedFile(option.origin())
                 ? "list a copy of %s without it as a server file".formatted(option.origin())
@@ -101,13 +173,14 @@ final class StartupSql {
                     .formatted(option.name());
         throw new UsageException(
             "%s changes replication or runs other code in statement %s, but a trial runs no SQL from the files; %s"
-                .formatted(option, index + 1, remedy));
+                .formatted(option, statement.number(), remedy));
       }
     }
   }
 
   private static boolean isIsolated(ServerOption option, String statement) {
-    if (ACCOUNT_STATEMENT.matcher(statement).matches()) {
+    if (Stream.of(ACCOUNT_STATEMENT, SCHEMA_STATEMENT, INSTRUMENTATION_CALL)
+        .anyMatch(kind -> kind.matcher(statement).matches())) {
       return true;
     }
     // It is an application's write. Those of the other options would bypass a replica's read_only.
@@ -137,7 +210,7 @@ final class StartupSql {
 
   private static String readSql(ServerOption option) {
     String value = Objects.requireNonNullElse(option.value(), "");
-    if (!option.getVariableName().equals("init_file") || value.isEmpty()) {
+    if (!option.getVariableName().equals(INIT_FILE) || value.isEmpty()) {
       return value;
     }
     try {

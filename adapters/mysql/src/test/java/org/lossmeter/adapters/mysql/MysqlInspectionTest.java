@@ -252,6 +252,39 @@ class MysqlInspectionTest {
     assertThat(Files.getLastModifiedTime(data).toMillis()).as("mtime of datadir").isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"mysql", "mariadb"})
+  void globalAssignmentsOfTheInitFileOverrideTheOptions(String type) throws IOException {
+    String initFile =
+        writeInitFile(
+            """
+            CREATE DATABASE IF NOT EXISTS `shop` CHARACTER SET 'utf8mb4';
+            CREATE TABLE IF NOT EXISTS shop.jobs (id INT PRIMARY KEY, name VARCHAR(20) DEFAULT 'it''s');
+            CALL sys.ps_setup_enable_consumer('statements');
+            SET GLOBAL table_open_cache = 900, @@GLOBAL.time_zone = '+02:00';
+            SET GLOBAL slow_query_log_file = "/var/log/slow.log";
+            """);
+
+    assertThat(
+            inspectFile(type, initFile + "|table_open_cache=800").nodes().get("database-1").lines())
+        .containsExactly(
+            "table_open_cache = 800", "table_open_cache = 900", "default_time_zone = \"+02:00\"");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"GRANT SELECT ON shop.* TO app", "CREATE DATABASE IF NOT EXISTS shop"})
+  void loggedInitStatementIsRefusedUnderStrictGtids(String sql) throws IOException {
+    String initFile = writeInitFile("SELECT 1;\n" + sql + ";");
+
+    assertThatThrownBy(() -> inspectFile("mariadb", initFile + "|gtid_strict_mode=1"))
+        .hasMessageContainingAll("statement 2", "gtid_strict_mode");
+    assertThat(inspectFile("mariadb", initFile).nodes()).hasSize(5);
+  }
+
+  private String writeInitFile(String sql) throws IOException {
+    return "init_file=" + Files.writeString(directory.resolve("start.sql"), sql);
+  }
+
   @Test
   void persistedVariablesOverrideTheFiles() throws IOException {
     Files.writeString(

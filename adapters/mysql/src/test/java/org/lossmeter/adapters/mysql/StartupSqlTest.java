@@ -24,6 +24,7 @@ class StartupSqlTest {
         "INSERT INTO `audit`.`logins` VALUES (CONNECTION_ID(), NOW())",
         "insert into auditlog.accesslog(id,time,name) values(connection_id(),now(),substring_index(user(),'@',1));",
         "SELECT COUNT(*) FROM shop.orders FORCE INDEX (PRIMARY); SELECT * FROM shop.items ORDER BY id",
+        "SET default_collation_for_utf8mb4 = utf8mb4_general_ci, sql_big_selects = 1",
         "SELECT 1; LOAD INDEX INTO CACHE shop.items",
         "UPDATE performance_schema.setup_instruments SET enabled = 'YES'",
         "SET sql_mode = (SELECT REPLACE(@@sql_mode, 'ONLY_FULL_GROUP_BY', ''))"
@@ -79,6 +80,32 @@ class StartupSqlTest {
 
     assertThatThrownBy(() -> StartupSql.requireIsolated(options))
         .hasMessageContaining("statement 2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SET GLOBAL sync_binlog = 0",
+        "SET GLOBAL rpl_semi_sync_slave_enabled = 1",
+        "SET GLOBAL SLAVE_EXEC_MODE = IDEMPOTENT",
+        "SET GLOBAL replicate_ignore_db = 'shop'",
+        "SET GLOBAL read_only = OFF",
+        "SET GLOBAL init_connect = 'COMMIT'",
+        "SET GLOBAL max_connections = DEFAULT",
+        "SET GLOBAL max_connections = configure()",
+        "SET GLOBAL max_connections = 500, sync_binlog = 0",
+        "CREATE TABLE IF NOT EXISTS shop.copy AS SELECT configure()",
+        "CREATE TABLE IF NOT EXISTS mysql.gtid_slave_pos_aria (id INT)",
+        "CALL sys.execute_prepared_stmt('STOP REPLICA')"
+      })
+  void initFileStatementWithoutAnEquivalentOptionIsRefused(String sql, @TempDir Path directory)
+      throws IOException {
+    Path script = Files.writeString(directory.resolve("start.sql"), sql);
+    List<ServerOption> options =
+        List.of(new ServerOption("init_file", script.toString(), "my.cnf"));
+
+    assertThatThrownBy(() -> StartupSql.requireIsolated(options))
+        .hasMessageContaining("statement 1");
   }
 
   private static void checkSql(String sql) {

@@ -73,13 +73,14 @@ record PatroniFile(
               + "|.*/(scope|name|watchdog|standby_cluster|(ignore_)?slots|method|initdb|users|post_(init|bootstrap)"
               + "|listen|(connect|proxy)_address|(bin|config|data)_dir|bin_name|custom_conf|pgpass|database|pg_(hba|ident)"
               + "|authentication|superuser|replication|(pg_)?rewind|krbsrvname|use_unix_socket(_repl)?"
-              + "|callbacks|pre_promote|before_stop|create_replica_methods?|basebackup)"
+              + "|callbacks|pre_promote|before_stop|create_replica_methods?|basebackup|stats_temp_directory)"
               + "|.*/recovery_conf/(primary_.*|recovery_target.*|.*_command|.*trigger_file)");
 
-  /** A number, a duration or a switch, none of which can be a command or a secret. */
+  /** A number, a duration, a switch or a keyword, none of which can be a command or a secret. */
   private static final Pattern PLAIN_VALUE =
       Pattern.compile(
-          "(?i)(-?[\\d.]+ ?[a-z]{0,3})?|null|true|false|on|off|yes|no|quorum|local|remote_(write|apply)");
+          "(?i)(-?[\\d.]+ ?[a-z]{0,3})?|null|true|false|on|off|yes|no|quorum|local|remote_(write|apply)"
+              + "|replica|logical|hot_standby|always|fast|debug|info|warning|error");
 
   /** Matches the first line of a script, and the shell wrapper that pip writes for a long path. */
   private static final Pattern INTERPRETER =
@@ -133,9 +134,7 @@ record PatroniFile(
     flattenContent()
         .forEach(
             (pointer, value) -> {
-              if (!isIsolated(pointer, value)
-                  && !isApplied(pointer, value)
-                  && !PARAMETER_KEY.matcher(pointer).matches()) {
+              if (!isAccepted(pointer, value)) {
                 throw new UsageException(
                     "%s: %s is not a known key with a number or a switch, so it can neither run nor be dropped; if Patroni ignores it, remove it"
                         .formatted(getLocation(pointer), formatKey(pointer)));
@@ -296,6 +295,7 @@ record PatroniFile(
     }
     String key = pointer.substring(pointer.lastIndexOf('/') + 1);
     return ISOLATED_KEY.matcher(pointer).matches()
+        || (value.isValueNode() && PostgresqlFormat.INSTANCE.isIsolated(key, value.asText()))
         || value.has("command")
         || content.findValues("create_replica_methods").stream()
             .flatMap(JsonNode::valueStream)
@@ -306,14 +306,32 @@ record PatroniFile(
     return pointer.substring(1).replace('/', '.');
   }
 
-  private static void addValues(Map<String, JsonNode> values, String pointer, JsonNode value) {
-    if (OPEN_SECTION.matcher(pointer).matches()) {
+  private boolean isAccepted(String pointer, JsonNode value) {
+    return isIsolated(pointer, value)
+        || isApplied(pointer, value)
+        || PARAMETER_KEY.matcher(pointer).matches();
+  }
+
+  /** An unknown section, such as a misplaced one, is split if each of its keys is accepted. */
+  private void addValues(Map<String, JsonNode> values, String pointer, JsonNode value) {
+    Map<String, JsonNode> children = new LinkedHashMap<>();
+    boolean isOpen = OPEN_SECTION.matcher(pointer).matches();
+    // A section such as parameters_primary could override the parameters that a trial needs.
+    if (isOpen || !(isAccepted(pointer, value) || pointer.contains(PARAMETER_SECTION + "_"))) {
       value
           .properties()
           .forEach(
               entry ->
                   addValues(
-                      values, pointer + "/" + entry.getKey().replace("/", "~1"), entry.getValue()));
+                      children,
+                      pointer + "/" + entry.getKey().replace("/", "~1"),
+                      entry.getValue()));
+    }
+    if (isOpen
+        || (!children.isEmpty()
+            && children.entrySet().stream()
+                .allMatch(key -> isAccepted(key.getKey(), key.getValue())))) {
+      values.putAll(children);
     } else {
       values.put(pointer, value);
     }

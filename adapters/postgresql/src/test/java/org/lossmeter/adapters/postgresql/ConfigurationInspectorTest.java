@@ -28,6 +28,7 @@ import org.lossmeter.adapter.ConfigurationInspection;
 import org.lossmeter.adapters.server.ServerPrograms;
 import org.lossmeter.common.KnownIssue;
 import org.lossmeter.common.UsageException;
+import org.lossmeter.recording.observation.ConfigurationObservation;
 import org.lossmeter.recording.observation.SettingChange;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.ReplicationMode;
@@ -711,6 +712,20 @@ class ConfigurationInspectorTest {
         assertThatCode(inspection).doesNotThrowAnyException();
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "postgresql: {cluster_name: hunter2, unix_socket_directories: /hunter2}",
+        "log_level: INFO;postgresql: {wal_level: replica}",
+        "bootstrap: {postgresql: {parameters: {synchronous_commit: local, archive_command: hunter2}}}"
+      })
+  void acceptsMisplacedPatroniKeysWithoutListingThem(String content) throws IOException {
+    ConfigurationObservation node = inspectFile("a.yml", content).nodes().get("database-1");
+
+    assertThat(node.lines()).isEmpty();
+    assertThat(node.toString()).doesNotContain("hunter2");
   }
 
   @Test
