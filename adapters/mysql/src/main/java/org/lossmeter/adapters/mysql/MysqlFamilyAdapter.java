@@ -148,6 +148,11 @@ abstract class MysqlFamilyAdapter implements DatabaseAdapter {
   }
 
   @Override
+  public String normalizeSettingName(String name) {
+    return OptionPolicy.INSTANCE.resolveAlias(name);
+  }
+
+  @Override
   public Optional<String> findSettingProblem(String name, String value) {
     if (ServerVariables.normalizeName(name).matches("rpl_semi_sync_.*_enabled")
         && !value.matches("(?i)on|off|true|false|1|0")) {

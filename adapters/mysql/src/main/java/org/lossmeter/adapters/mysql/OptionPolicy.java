@@ -1,6 +1,7 @@
 package org.lossmeter.adapters.mysql;
 
 import java.util.Locale;
+import java.util.Map;
 import java.util.regex.Pattern;
 import org.lossmeter.adapters.configuration.ConfigurationFormat;
 
@@ -23,7 +24,25 @@ final class OptionPolicy extends ConfigurationFormat {
               + ReplicationFilters.NAMES
               + ")");
 
+  private static final Map<String, String> ALIASES =
+      Map.of(
+          "replica_parallel_threads", "replica_parallel_workers",
+          "tx_isolation", "transaction_isolation",
+          "table_cache", "table_open_cache",
+          "tmp_memory_table_size", "tmp_table_size",
+          "log_slow_query", "slow_query_log",
+          "log_slow_query_time", "long_query_time",
+          "log_slow_min_examined_row_limit", "min_examined_row_limit");
+
   private OptionPolicy() {}
+
+  /** Returns one key for all names of a variable. The prefix maximum_ sets a separate limit. */
+  String resolveAlias(String name) {
+    String stem =
+        ServerVariables.normalizeName(name)
+            .replaceFirst("^((loose|skip|enable|disable|autoset)_)+", "");
+    return ALIASES.getOrDefault(stem, stem);
+  }
 
   @Override
   public String normalizeName(String name) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.recording.observation.SettingChange;
 import org.lossmeter.settings.ConfigurationFiles;
@@ -57,6 +58,7 @@ final class OptionResolver {
     } else {
       resolver.addDefaults(serverSettings);
     }
+    resolver.refuseRepeatedSettings(serverSettings);
     serverSettings.forEach(resolver::addServerSetting);
     ServerVariables configured = server.resolveVariables(resolver.options);
     UnsafeOptions unsafeOptions = new UnsafeOptions(fileOptions, configured);
@@ -150,13 +152,43 @@ final class OptionResolver {
     }
   }
 
+  /** Only the server program knows its abbreviations, so their precedence is lost by now. */
+  private void refuseRepeatedSettings(List<ServerOption> serverSettings) {
+    Map<String, ServerOption> settingsByName = new TreeMap<>();
+    for (ServerOption setting : serverSettings) {
+      ServerOption other =
+          settingsByName.put(
+              OptionPolicy.INSTANCE.resolveAlias(isolation.expandName(setting).name()), setting);
+      if (other != null) {
+        throw new UsageException(setting + " is set twice, also as " + other.name());
+      }
+    }
+  }
+
+  /** A loose setting replaces its other spellings, so the server must not skip it as unknown. */
+  private ServerOption translateLooseSetting(ServerOption setting) {
+    String name = setting.getVariableName();
+    if (!ServerVariables.normalizeName(setting.name()).equals("loose_" + name)) {
+      return setting;
+    }
+    ServerVariables variables = server.resolveVariables(options);
+    return Stream.of(name, OptionPolicy.INSTANCE.resolveAlias(name))
+        .filter(variables::hasVariable)
+        .findFirst()
+        .map(
+            known ->
+                new ServerOption(
+                    "loose_" + variables.getServerName(known), setting.value(), setting.origin()))
+        .orElse(setting);
+  }
+
   private void addServerSetting(ServerOption setting) {
     if (isolation.isReserved(setting)) {
       throw new UsageException(setting + " is refused: it abbreviates a reserved option");
     }
     String name = setting.getVariableName();
     if (!setting.name().startsWith(SEMI_SYNC_PREFIX)) {
-      addUserOption(setting);
+      addUserOption(translateLooseSetting(setting));
       return;
     }
     // Unlike a file, a trial's semi-sync setting must take effect, whichever plug-in generation the

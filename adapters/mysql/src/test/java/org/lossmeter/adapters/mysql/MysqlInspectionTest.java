@@ -281,6 +281,32 @@ class MysqlInspectionTest {
     assertThat(inspectFile("mariadb", initFile).nodes()).hasSize(5);
   }
 
+  @Test
+  void abbreviatedSettingMustNotRepeatAnother() {
+    assertThatThrownBy(
+            () ->
+                inspectFile(
+                    "mariadb",
+                    "log_bin",
+                    "database.settings.sync_binlog=1",
+                    "database.settings.sync_bin=0"))
+        .hasMessageContainingAll("sync_binlog", "twice");
+  }
+
+  @Test
+  void looseOverrideAppliesInEitherSpelling() throws IOException {
+    assertThat(
+            inspectFile(
+                    "mariadb",
+                    "log_bin",
+                    "database.settings.slave_net_timeout=5",
+                    "database.settings.loose_replica_net_timeout=7")
+                .nodes()
+                .get("database-1")
+                .lines())
+        .containsExactly("loose_slave_net_timeout = 7");
+  }
+
   private String writeInitFile(String sql) throws IOException {
     return "init_file=" + Files.writeString(directory.resolve("start.sql"), sql);
   }

@@ -3,10 +3,14 @@ package org.lossmeter.adapters.mysql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.common.UsageException;
@@ -17,6 +21,46 @@ import org.lossmeter.settings.SettingsLoader;
 import org.lossmeter.settings.TrialSettings;
 
 class MysqlSettingsTest {
+  @ParameterizedTest
+  @CsvSource({
+    "rpl_semi_sync_source_timeout, rpl_semi_sync_master_timeout",
+    "sync_binlog, sync-binlog",
+    "sync_binlog, loose_sync_binlog",
+    "skip_innodb_doublewrite, innodb_doublewrite",
+    "slave_parallel_workers, slave_parallel_threads"
+  })
+  void laterOverrideReplacesAnotherSpelling(String earlierName, String laterName) {
+    List<String> overrides =
+        List.of(
+            "database.type=mariadb",
+            "database.settings." + earlierName + "=1",
+            "database.settings." + laterName + "=0");
+
+    assertThat(SettingsLoader.load(null, overrides, 2).database().settings())
+        .isEqualTo(Map.of(laterName, "0"));
+  }
+
+  @Test
+  void overrideReplacesAnotherSpellingOfTheFile(@TempDir Path directory) throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("trial.yaml"), "database: {type: mysql, settings: {sync-binlog: 1}}");
+    List<String> overrides =
+        List.of("database.settings.sync_binlog=2", "database.settings.sync-binlog=3");
+
+    assertThat(SettingsLoader.load(file, overrides, 2).database().settings())
+        .isEqualTo(Map.of("sync-binlog", "3"));
+  }
+
+  @Test
+  void twoSpellingsInOneMappingMustHaveEqualValues() {
+    String mapping = "database={type: mysql, settings: {sync_binlog: 1, sync-binlog: %d}}";
+
+    assertThat(loadSettings(mapping.formatted(1)).database().settings()).hasSize(1);
+    assertThatThrownBy(() -> loadSettings(mapping.formatted(0)))
+        .hasMessageContainingAll("sync_binlog", "sync-binlog", "is set twice");
+  }
+
   @ParameterizedTest
   @CsvSource({
     "database.settings.plugin-load=auth_socket, plugin-load",

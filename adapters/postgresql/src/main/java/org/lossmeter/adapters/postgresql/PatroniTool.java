@@ -70,7 +70,9 @@ final class PatroniTool implements FailoverTool {
         "a replication.fallback_timeout of never or at least its ttl, " + Durations.format(ttl));
     requireSetting(
         fallback == null
-            || !settings.database().settings().containsKey(ServerParameters.SENDER_TIMEOUT),
+            || !PostgresqlFormat.INSTANCE
+                .normalizeSettings(settings)
+                .containsKey(ServerParameters.SENDER_TIMEOUT),
         "either replication.fallback_timeout or database.settings.wal_sender_timeout, because the first sets the second");
     requireSetting(
         settings.load().workers() <= MAX_WORKER_COUNT,

@@ -186,6 +186,11 @@ public final class PostgresqlAdapter implements DatabaseAdapter {
   }
 
   @Override
+  public String normalizeSettingName(String name) {
+    return PostgresqlFormat.INSTANCE.resolveAlias(name);
+  }
+
+  @Override
   public Optional<String> findSettingProblem(String name, String value) {
     return PostgresqlFormat.INSTANCE.findProblem(name, value);
   }

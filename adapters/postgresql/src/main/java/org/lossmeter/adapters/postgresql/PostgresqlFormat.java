@@ -1,6 +1,7 @@
 package org.lossmeter.adapters.postgresql;
 
 import java.util.Locale;
+import java.util.Map;
 import java.util.regex.Pattern;
 import org.lossmeter.adapters.configuration.ConfigurationFormat;
 import org.lossmeter.common.UsageException;
@@ -34,7 +35,15 @@ final class PostgresqlFormat extends ConfigurationFormat {
   private static final Pattern LABEL_NAME =
       Pattern.compile("application_name|event_source|log_line_prefix|(log_)?timezone");
 
+  private static final Map<String, String> ALIASES =
+      Map.of("sort_mem", "work_mem", "vacuum_mem", "maintenance_work_mem");
+
   private PostgresqlFormat() {}
+
+  /** Returns one key for all names of a parameter. */
+  String resolveAlias(String name) {
+    return ALIASES.getOrDefault(normalizeName(name), normalizeName(name));
+  }
 
   /** Returns whether the parameter is known to set only an identity or an outside resource. */
   boolean isIsolated(String name, String value) {

@@ -24,6 +24,19 @@ class PostgresqlSettingsTest {
   private final DatabaseAdapter adapter = Adapters.find("postgresql");
 
   @ParameterizedTest
+  @CsvSource({"synchronous_commit, synchronous-commit", "fsync, FSYNC", "work_mem, sort_mem"})
+  void laterOverrideReplacesAnotherSpelling(String earlierName, String laterName) {
+    List<String> overrides =
+        List.of(
+            "database.type=postgresql",
+            "database.settings." + earlierName + "=1",
+            "database.settings." + laterName + "=0");
+
+    assertThat(SettingsLoader.load(null, overrides, 2).database().settings())
+        .isEqualTo(Map.of(laterName, "0"));
+  }
+
+  @ParameterizedTest
   @CsvSource(
       delimiter = '|',
       quoteCharacter = '`',

@@ -119,6 +119,11 @@ public class RedisAdapter implements DatabaseAdapter {
   }
 
   @Override
+  public String normalizeSettingName(String name) {
+    return RedisFormat.INSTANCE.resolveAlias(name);
+  }
+
+  @Override
   public Optional<String> findSettingProblem(String name, String value) {
     return RedisFormat.INSTANCE.findProblem(name, value);
   }

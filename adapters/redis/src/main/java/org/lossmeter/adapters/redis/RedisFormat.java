@@ -28,7 +28,20 @@ final class RedisFormat extends ConfigurationFormat {
   private static final Pattern UNLISTED_NAME =
       Pattern.compile("user|rename-command|loadmodule|(search|ts|bf|cf)-.*|.*\\..*");
 
+  private static final Map<String, String> ALIASES =
+      Map.of(
+          "lua-time-limit", "busy-reply-threshold",
+          "lua-enable-deprecated-api", "lua-enable-insecure-api",
+          "slowlog-log-slower-than", "commandlog-execution-slower-than",
+          "slowlog-max-len", "commandlog-slow-execution-max-len");
+
   private RedisFormat() {}
+
+  /** Returns one key for all names of a parameter. */
+  String resolveAlias(String name) {
+    String normalized = normalizeName(name).replace("ziplist", "listpack");
+    return ALIASES.getOrDefault(normalized, normalized);
+  }
 
   /**
    * Returns whether the canonical {@code name} is known to set only an identity or an outside

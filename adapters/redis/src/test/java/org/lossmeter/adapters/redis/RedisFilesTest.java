@@ -44,6 +44,19 @@ class RedisFilesTest {
   @TempDir Path directory;
 
   @ParameterizedTest
+  @CsvSource({"min-slaves-to-write, min-replicas-to-write", "lua-time-limit, busy-reply-threshold"})
+  void shouldReplaceAnotherSpellingOfAnOverride(String earlierName, String laterName) {
+    List<String> overrides =
+        List.of(
+            "database.type=redis",
+            "database.settings." + earlierName + "=1",
+            "database.settings." + laterName + "=0");
+
+    assertThat(SettingsLoader.load(null, overrides, 2).database().settings())
+        .isEqualTo(Map.of(laterName, "0"));
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"redis", "valkey"})
   void shouldRunTheSameParametersAsADirectlyStartedServer(String type) throws Exception {
     writeFile("conf.d/site/10-fast.conf", "appendonly no\ninclude nested.conf\nsave 60 5");

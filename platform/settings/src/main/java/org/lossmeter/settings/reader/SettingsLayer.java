@@ -1,11 +1,17 @@
 package org.lossmeter.settings.reader;
 
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.lossmeter.settings.DatabaseSettings;
+import org.lossmeter.settings.topology.DatabaseType;
 import org.lossmeter.settings.yaml.Section;
 import org.lossmeter.settings.yaml.Value;
 import org.lossmeter.settings.yaml.YamlFile;
@@ -15,7 +21,7 @@ import org.lossmeter.settings.yaml.YamlFile;
  * {@code load.rate: 1} are the same. Immutable.
  */
 public final class SettingsLayer {
-  public static final SettingsLayer EMPTY = new SettingsLayer(Map.of());
+  public static final SettingsLayer EMPTY = new SettingsLayer(Map.of(), List.of());
 
   static final Set<String> LOAD_LENGTHS = Set.of("load.duration", "load.writes", "load.stages");
 
@@ -38,17 +44,23 @@ public final class SettingsLayer {
           "fault",
           "conditions");
 
+  private static final String SERVER_PREFIX = "database.settings.";
+
   private final Map<String, Value> values;
 
-  private SettingsLayer(Map<String, Value> values) {
+  /** The values of each mapping or argument, in ascending precedence. */
+  private final List<Map<String, Value>> sources;
+
+  private SettingsLayer(Map<String, Value> values, List<Map<String, Value>> sources) {
     this.values = values;
+    this.sources = sources;
   }
 
   /** Returns the layer in which the setting or group {@code name} has {@code value}. */
   public static SettingsLayer of(String name, Value value) {
     Map<String, Value> values = new LinkedHashMap<>();
     addFlattened(name, value, values);
-    return new SettingsLayer(values);
+    return new SettingsLayer(values, List.of(values));
   }
 
   /** Returns whether the first segment of {@code name} is a group, such as {@code load}. */
@@ -59,11 +71,13 @@ public final class SettingsLayer {
   /** Parses {@code KEY=VALUE} arguments. The last one for a key takes precedence. */
   public static SettingsLayer parseOverrides(List<String> overrides) {
     Map<String, Value> values = new LinkedHashMap<>();
+    List<Map<String, Value>> sources = new ArrayList<>();
     for (String override : overrides) {
       Value value = YamlFile.parseOverride(override);
-      values.putAll(of(value.name(), value).values);
+      sources.add(of(value.name(), value).values);
     }
-    return new SettingsLayer(values);
+    sources.forEach(values::putAll);
+    return new SettingsLayer(values, sources);
   }
 
   /** Returns these values overridden by those of {@code layer}. */
@@ -73,15 +87,45 @@ public final class SettingsLayer {
         .filter(names -> !Collections.disjoint(names, layer.values.keySet()))
         .forEach(merged.keySet()::removeAll);
     merged.putAll(layer.values);
-    return new SettingsLayer(merged);
+    return new SettingsLayer(
+        merged, Stream.concat(sources.stream(), layer.sources.stream()).toList());
   }
 
   public Optional<Value> findValue(String name) {
     return Optional.ofNullable(values.get(name));
   }
 
+  /** Keeps only the last source's spelling of each entry of {@code database.settings}. */
   Section toSection() {
-    return new Section(values);
+    DatabaseType type =
+        DatabaseType.resolveType(
+            findValue("database.type").map(Value::asLabel).orElse(DatabaseSettings.DEFAULT_TYPE));
+    Map<String, String> spellings = new HashMap<>();
+    sources.forEach(source -> spellings.putAll(collectSpellings(source, type)));
+    Map<String, Value> effective = new LinkedHashMap<>(values);
+    effective
+        .keySet()
+        .removeIf(name -> name.startsWith(SERVER_PREFIX) && !spellings.containsValue(name));
+    return new Section(effective);
+  }
+
+  /** Returns the names of the server settings in {@code source}, by their normalized name. */
+  private static Map<String, String> collectSpellings(
+      Map<String, Value> source, DatabaseType type) {
+    Map<String, String> spellings = new HashMap<>();
+    source.forEach(
+        (name, value) -> {
+          if (name.startsWith(SERVER_PREFIX)) {
+            String other =
+                spellings.put(
+                    type.normalizeSettingName(name.substring(SERVER_PREFIX.length())), name);
+            if (other != null
+                && !Objects.requireNonNull(source.get(other)).asText().equals(value.asText())) {
+              throw value.createError("is set twice, also as " + other);
+            }
+          }
+        });
+    return spellings;
   }
 
   private static void addFlattened(String name, Value value, Map<String, Value> values) {

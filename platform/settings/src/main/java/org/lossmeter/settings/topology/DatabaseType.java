@@ -67,6 +67,11 @@ public interface DatabaseType {
     return Long.MAX_VALUE;
   }
 
+  /** Returns one key for all names in {@code database.settings} that set the same variable. */
+  default String normalizeSettingName(String name) {
+    return name;
+  }
+
   /**
    * Returns why an entry of {@code database.settings} is refused, as text that follows its name.
    */
