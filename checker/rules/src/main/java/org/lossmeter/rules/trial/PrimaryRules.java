@@ -38,16 +38,26 @@ final class PrimaryRules {
   private final TenureAcks acks;
   private final IdentitySet uncovered;
   private final IdentitySet absent;
+  private final IdentitySet absentUntilRoundEnd;
   private final long fromMillis;
   private final long untilMillis;
   private final List<Tenure> tenures;
   private final SuccessorRules successors;
 
-  /** {@code uncovered} and {@code absent} are the writes of the round {@code number}. */
-  PrimaryRules(Rounds rounds, int number, IdentitySet uncovered, IdentitySet absent) {
+  /**
+   * {@code uncovered} and {@code absent} are the writes of the round {@code number}. {@code
+   * absentUntilRoundEnd} omits those that only a later round's read lacks.
+   */
+  PrimaryRules(
+      Rounds rounds,
+      int number,
+      IdentitySet uncovered,
+      IdentitySet absent,
+      IdentitySet absentUntilRoundEnd) {
     this.rounds = rounds;
     this.uncovered = uncovered;
     this.absent = absent;
+    this.absentUntilRoundEnd = absentUntilRoundEnd;
     round = new RoundRules(rounds, number, rounds.observations.getRound(number));
     history = rounds.history;
     acks = new TenureAcks(round, history);
@@ -149,7 +159,7 @@ final class PrimaryRules {
 
   private Optional<Unverified> describeOverlap(
       ReasonDetail deficiency, Tenure tenure, IdentitySet overlapping) {
-    IdentitySet unchecked = overlapping.subtract(absent);
+    IdentitySet unchecked = overlapping.subtract(absentUntilRoundEnd);
     IdentitySet otherWrites = rounds.recording.outcomes().getIssued().subtract(unchecked);
     return unchecked.isEmpty()
         ? Optional.empty()

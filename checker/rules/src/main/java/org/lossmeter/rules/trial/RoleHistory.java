@@ -273,9 +273,13 @@ public final class RoleHistory {
         || (state.facts().gapStartMillis() == null && state.findSolePrimary().isPresent());
   }
 
-  /** Returns whether one process held both tenures, and replicated from no node in between. */
+  /**
+   * Returns whether one process held both tenures, and replicated from no node in between. A term
+   * between theirs may have made it a replica for a time that no poll observed.
+   */
   boolean isContinuous(Tenure first, Tenure second) {
     return isSameProcess(first.promotion(), second.promotion())
+        && second.promotion().term() <= first.promotion().term() + 1
         && states.listBetween(first.startMillis(), second.startMillis()).stream()
             .map(state -> state.facts().role())
             .noneMatch(role -> role.node().equals(first.getNode()) && mayReplicate(role));

@@ -30,24 +30,29 @@ final class UnverifiedAcks {
     IdentitySet possibleAcks = classes.getIdentities(Outcome.ACKNOWLEDGED).union(uncovered);
     List<IdentitySet> uncoveredByRound = rounds.splitBySendingRound(uncovered);
     List<IdentitySet> absentByRound = rounds.splitBySendingRound(possibleAcks.subtract(present));
+    List<IdentitySet> countedByRound = rounds.splitByRound(possibleAcks.subtract(present));
     List<IdentitySet> sentByRound = null;
     for (int number : rounds.listReadRounds()) {
       IdentitySet absent = absentByRound.get(number - 1);
+      IdentitySet counted = IdentitySet.unionAll(countedByRound.subList(0, number));
+      IdentitySet undecided = new IdentitySet();
       for (Rounds.Read read : rounds.reads) {
         if (read.round() == number && !read.undecided().isEmpty()) {
-          absent = absent.union(read.undecided());
-          addUndecidedAcks(read, read.undecided().intersect(present));
+          undecided.addRanges(read.undecided());
+          addUndecidedAcks(read, read.undecided().subtract(counted));
         }
       }
       PrimaryRules rules =
-          new PrimaryRules(rounds, number, uncoveredByRound.get(number - 1), absent);
+          new PrimaryRules(
+              rounds,
+              number,
+              uncoveredByRound.get(number - 1),
+              absent.union(undecided),
+              counted.union(undecided));
       for (PrimaryRules.Unverified primary : rules.listUnverified()) {
         if (sentByRound == null) {
           sentByRound = rounds.splitBySendingRound(possibleAcks);
         }
-        IdentitySet counted =
-            IdentitySet.unionAll(
-                rounds.splitByRound(possibleAcks.subtract(present)).subList(0, number));
         IdentitySet writes = IdentitySet.unionAll(sentByRound.subList(0, number)).subtract(counted);
         entries.add(new Entry(number, primary, writes.subtract(primary.laterAcks())));
       }

@@ -674,6 +674,73 @@ class PrimaryRulesTest {
         .isEqualTo(expected);
   }
 
+  @Test
+  void acksAfterAReadStayInTheBoundsOfTheirRoundIfALaterRoundLosesThem() {
+    builder.injectFault();
+    builder.roles.removeIf(role -> role.node().equals(FIRST) && role.millis() == 4_000);
+    builder.readIntermediatePrimary(builder.createRows(), true);
+    builder.promoteNode(-1);
+
+    assertFirstRoundCoversLaterLoss(builder.sendWrites(4, ACKNOWLEDGED));
+  }
+
+  @Test
+  void undecidedAcksStayInTheBoundsOfTheirRoundIfALaterRoundLosesThem() {
+    builder.endpoint = "proxy:5432";
+    readRestartWithoutTenAcks("2");
+    promoteAndServe(1);
+    IdentitySet undecided = new IdentitySet();
+    undecided.add(1, 21, 30);
+
+    assertFirstRoundCoversLaterLoss(undecided);
+  }
+
+  /** No poll sees the term between those of {@link #FIRST}, in which it may have been a replica. */
+  @ParameterizedTest
+  @CsvSource({"2, 0", "3, 20"})
+  void reelectedProcessIsANewPrimaryAfterAnUnobservedTerm(long term, long upper) {
+    builder.faultAction = "link-stall";
+    builder.successorOutcome = Outcome.UNANSWERED;
+    builder.injectFault();
+    builder.outcomes.add(1, 21, 30, ACKNOWLEDGED, FIRST);
+    builder.sendWrites(1, ACKNOWLEDGED);
+    builder.roles.removeIf(role -> role.millis() == 4_000);
+    builder.roles.add(new RoleObservation(3_500, FIRST, NodeRole.PRIMARY, term, "1", null, false));
+    builder.roles.add(new RoleObservation(4_000, FIRST, NodeRole.REPLICA, 4, "1", SECOND, false));
+    builder.roles.add(new RoleObservation(4_000, SECOND, NodeRole.PRIMARY, 4, "1", null, false));
+
+    assertBounds(0, upper);
+  }
+
+  @Test
+  void successorLosesTheAcksOfAFormerPrimaryThatRestartedAfterItsElection() {
+    builder.injectFault();
+    builder.roles.removeIf(role -> role.node().equals(FIRST) && role.millis() == 4_000);
+    builder.roles.add(new RoleObservation(4_200, FIRST, NodeRole.PRIMARY, 1, "2", null, false));
+    builder.outcomes.add(1, 21, 22, ACKNOWLEDGED, FIRST);
+    IdentitySet restartAcks = new IdentitySet();
+    restartAcks.add(1, 21, 22);
+    builder.readIntermediatePrimary(builder.createRows(restartAcks), true);
+    builder.processIdentity = "2";
+    builder.promoteNode(-1);
+
+    assertThat(builder.reconcile(builder.outcomes.getAcks(SECOND)).lostByNode())
+        .isEqualTo(Map.of(FIRST, 2L, SECOND, 10L));
+  }
+
+  private void assertFirstRoundCoversLaterLoss(IdentitySet lost) {
+    builder.finishRound(builder.createRows(), true);
+    builder.injectFault();
+    long lostCount = lost.getCardinality();
+
+    TrialResult result = builder.reconcile(lost);
+
+    assertThat(result.rounds())
+        .extracting(TrialResult.Round::lossBounds)
+        .containsExactly(new LossBounds(0, lostCount), new LossBounds(lostCount, lostCount));
+    assertThat(result.lossBounds()).isEqualTo(new LossBounds(lostCount, lostCount));
+  }
+
   private void readRestartWithoutTenAcks(String process) {
     builder.injectFault();
     builder.readIntermediatePrimary(builder.createRows(), true);
