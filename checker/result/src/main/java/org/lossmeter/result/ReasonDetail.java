@@ -71,7 +71,7 @@ public enum ReasonDetail {
       Reason.INSUFFICIENT_ACKS,
       "no write was seen to reach the primary at step '%s', although no step blocked its clients"),
   IDLE_UNTIL_DELIVERY(
-      Reason.INSUFFICIENT_ACKS, "%s was idle for %,d ms until its machine responded at step '%s'"),
+      Reason.INSUFFICIENT_ACKS, "%s was idle for %,d ms until a machine responded at step '%s'"),
   UNMARKED_CLIENTS(
       Reason.INSUFFICIENT_ACKS,
       "the acks before the fault cannot be counted for %,d of %,d clients, which recorded no marker of it"),

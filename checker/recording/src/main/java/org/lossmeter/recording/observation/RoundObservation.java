@@ -36,9 +36,9 @@ import org.lossmeter.recording.Marker;
  *     effect, by the step's name
  * @param droppedMillis how much of the load just before each injection the harness did not offer,
  *     by the step's name; null in format 3
- * @param deliveryMillis the time from the marker of each delayed injection until the primary's
- *     machine responded, by the step's name. After the first injection, it includes the part of the
- *     pause before the marker
+ * @param deliveryMillis the time from the marker of each delayed injection until the machines of
+ *     the primary and the targets responded, by the step's name. After the first injection, it
+ *     includes the part of the pause before the marker
  * @param primariesVerified whether the rules verified every primary when the round ended; the
  *     workers' events behind that may have been lost since
  * @param harness null in format 3, and if the fault or its load window is incomplete

@@ -8,19 +8,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.lossmeter.controller.TrialContext;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.load.PrimarySideWatch;
+import org.lossmeter.controller.port.AgentPort;
 import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.rules.trial.LoadRules;
+import org.lossmeter.rules.trial.RoleHistory;
 import org.lossmeter.settings.FaultStep;
 
 /**
- * Observes the workers and the primary's machine at each injection. It never delays one, because a
- * trigger may aim at a single ack.
+ * Observes the workers and the machines of the primary and the targets at each injection. It never
+ * delays one, because a trigger may aim at a single ack.
  */
 final class InjectionWatch {
   /** A marker's counters describe an injection that follows within this time. */
@@ -66,7 +69,18 @@ final class InjectionWatch {
             : context.workers().observeLoad();
     samples.add(counters.thenAccept(end -> recordDroppedLoad(step, end)));
     if (!step.describeAction().external()) {
-      watchDelivery(step, !injected, measurePauseMillis(step, begunSteps), confirmation);
+      List<StepObservation> earlierSteps =
+          begunSteps.stream().takeWhile(begun -> !begun.name().equals(step.name())).toList();
+      List<String> newTargets =
+          begunSteps.stream()
+              .filter(begun -> begun.name().equals(step.name()))
+              .flatMap(begun -> begun.targets().stream())
+              .filter(
+                  target ->
+                      earlierSteps.stream().noneMatch(earlier -> mayAffectProcess(earlier, target)))
+              .toList();
+      watchDelivery(
+          step, newTargets, !injected, measurePauseMillis(newTargets, earlierSteps), confirmation);
     }
     injected = true;
   }
@@ -105,25 +119,40 @@ final class InjectionWatch {
   }
 
   /**
-   * Returns how long the primary had answered neither the controller nor the load at the marker.
+   * Returns how long, at the marker, the primary had not acknowledged the load while it or a node
+   * of {@code targets} had not answered the controller.
    */
-  private long measurePauseMillis(FaultStep step, List<StepObservation> begunSteps) {
+  private long measurePauseMillis(List<String> targets, List<StepObservation> earlierSteps) {
+    RoleHistory history = context.monitor().getHistory();
     String primary =
-        context
-            .monitor()
-            .getHistory()
-            .findLastPrimary(marked.millis())
-            .map(RoleObservation::node)
-            .orElse(null);
+        history.findLastPrimary(marked.millis()).map(RoleObservation::node).orElse(null);
     if (primary == null
-        || begunSteps.stream()
-            .takeWhile(earlier -> !earlier.name().equals(step.name()))
-            .anyMatch(earlier -> mayDelayStatus(earlier, primary))) {
+        || earlierSteps.stream().anyMatch(earlier -> mayDelayStatus(earlier, primary))) {
       return 0;
     }
-    long silenceMillis = marked.millis() - context.monitor().getLastReplyMillis(primary);
+    long silenceMillis =
+        listWatchedProcesses(primary, targets).stream()
+            .filter(history.listNodes()::contains)
+            .mapToLong(node -> marked.millis() - context.monitor().getLastReplyMillis(node))
+            .reduce(0, Math::max);
     long idleMillis = context.workers().findRecentInterval(marked).computeIdleMillis(primary);
     return Math.max(0, Math.min(silenceMillis, idleMillis));
+  }
+
+  /**
+   * Returns the processes whose pause can both delay a step on {@code targets} and stop the acks of
+   * {@code primary}, as that of a synchronous replica does.
+   */
+  private static List<String> listWatchedProcesses(String primary, List<String> targets) {
+    return targets.contains(primary)
+        ? List.of(primary)
+        : Stream.concat(Stream.of(primary), targets.stream()).toList();
+  }
+
+  /** A link step can also disconnect its target from the controller. */
+  private static boolean mayAffectProcess(StepObservation step, String process) {
+    return mayDelayStatus(step, process)
+        || (step.injectsFault() && step.targets().contains(process));
   }
 
   static boolean mayDelayStatus(StepObservation step, String node) {
@@ -134,7 +163,11 @@ final class InjectionWatch {
 
   /** A late confirmation alone shows no pause, because a shutdown or a power cut takes its time. */
   private void watchDelivery(
-      FaultStep step, boolean first, long pauseMillis, CompletableFuture<?> confirmation) {
+      FaultStep step,
+      List<String> targets,
+      boolean first,
+      long pauseMillis,
+      CompletableFuture<?> confirmation) {
     // The load window already counts a pause before the first injection.
     long originMillis = marked.millis() - (first ? 0 : pauseMillis);
     long startMillis = context.clock().getMillis();
@@ -151,17 +184,22 @@ final class InjectionWatch {
           }
         });
     confirmation.whenComplete((confirmed, failure) -> response.complete(null));
-    context.timers().awaitDelay(PROBE_DELAY).thenRun(() -> probeMachine(startMillis, response));
+    context
+        .timers()
+        .awaitDelay(PROBE_DELAY)
+        .thenRun(() -> probeMachine(startMillis, targets, response));
   }
 
-  private void probeMachine(long startMillis, CompletableFuture<Void> response) {
+  private void probeMachine(
+      long startMillis, List<String> targets, CompletableFuture<Void> response) {
     if (!response.isDone()) {
       context
           .monitor()
           .getHistory()
           .findLastPrimary(startMillis)
-          .map(primary -> context.agents().getHost(primary.node()))
-          .ifPresent(agent -> agent.readUptime().thenRun(() -> response.complete(null)));
+          .map(primary -> context.agents().getHosts(listWatchedProcesses(primary.node(), targets)))
+          .map(agents -> Futures.awaitAll(agents.stream().map(AgentPort::readUptime)))
+          .ifPresent(replies -> replies.thenRun(() -> response.complete(null)));
     }
   }
 }
