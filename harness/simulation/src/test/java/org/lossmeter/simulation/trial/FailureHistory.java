@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Lists;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.result.Verdict;
@@ -19,17 +20,27 @@ final class FailureHistory {
   private final List<MachineFailure> machineFailures = new ArrayList<>();
   private final Set<Integer> repairedRounds = new TreeSet<>();
   private final Set<String> wipedNodes = new HashSet<>();
+  private final Set<MachineFailure> controllerFailures = new HashSet<>();
+  private Endpoint controllerAgent;
   private long firstFailureNanos = Long.MAX_VALUE;
   private boolean attemptEnded;
 
   FailureHistory(Simulator simulator, AttemptPlan plan) {
     this.simulator = simulator;
     this.plan = plan;
+    controllerAgent = plan.getProcess(ControllerLinks.CONTROLLER).agent();
   }
 
   void recordMachineFailure(MachineFailure failure) {
     machineFailures.add(failure);
+    if (plan.getProcess(failure.process()).agent().equals(controllerAgent)) {
+      controllerFailures.add(failure);
+    }
     firstFailureNanos = Math.min(firstFailureNanos, simulator.getNowNanos());
+  }
+
+  void recordControllerMove(Endpoint agent) {
+    controllerAgent = agent;
   }
 
   /** The restore after {@code round} copied back rows that a crash had destroyed. */
@@ -74,12 +85,13 @@ final class FailureHistory {
 
   boolean hasOnlyLostLedgerMinority() {
     return machineFailures.stream().map(MachineFailure::process).distinct().count() == 1
-        && machineFailures.stream().allMatch(this::hitsLedger);
+        && machineFailures.stream().allMatch(this::hitsOnlyLedger);
   }
 
   /** A pause excuses nothing, unless it costs the ledger its majority. */
   boolean mayExcuseAttempt() {
-    return machineFailures.stream().anyMatch(failure -> !failure.isPause() && !hitsLedger(failure))
+    return machineFailures.stream()
+            .anyMatch(failure -> !failure.isPause() && !hitsOnlyLedger(failure))
         || machineFailures.stream()
                 .filter(this::hitsLedger)
                 .map(MachineFailure::process)
@@ -96,6 +108,11 @@ final class FailureHistory {
     boolean unread = result.verdict() == Verdict.INVALID && mayExcuseAttempt();
     return Lists.countMatches(
         losses.subList(0, losses.size() - (unread ? 1 : 0)), loss -> !loss.writeIds().isEmpty());
+  }
+
+  /** The controller can move to the machine of a ledger node. */
+  private boolean hitsOnlyLedger(MachineFailure failure) {
+    return hitsLedger(failure) && !controllerFailures.contains(failure);
   }
 
   private boolean hitsLedger(MachineFailure failure) {

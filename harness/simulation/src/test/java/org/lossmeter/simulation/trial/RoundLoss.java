@@ -33,7 +33,8 @@ record RoundLoss(long endNanos, Set<Integer> writeIds) {
   }
 
   /**
-   * Returns the acks of earlier primaries that {@code promotion} lacked while it served clients.
+   * Returns the acks of earlier primaries that {@code promotion} lacked while it served clients. A
+   * node that restarts in an older term is still an earlier primary.
    */
   static List<GroundTruth.Ack> listLackedAcks(GroundTruth truth, GroundTruth.Promotion promotion) {
     return listLackedAcks(truth, promotion, truth.findLastAckIndex(promotion).orElse(0));
@@ -42,7 +43,10 @@ record RoundLoss(long endNanos, Set<Integer> writeIds) {
   static List<GroundTruth.Ack> listLackedAcks(
       GroundTruth truth, GroundTruth.Promotion promotion, int lastAckIndex) {
     return truth.getAcks().subList(0, lastAckIndex).stream()
-        .filter(ack -> ack.primary().startNanos() < promotion.startNanos())
+        .filter(
+            ack ->
+                ack.primary().startNanos() < promotion.startNanos()
+                    || ack.primary().term() < promotion.term())
         .filter(ack -> !promotion.inheritedWriteIds().contains(ack.writeId()))
         .toList();
   }

@@ -2,14 +2,11 @@ package org.lossmeter.simulation.trial;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.common.Json;
-import org.lossmeter.common.KnownIssue;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.result.Answer;
 import org.lossmeter.result.Verdict;
@@ -35,7 +32,8 @@ class ShortSimulationTest {
       longs = {
         4_711, 4_716, 56_685, 68_983, 69_373, 86_482, 91_118, 7_308_720, 124_540, 128_490, 132_805,
         135_663, 153_341, 894_762, 1_032_673, 7_314_048, 2_300_833, 2_206_647, 3_002_314, 3_022_993,
-        3_060_386, 3_158_498, 3_194_743, 3_355_248, 3_386_723, 3_399_263, 3_416_958, 3_480_638
+        3_060_386, 3_158_498, 3_194_743, 3_355_248, 3_386_723, 3_399_263, 3_416_958, 3_480_638,
+        5_354_128, 5_394_683, 5_400_126, 5_523_053
       })
   void formerCounterexampleSatisfiesEveryInvariant(long seed) {
     assertThatNoException().isThrownBy(() -> TrialSimulation.runSeed(seed));
@@ -71,23 +69,6 @@ class ShortSimulationTest {
 
   @Test
   void boundsCoverOldRowsThatAReturningPrimaryLacked() {
-    Throwable violation = catchThrowable(() -> TrialSimulation.runSeed(5_026_094));
-
-    KnownIssue.expectFailure(
-        "deleted-rows-on-unread-primary", () -> assertThat(violation).isNull());
-    assertThat(violation).hasMessageContaining("TRUE_LOSS_IS_WITHIN_BOUNDS: 15 lost acks");
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "5354128, FINDINGS_LIST_ONLY_TRUE_LOSS",
-    "5394683, ZERO_LOSS_NEEDS_LOAD",
-    "5400126, FINDINGS_COVER_TRUE_LOSS"
-  })
-  void openCounterexampleSatisfiesEveryInvariant(long seed, String invariant) {
-    Throwable violation = catchThrowable(() -> TrialSimulation.runSeed(seed));
-
-    KnownIssue.expectFailure("failing-simulation-seeds", () -> assertThat(violation).isNull());
-    assertThat(violation).hasMessageContaining(invariant);
+    assertThatNoException().isThrownBy(() -> TrialSimulation.runSeed(5_026_094));
   }
 }

@@ -75,6 +75,9 @@ final class SimulatedDeployment {
 
   /** The ledger accepts nothing more from the previous controller, so that one is simply killed. */
   void moveController(AttemptPlan newPlan) {
+    environment
+        .failures()
+        .recordControllerMove(newPlan.getProcess(ControllerLinks.CONTROLLER).agent());
     environment.processes().get(ControllerLinks.CONTROLLER).retireProcess();
     addProcess(newPlan, newPlan.getProcess(ControllerLinks.CONTROLLER)).launchProcess();
   }
