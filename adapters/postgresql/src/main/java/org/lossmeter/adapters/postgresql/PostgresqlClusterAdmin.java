@@ -58,7 +58,10 @@ class PostgresqlClusterAdmin extends PostgresqlObserver implements ClusterAdmin 
 
   @Override
   public NodeStatus getStatus(String node) throws IOException {
-    WalState state = pool.runQuery(node, STATUS_TIMEOUT, WalState::queryState);
+    return createStatus(node, pool.runQuery(node, STATUS_TIMEOUT, WalState::queryState));
+  }
+
+  private static NodeStatus createStatus(String node, WalState state) throws IOException {
     TermRecord role = TermRecord.parseJson(state.termRecord());
     return new NodeStatus(
             node,
@@ -73,6 +76,7 @@ class PostgresqlClusterAdmin extends PostgresqlObserver implements ClusterAdmin 
         .withLinearLog(LinearLog.WITHOUT_POSITION);
   }
 
+  /** Only these positions rank a node, so their term is that of {@link WalTerms}. */
   @Override
   public NodeStatus fence(String node, long term) throws IOException {
     changeRole(
@@ -84,7 +88,13 @@ class PostgresqlClusterAdmin extends PostgresqlObserver implements ClusterAdmin 
           server.storeRole(role);
           stopAcknowledging(node, server);
         });
-    return getStatus(node);
+    return createStatus(
+        node,
+        pool.runQuery(
+            node,
+            STATUS_TIMEOUT,
+            session ->
+                WalState.queryState(session).withTerm(WalTerms.queryTerms(session).getLastTerm())));
   }
 
   @Override
@@ -98,6 +108,7 @@ class PostgresqlClusterAdmin extends PostgresqlObserver implements ClusterAdmin 
         server -> {
           storeReplicaSet(server, node, term, replicas);
           server.finishRecovery();
+          WalTerms.appendTerm(server.session(), term);
           server.storeParameter(ServerParameters.READ_ONLY, "off");
         });
   }
@@ -108,7 +119,7 @@ class PostgresqlClusterAdmin extends PostgresqlObserver implements ClusterAdmin 
         node,
         server -> {
           TermRecord role = server.queryRole().adoptPrimary(term, primary, List.of());
-          if (WalState.queryState(server.session()).inRecovery()) {
+          if (canFollow(server, primary)) {
             server.storeParameter(
                 PRIMARY_CONNINFO, ServerParameters.formatPrimaryConnection(plan, node, primary));
             if (server.isDelayedStandby()) {
@@ -157,6 +168,13 @@ class PostgresqlClusterAdmin extends PostgresqlObserver implements ClusterAdmin 
   @Override
   public String getPositionUnit() {
     return "bytes";
+  }
+
+  /** A standby of an abandoned term could confirm WAL that it cannot replay. */
+  private boolean canFollow(ServerSession server, String primary) throws SQLException, IOException {
+    return WalState.queryState(server.session()).inRecovery()
+        && !WalTerms.queryTerms(server.session())
+            .isAbandonedBy(pool.runQuery(primary, STATUS_TIMEOUT, WalTerms::queryTerms));
   }
 
   List<String> listDelayedStandbys() throws IOException {

@@ -59,6 +59,14 @@ record StandbyRestore(RestoreRequest request, ServerDirectory directory, SqlSess
       return;
     }
     RestoreCheck.reportDamage(request);
+    if (queryState().applied().term() <= target.term() && hasAbandonedTerm()) {
+      // pg_rewind takes two timelines with the same ID for one.
+      rebuildData(
+          source,
+          serverProgram,
+          new IOException("a later primary may have reused the ID of its timeline"));
+      return;
+    }
     try {
       rewindData(source, serverProgram, target.term());
       startCopy(target);
@@ -213,6 +221,11 @@ record StandbyRestore(RestoreRequest request, ServerDirectory directory, SqlSess
       }
     } while (queryState().applied().offset() > replayedOffset && replayedOffset < target.offset());
     return false;
+  }
+
+  private boolean hasAbandonedTerm() throws IOException {
+    return pool.runQuery(request.node().name(), QUERY_TIMEOUT, WalTerms::queryTerms)
+        .isAbandonedBy(pool.runQuery(request.primary(), QUERY_TIMEOUT, WalTerms::queryTerms));
   }
 
   private WalState queryState() throws IOException {

@@ -54,4 +54,16 @@ record WalState(
         inRecovery ? received : applied,
         applied);
   }
+
+  /** Returns this state with {@code term} instead of the timeline ID in each position. */
+  WalState withTerm(long term) {
+    return new WalState(
+        startTime,
+        inRecovery,
+        writable,
+        termRecord,
+        new Position(term, received.offset()),
+        new Position(term, synced.offset()),
+        new Position(term, applied.offset()));
+  }
 }
