@@ -76,7 +76,7 @@ public final class FailoverStateMachine {
     this.output = output;
     detectionTimeout = settings.failover().detectionTimeout();
     clock = new ActiveClock(getTickInterval().multipliedBy(2));
-    cluster = new ClusterView(settings, clock);
+    cluster = new ClusterView(this.nodes, settings, clock);
     votingRule = new VotingRule(settings);
   }
 

@@ -147,7 +147,7 @@ class PromotionTest {
 
   @ParameterizedTest
   @CsvSource({"1, false", "1, true", "2, false", "2, true"})
-  void waitsForNodeOutsideReplicaSetOnlyIfItWasSeenFollowing(
+  void waitsForNodeOutsideReplicaSetThatAnyManagerMayHaveRepointed(
       int roundCount, boolean seenFollowing) {
     FakeCluster cluster =
         new FakeCluster("replication.ack_point=receive", "fault.count=" + roundCount);
@@ -161,13 +161,27 @@ class PromotionTest {
     cluster.oldPrimary.restartProcess();
 
     cluster.advanceSeconds(4);
-    if (seenFollowing) {
-      assertThat(cluster.nodes).noneMatch(node -> node.primary);
-      cluster.secondReplica.reachable = true;
-      cluster.advanceSeconds(4);
-    }
+    assertThat(cluster.nodes).noneMatch(node -> node.primary);
+    cluster.secondReplica.reachable = true;
+    cluster.advanceSeconds(4);
 
     assertOnlyPrimary(cluster, "database-2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void doesNotWaitForNodeThatHasBeenDownSinceItsOwnPromotion(int roundCount) {
+    FakeCluster cluster =
+        createClusterWithDeadPrimary("replication.ack_point=receive", "fault.count=" + roundCount);
+    cluster.advanceSeconds(10);
+    cluster.firstReplica.received = new Position(2, 300);
+    cluster.secondReplica.restartProcess();
+
+    cluster.advanceSeconds(4);
+
+    assertThat(cluster.firstReplica.primary).isTrue();
+    assertThat(cluster.firstReplica.term).isEqualTo(3);
+    assertThat(cluster.secondReplica.primary).isFalse();
   }
 
   @Test

@@ -17,6 +17,7 @@ import org.lossmeter.settings.TrialSettings;
  * statuses, so a restarted manager needs no file.
  */
 public final class ClusterView {
+  private final List<String> nodes;
   private final Duration detectionTimeout;
   private final Duration syncTimeout;
   private final Duration contactTimeout;
@@ -31,7 +32,8 @@ public final class ClusterView {
   private long contactStartNanos;
   private boolean restartedNodeSeen;
 
-  public ClusterView(TrialSettings settings, ActiveClock clock) {
+  public ClusterView(List<String> nodes, TrialSettings settings, ActiveClock clock) {
+    this.nodes = nodes;
     this.clock = clock;
     detectionTimeout = settings.failover().detectionTimeout();
     contactTimeout = detectionTimeout.dividedBy(3);
@@ -94,9 +96,21 @@ public final class ClusterView {
    * Starts to monitor {@code node} as the primary, unless one of at least {@code term} is known.
    */
   public void recordPrimary(String node, long term, List<String> replicaSet) {
-    if (term > (primary == null ? 0 : primary.getTerm())) {
+    if (isLaterThanPrimary(term)) {
       primary = new PrimaryMonitor(node, term, replicaSet, clock);
     }
+  }
+
+  /** An earlier manager process may have repointed any node to a primary that this one only saw. */
+  private void recordObservedPrimary(String node, long term) {
+    if (isLaterThanPrimary(term)) {
+      recordPrimary(node, term, List.of());
+      nodes.stream().filter(other -> !other.equals(node)).forEach(this::recordFollower);
+    }
+  }
+
+  private boolean isLaterThanPrimary(long term) {
+    return term > (primary == null ? 0 : primary.getTerm());
   }
 
   /** Records that {@code node} may replicate from the primary, and so may join its replica set. */
@@ -117,7 +131,7 @@ public final class ClusterView {
     raiseTerm(status.term());
     String primaryNode = status.primary() ? status.node() : status.upstream();
     if (primaryNode != null) {
-      recordPrimary(primaryNode, status.term(), List.of());
+      recordObservedPrimary(primaryNode, status.term());
     } else if (status.term() > 0 && status.diskUnverified()) {
       restartedNodeSeen = true;
     }
