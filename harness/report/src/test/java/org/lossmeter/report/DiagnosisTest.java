@@ -151,6 +151,16 @@ class DiagnosisTest {
     assertThat(diagnoseTrial().unrecoveredRounds()).isEmpty();
   }
 
+  /** The read starts at 30 s, and the restore follows it. */
+  @Test
+  void acksAfterTheReadDoNotEndTheRoundsOutage() {
+    addAcks(OLD, 0, 10_000);
+    addAcks(NEW, 32_000, 40_000);
+
+    assertThat(diagnoseTrial().totalDowntimeMillis()).containsOnlyNulls();
+    assertThat(diagnoseTrial().unrecoveredRounds()).containsExactly(1);
+  }
+
   @Test
   void reportsFinalOutageThatIsShorterThanAnEarlierOne() {
     addAcks(OLD, 0, 10_000);

@@ -111,10 +111,11 @@ public final class AckHistory {
 
   /**
    * Returns the intervals without any ack that overlap the given times, in order. The last one is
-   * open if acks never resumed. The result is empty if no worker recorded an earlier ack.
+   * open if acks did not resume by {@code untilMillis}. The result is empty if no worker recorded
+   * an earlier ack.
    */
   Optional<List<Interval>> findOutages(long fromMillis, long untilMillis) {
-    List<Interval> active = listIntervals(node -> true, 0, Long.MAX_VALUE);
+    List<Interval> active = listIntervals(node -> true, 0, untilMillis);
     if (active.isEmpty() || active.get(0).startMillis() > fromMillis) {
       return Optional.empty();
     }
