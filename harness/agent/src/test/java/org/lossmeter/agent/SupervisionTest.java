@@ -153,6 +153,22 @@ class SupervisionTest extends AgentFixture {
   }
 
   @Test
+  void stopDurationRestartsIfTheProcessRanBetweenTwoSamples() throws IOException {
+    List<ProcessHandle> tree = startShell();
+    OsProcesses.sendSignal(Signal.STOP, tree);
+    waitUntil(() -> getProcess().stoppedMillis() >= 3_000);
+    long continueNanos = System.nanoTime();
+
+    OsProcesses.sendSignal(Signal.CONT, tree);
+    waitUntil(() -> readState(tree.get(0).pid()) == 'S');
+    OsProcesses.sendSignal(Signal.STOP, tree);
+
+    waitUntil(
+        () -> getProcess().stoppedMillis() <= (System.nanoTime() - continueNanos) / 1_000_000);
+    waitUntil(() -> getProcess().stoppedMillis() >= 1_000);
+  }
+
+  @Test
   void revertsStepAfterItsDuration() {
     long pid = startShell().get(0).pid();
 

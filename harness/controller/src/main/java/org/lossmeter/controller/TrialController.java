@@ -86,7 +86,15 @@ public final class TrialController {
 
   /** Once the load has ended, the final read may succeed in spite of a failed machine. */
   private void checkProcesses(ProcessReport processes) {
-    processes.findMajorityLoss().ifPresent(this::reportMajorityLoss);
+    if (processes.findMajorityLoss().isPresent()) {
+      context
+          .timers()
+          .superviseTask(
+              context
+                  .processWatch()
+                  .confirmMajorityLoss(processes)
+                  .thenAccept(loss -> loss.ifPresent(this::reportMajorityLoss)));
+    }
     if (loadPhase != null && !context.plan().settings().mayFailMachines()) {
       new HarnessFailureRules(
               topology, loadPhase.listInterruptingFaults(), loadPhase.listFinishedRounds())

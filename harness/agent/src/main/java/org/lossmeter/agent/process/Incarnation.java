@@ -192,6 +192,9 @@ public final class Incarnation {
         supervisedServer == null
             ? isStopped()
             : tree.sampleHandles().stream().anyMatch(OsProcesses::isStopped);
+    if (stopped) {
+      stops.recordSwitchCount(OsProcesses.readSwitchCount(process.toHandle()));
+    }
     stops.recordSample(stopped, plannedBefore || stopPlanned, System.nanoTime());
     sampleSupervisedServer(/* lastSample= */ false);
   }

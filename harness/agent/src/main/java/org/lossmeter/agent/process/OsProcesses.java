@@ -84,11 +84,20 @@ public final class OsProcesses {
       for (Path thread : ProcessStat.listThreadDirectories(handle)) {
         String status = readStatus(thread);
         if (findField(status, "State").orElse("").startsWith("D")) {
-          switchCounts.put(thread, findField(status, "voluntary_ctxt_switches").orElse(""));
+          switchCounts.put(thread, findSwitchCount(status));
         }
       }
     }
     return switchCounts;
+  }
+
+  /** Returns the main thread's context switch count, which changes with each new stop. */
+  static String readSwitchCount(ProcessHandle handle) {
+    return findSwitchCount(readStatus(ProcessStat.getDirectory(handle)));
+  }
+
+  private static String findSwitchCount(String status) {
+    return findField(status, "voluntary_ctxt_switches").orElse("");
   }
 
   public static boolean isStopped(ProcessHandle handle) {

@@ -9,11 +9,19 @@ final class StopTracker {
   private long unplannedSampleCount;
   private long firstSampleNanos;
   private long lastSampleNanos;
+  private String switchCount = "";
+  private boolean ranSinceSample;
+
+  /** Call it before a sample of a stopped process. A new count shows that the process has run. */
+  synchronized void recordSwitchCount(String count) {
+    ranSinceSample = !count.equals(switchCount);
+    switchCount = count;
+  }
 
   /** {@code plannedNow} is whether a fault step has stopped the process. */
   synchronized void recordSample(boolean stoppedNow, boolean plannedNow, long nowNanos) {
     boolean stillStopped = stopped && stoppedNow;
-    if (!stillStopped) {
+    if (!stillStopped || ranSinceSample) {
       firstSampleNanos = nowNanos;
     }
     lastSampleNanos = nowNanos;

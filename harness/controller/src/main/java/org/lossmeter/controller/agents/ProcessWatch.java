@@ -112,6 +112,12 @@ public final class ProcessWatch {
         .thenApply(unused -> getReport());
   }
 
+  /** Polls the ledger nodes that are down in {@code earlier}, whose statuses may be outdated. */
+  public CompletableFuture<Optional<String>> confirmMajorityLoss(ProcessReport earlier) {
+    return pollHosts(earlier.listFailedLedgerNodes(), clock.getMillis())
+        .thenApply(unused -> getReport().retainDownSince(earlier).findMajorityLoss());
+  }
+
   /** Separates the faults of a round whose read ended at {@code readEndMillis} from later ones. */
   public CompletableFuture<?> saveCheckpoint(long readEndMillis) {
     return pollHosts(agents.listNonLedgerProcesses(), readEndMillis)

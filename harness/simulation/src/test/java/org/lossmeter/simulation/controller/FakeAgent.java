@@ -41,6 +41,7 @@ final class FakeAgent implements AgentPort {
   final Map<String, Long> revertedMillis = new TreeMap<>();
 
   final Set<String> exitedProcesses = new TreeSet<>();
+  final Set<String> movedProcesses = new TreeSet<>();
   boolean reachable = true;
   boolean faultBegan;
 
@@ -103,6 +104,7 @@ final class FakeAgent implements AgentPort {
             .filter(
                 process ->
                     process.role() != Role.DATABASE || plan.settings().database().cluster() == null)
+            .filter(process -> !movedProcesses.contains(process.name()))
             .map(this::createStatus)
             .toList();
     return handleRequest(() -> {})

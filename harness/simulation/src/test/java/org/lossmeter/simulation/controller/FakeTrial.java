@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -81,6 +82,7 @@ final class FakeTrial implements RecordingPort, ProgressPort {
   CompletableFuture<String> writtenChecksums = CompletableFuture.completedFuture("checksums");
   boolean streamsReplayed;
   boolean rowsIncluded;
+  private final Map<Endpoint, FakeAgent> otherAgents = new HashMap<>();
   private AttemptPlan plan;
   private CompletableFuture<AttemptProgress> result = new CompletableFuture<>();
   private SimulatedProcess controller = new SimulatedProcess(simulator, 0);
@@ -167,6 +169,27 @@ final class FakeTrial implements RecordingPort, ProgressPort {
     controller.pause((resumeMillis - simulator.getNowMillis()) * Simulator.MILLISECOND);
   }
 
+  /** Places the process {@code name} on a new agent, before the controller starts. */
+  FakeAgent moveToOwnAgent(String name) {
+    ProcessPlan old = plan.getProcess(name);
+    Endpoint address = new Endpoint(name + ".invalid", 1);
+    ProcessPlan moved = new ProcessPlan(name, old.role(), old.number(), address, address);
+    plan =
+        replaceProcesses(
+            plan.processes().stream()
+                .map(process -> process.equals(old) ? moved : process)
+                .toList());
+    FakeAgent ownAgent = new FakeAgent(replaceProcesses(List.of(moved)), simulator, cluster);
+    otherAgents.put(address, ownAgent);
+    agent.movedProcesses.add(name);
+    return ownAgent;
+  }
+
+  private AttemptPlan replaceProcesses(List<ProcessPlan> processes) {
+    return new AttemptPlan(
+        plan.attemptId(), plan.token(), plan.labels(), plan.settings(), processes, List.of(), 0);
+  }
+
   void moveController() {
     plan =
         plan.withControllerGeneration(1)
@@ -186,7 +209,9 @@ final class FakeTrial implements RecordingPort, ProgressPort {
                     ledger,
                     cluster,
                     endpoint ->
-                        plan.formerControllerAgents().contains(endpoint) ? formerAgent : agent,
+                        plan.formerControllerAgents().contains(endpoint)
+                            ? formerAgent
+                            : otherAgents.getOrDefault(endpoint, agent),
                     name -> worker,
                     this,
                     this))
