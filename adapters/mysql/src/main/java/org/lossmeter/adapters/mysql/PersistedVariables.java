@@ -32,25 +32,44 @@ final class PersistedVariables {
       ConfigurationFiles files,
       List<ServerOption> fileOptions,
       List<SettingChange> changes) {
-    Optional<Path> file = findCopy(files).or(() -> findInDataDirectory(server, fileOptions));
+    List<Path> candidates = listCandidates(server, files, fileOptions);
     String switchName = "persisted_globals_load";
-    if (file.isEmpty()
+    if ((!hasListedFile(files) && candidates.stream().allMatch(Files::notExists))
         || !server
             .resolveVariables(ServerOption.findLast(fileOptions, switchName).stream().toList())
             .isEnabled(switchName)) {
       return List.of();
     }
-    if (findCopy(files).isEmpty() && !Files.isReadable(file.get())) {
+    Path file = candidates.get(0);
+    boolean isCopy = findCopy(files).equals(Optional.of(file));
+    if (!isCopy && !Files.notExists(file) && !Files.isReadable(file)) {
       changes.add(SettingChange.createUnread(FILE_NAME));
       return List.of();
     }
+    List<ServerOption> options = isCopy || Files.exists(file) ? parseFile(file) : List.of();
+    candidates.stream()
+        .skip(1)
+        .filter(Files::isReadable)
+        .flatMap(skipped -> parseFile(skipped).stream())
+        .filter(option -> affectsDurability(option.getVariableName()) && !options.contains(option))
+        .findFirst()
+        .ifPresent(
+            option -> {
+              throw new UsageException(
+                  "%s and %s differ in %s; list the one that your server reads as a server file"
+                      .formatted(file, candidates.get(1), option.getVariableName()));
+            });
+    return options;
+  }
+
+  private static List<ServerOption> parseFile(Path file) {
     try {
-      return streamOptions(Json.getMapper().readTree(file.get().toFile())).toList();
+      return streamOptions(Json.getMapper().readTree(file.toFile())).toList();
     } catch (IOException e) {
       // The cause may quote a secret.
       throw new UsageException(
           "cannot read "
-              + file.get()
+              + file
               + " as JSON; list a copy as a server file of the configuration, or an empty file of that name if it sets nothing");
     }
   }
@@ -60,7 +79,7 @@ final class PersistedVariables {
     Map<ServerOption, Optional<String>> overriddenLines = new HashMap<>();
     optionsByFiles.forEach(
         (files, options) -> {
-          if (files.server().stream().anyMatch(PersistedVariables::isPersistedFile)) {
+          if (hasListedFile(files)) {
             return;
           }
           List<ServerOption> fileOptions =
@@ -88,20 +107,16 @@ final class PersistedVariables {
     optionsByFiles.forEach(
         (files, options) -> {
           if (options.userOptions().stream().anyMatch(option -> isPersistedFile(option.origin()))) {
-            findCopy(files)
-                .or(() -> findInDataDirectory(server, OptionFiles.readOptions(server, files)))
-                .ifPresent(
-                    file ->
-                        nodesByFile
-                            .computeIfAbsent(file.normalize(), unused -> new ArrayList<>())
-                            .add(files));
+            Path file =
+                listCandidates(server, files, OptionFiles.readOptions(server, files)).get(0);
+            nodesByFile.computeIfAbsent(file.normalize(), unused -> new ArrayList<>()).add(files);
           }
         });
     for (List<ConfigurationFiles> nodes : nodesByFile.values()) {
       if (nodes.stream().map(ConfigurationFiles::server).distinct().count() > 1
           || nodes.stream().map(ConfigurationFiles::groupSuffix).distinct().count() > 1) {
         nodes.stream()
-            .filter(files -> files.server().stream().noneMatch(PersistedVariables::isPersistedFile))
+            .filter(files -> !hasListedFile(files))
             .forEach(
                 files ->
                     refuseDurabilityChange(
@@ -117,9 +132,7 @@ final class PersistedVariables {
             options.stream().filter(option -> !isPersistedFile(option.origin())).toList());
     for (ServerOption option : options) {
       String name = option.getVariableName();
-      // read_only decides whether a former primary restarts writable.
-      if ((ServerVariables.affectsDurability(name) || name.matches("(super_)?read_only"))
-          && !persisted.getText(name).equals(stated.getText(name))) {
+      if (affectsDurability(name) && !persisted.getText(name).equals(stated.getText(name))) {
         throw new UsageException(
             "%s changes %s, but belongs to only one of the nodes that find it; list each node's own copy, or an empty file of that name, as a server file of that node"
                 .formatted(FILE_NAME, name));
@@ -137,11 +150,37 @@ final class PersistedVariables {
         .reduce((earlier, later) -> later);
   }
 
-  /** Also returns a file that may exist in a directory which this user cannot enter. */
-  private static Optional<Path> findInDataDirectory(
-      ServerProgram server, List<ServerOption> fileOptions) {
-    return Optional.of(server.resolveDataDirectory(fileOptions).resolve(FILE_NAME))
-        .filter(file -> !Files.notExists(file));
+  /**
+   * Returns the paths that may be the server's file, starting with the one that runs. A copy
+   * replaces the data directory's file, but one in a former data directory is no copy.
+   */
+  private static List<Path> listCandidates(
+      ServerProgram server, ConfigurationFiles files, List<ServerOption> fileOptions) {
+    Optional<Path> copy = findCopy(files);
+    if (copy.isPresent()
+        && (hasListedFile(files) || ServerOption.findLast(fileOptions, "datadir").isEmpty())) {
+      return List.of(copy.get());
+    }
+    Path ownFile = server.resolveDataDirectory(fileOptions).resolve(FILE_NAME);
+    if (copy.isEmpty()) {
+      return List.of(ownFile);
+    }
+    return mayBeInDataDirectory(copy.get()) && mayBeInDataDirectory(ownFile)
+        ? List.of(ownFile, copy.get())
+        : List.of(copy.get(), ownFile);
+  }
+
+  private static boolean mayBeInDataDirectory(Path file) {
+    return !Files.notExists(file.resolveSibling("mysql.ibd"));
+  }
+
+  private static boolean hasListedFile(ConfigurationFiles files) {
+    return files.server().stream().anyMatch(PersistedVariables::isPersistedFile);
+  }
+
+  private static boolean affectsDurability(String name) {
+    // read_only decides whether a former primary restarts writable.
+    return ServerVariables.affectsDurability(name) || name.matches("(super_)?read_only");
   }
 
   /** The sections differ by version. The server ignores an unknown variable, like a loose one. */

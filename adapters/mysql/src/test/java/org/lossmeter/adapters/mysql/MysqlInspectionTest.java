@@ -312,6 +312,29 @@ class MysqlInspectionTest {
   }
 
   @Test
+  void movedDataDirectoryReplacesTheFormerOne() throws IOException {
+    Path data = Files.createDirectory(directory.resolve("data"));
+    String lines = MYSQL_PLUGINS + "|rpl_semi_sync_source_enabled";
+    String persisted = "{\"mysql_server\": {\"%s\": {\"Value\": \"0\"}}}";
+    Files.createFile(data.resolve("mysql.ibd"));
+    Files.writeString(
+        data.resolve("mysqld-auto.cnf"), persisted.formatted("rpl_semi_sync_source_enabled"));
+    Files.writeString(directory.resolve("mysqld-auto.cnf"), "{}");
+    assertThatThrownBy(() -> inspectFile("mysql", lines + "|datadir=" + data))
+        .hasMessageContainingAll("data/mysqld-auto.cnf", "rpl_semi_sync_source_enabled");
+
+    Files.createFile(directory.resolve("mysql.ibd"));
+    assertThat(inspectFile("mysql", lines + "|datadir=" + data).origin())
+        .isEqualTo("mysqld-auto.cnf: rpl_semi_sync_source_enabled is OFF");
+    assertThat(formatReplication(inspectFile("mysql", lines + "|basedir=" + directory)))
+        .isEqualTo("1 10s receive");
+
+    Files.writeString(directory.resolve("mysqld-auto.cnf"), persisted.formatted("sync_binlog"));
+    assertThatThrownBy(() -> inspectFile("mysql", lines + "|datadir=" + data))
+        .hasMessageContaining("sync_binlog");
+  }
+
+  @Test
   void persistedVariablesOverrideTheFiles() throws IOException {
     Files.writeString(
         Files.createDirectory(directory.resolve("data")).resolve("mysqld-auto.cnf"),

@@ -45,19 +45,31 @@ record ServerFiles(
 
   /**
    * Adds the file of ALTER SYSTEM in {@code directory}, if it is on this machine and no copy is
-   * given.
+   * given. A file in a former data directory is no copy.
    */
-  ServerFiles addDataDirectory(String directory) {
+  ServerFiles addDataDirectory(String directory, List<String> listedFiles) {
     if (!Path.of(directory).isAbsolute()) {
       return this;
     }
     List<Path> allDirectories = new ArrayList<>(dataDirectories);
     allDirectories.add(Path.of(directory));
     List<String> allUnread = new ArrayList<>(unread);
-    List<String> allAltered =
-        altered.isEmpty()
-            ? findInDirectory(directory, ALTERED_FILE, allUnread).stream().toList()
-            : altered;
+    List<String> allAltered = new ArrayList<>(altered);
+    if (mayBeDataDirectory(Path.of(directory))) {
+      allAltered.removeIf(
+          file ->
+              !listedFiles.contains(file) && mayBeDataDirectory(Path.of(file).resolveSibling("")));
+    }
+    if (allAltered.isEmpty()) {
+      findInDirectory(directory, ALTERED_FILE, allUnread).ifPresent(allAltered::add);
+    }
+    if (altered.stream().noneMatch(listedFiles::contains) && allUnread.equals(unread)) {
+      List<String> skipped = new ArrayList<>(altered);
+      findInDirectory(directory, ALTERED_FILE, new ArrayList<>()).ifPresent(skipped::add);
+      skipped.removeAll(allAltered);
+      skipped.forEach(
+          file -> SkippedAlteredFile.refuseDurabilityChange(file, allAltered, directory));
+    }
     return new ServerFiles(base, allAltered, allUnread, allDirectories);
   }
 
@@ -80,7 +92,11 @@ record ServerFiles(
   boolean isCopiedSibling(String file) {
     return base.contains(
             Path.of(file).resolveSibling(PostgresqlSetup.CONFIGURATION_FILE).toString())
-        && Files.notExists(Path.of(file).resolveSibling("PG_VERSION"));
+        && !mayBeDataDirectory(Path.of(file).resolveSibling(""));
+  }
+
+  private static boolean mayBeDataDirectory(Path directory) {
+    return !Files.notExists(directory.resolve("PG_VERSION"));
   }
 
   /** Returns the files in {@code base} that are named postgresql.conf. */

@@ -16,7 +16,7 @@ final class SharedAlteredFile {
   private static final Set<String> STANDBY_IDENTITY =
       Set.of("cluster_name", "primary_conninfo", "primary_slot_name");
 
-  private static final Set<String> DURABILITY_PARAMETERS =
+  static final Set<String> DURABILITY_PARAMETERS =
       Set.of(
           ServerParameters.FSYNC,
           ServerParameters.STANDBY_NAMES,

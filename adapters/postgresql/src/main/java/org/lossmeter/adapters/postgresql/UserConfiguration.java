@@ -82,7 +82,8 @@ record UserConfiguration(
                       listed.server())
                   : ServerFiles.resolveDirectory(
                       patroni.content().at("/postgresql/data_dir").asText(""),
-                      listed.failoverTool()));
+                      listed.failoverTool()),
+              listed.server());
         });
     readFiles(server, serverFiles.values(), contents);
     if (!patroniFiles.isEmpty()) {

@@ -583,6 +583,58 @@ class ConfigurationInspectorTest {
   }
 
   @Test
+  void movedDataDirectoryReplacesTheFormerOne() throws IOException {
+    writeMovedDataDirectory(true, "work_mem = '8MB'", "synchronous_commit = 'local'");
+
+    ConfigurationInspection inspection = inspectConfiguration("server: postgresql.conf", "builtin");
+
+    assertThat(inspection.origin()).startsWith("postgresql.auto.conf, line 1");
+    assertThat(inspection.nodes().get("database-1").lines())
+        .noneMatch(line -> line.contains("work_mem"));
+  }
+
+  @Test
+  void copiedSiblingReplacesTheFileOfAnUnrelatedLocalServer() throws IOException {
+    writeMovedDataDirectory(false, "synchronous_commit = 'local'", "work_mem = '8MB'");
+
+    assertThat(inspectConfiguration("server: postgresql.conf", "builtin").origin())
+        .startsWith("postgresql.auto.conf, line 1: synchronous_commit");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "true, synchronous_commit = off, '', new/postgresql.auto.conf",
+    "false, '', synchronous_commit = off, postgresql.auto.conf"
+  })
+  void skippedAlterSystemFileMustNotSetDurability(
+      boolean isFormerDataDirectory, String sibling, String moved, String listedFile)
+      throws IOException {
+    writeMovedDataDirectory(isFormerDataDirectory, sibling, moved);
+
+    assertThatThrownBy(() -> inspectConfiguration("server: postgresql.conf", "builtin"))
+        .hasMessageContainingAll("new/postgresql.auto.conf", "synchronous_commit");
+    assertThat(
+            inspectConfiguration("server: [postgresql.conf, " + listedFile + "]", "builtin")
+                .replication()
+                .mode())
+        .isEqualTo(ReplicationMode.SEMI_SYNC);
+  }
+
+  private void writeMovedDataDirectory(boolean isFormerDataDirectory, String sibling, String moved)
+      throws IOException {
+    Path dataDirectory = Files.createDirectory(directory.resolve("new"));
+    Files.writeString(dataDirectory.resolve("PG_VERSION"), "18");
+    Files.writeString(dataDirectory.resolve("postgresql.auto.conf"), moved);
+    Files.writeString(directory.resolve("postgresql.auto.conf"), sibling);
+    Files.writeString(
+        directory.resolve("postgresql.conf"),
+        "synchronous_standby_names = '*'\ndata_directory = '" + dataDirectory + "'");
+    if (isFormerDataDirectory) {
+      Files.writeString(directory.resolve("PG_VERSION"), "18");
+    }
+  }
+
+  @Test
   void unlistedBaseFileDoesNotMakeOtherNodesSynchronous() throws IOException {
     String files = "failover_tool: a.yml, nodes: {database-2: {failover_tool: b.yml}}";
     for (String name : List.of("a", "b")) {
