@@ -14,3 +14,19 @@ for an existing cluster's applications. Terminating the backends was rejected, b
 **Cost.** One more round trip per connection.
 
 **Test.** `PostgresqlDialectTest.abandonedCommitsLeaveConnectionsForTheRead`.
+
+## That reserve hid a demotion's acks
+
+Found by an independent tester (a model).
+
+**Symptom.** With 40 clients and `max_connections=100`, a hook that cancelled the waiting commits 12.5 s after a partition gave a false `zero_loss`.
+
+**Cause.** The reserve refused every reconnect, and nothing recorded that.
+
+**Fix.** As [on MySQL](bug-abandoned-commits-exhaust-mysql-connections.md), an advisory lock admits one session per `load.timeout`, until 10
+connections are free. A refusal after that rules out `zero_loss`.
+
+**Cost.** The reserve can shrink from 20 to 10, and a fault that outlasts it is inconclusive even if it is safe.
+
+**Test.** `PostgresqlDialectTest.reserveAdmitsAClientPerTimeoutUntilItRulesOutZeroLoss` failed without the fix. The trial, rerun on
+PostgreSQL 18, was `zero_loss` before the fix and `loss` (3 writes) after it. Without the cancels, it stayed `zero_loss`.

@@ -35,3 +35,34 @@ holder of the interval's lock is refused, after up to 500 ms, so that the sessio
 
 **Tests.** `ConnectionReserveTest.smallAccountLimitAdmitsAClientThatObservesTheDemotion` and
 `EvidenceRulesTest.oneRefusalAtTheConnectionLimitIsUnderLoad` failed without the fix. The two trials now give `loss` (1 write) and `zero_loss`.
+
+## The server's own refusals
+
+Suspected and reproduced by a developer (a model).
+
+**Symptom.** An application's waiting commits filled `max_connections=50` during a partition. No client could reconnect before an unsafe demotion, and the trial was `zero_loss`.
+
+**Cause.** Errors 1040, 1203 and 1226 counted as an unreachable database.
+
+**Fix.** `LimitRefusalTracker` reports them, and PostgreSQL's 53300, like the reserve's refusals. The node must last have been a primary, and the refusals
+must last 500 ms or until its role ends, because a simultaneous reconnect can reach the limit for a moment. The trial is now `under_load`.
+
+**Cost.** A safe failover is inconclusive too if the old primary was full.
+
+**Tests.** `primaryAtItsOwnLimitRulesOutZeroLoss` of `ConnectionReserveTest` and `PostgresqlDialectTest` failed without the fix. See also `LimitRefusalTrackerTest`.
+
+## Gaps between throttled sessions
+
+Found by an independent tester (a model).
+
+**Symptom.** With 80 clients at 50 writes/s, a demotion at a chosen instant gave a false `zero_loss`.
+
+**Cause.** An admitted session waits only from its first scheduled write, and its predecessor could time out before that.
+
+**Fix.** A throttled reconnect is a `ConnectionThrottleException`. Until 10 s after the latest one, the worker does not time out its last
+connection with a write in flight. That takes no further session.
+
+**Cost.** That one write can outlast `load.timeout`. A worker with a single connection still has no write in flight from its timeout until it is
+admitted and its next write is due, so it relies on the other workers.
+
+**Test.** `ThrottledReconnectTest` failed without the fix.

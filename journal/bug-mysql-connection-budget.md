@@ -8,6 +8,6 @@ Found by an independent tester (a model) of existing clusters.
 
 **Fix.** It counts the larger number, as PostgreSQL's does. A MariaDB trial with exactly the required 12 gave `zero_loss`.
 
-**Cost.** A limit below 12 is refused.
+**Cost.** A limit below 12 was refused, until [a later fix](bug-mysql-budget-omits-setup-read.md) let the read wait for connections.
 
 **Test.** `AttachedSetupTest.conflictOnOneReplicaIsRefusedBeforeAnyWrite` failed without the fix.

@@ -33,12 +33,24 @@ final class AttachedMysqlAdmin implements ClusterObserver {
   private final ClusterChecks checks;
 
   AttachedMysqlAdmin(AdapterContext context, Flavor flavor) {
+    this(context, flavor, /* sharesPool= */ false);
+  }
+
+  private AttachedMysqlAdmin(AdapterContext context, Flavor flavor, boolean sharesPool) {
     this.context = context;
     this.flavor = flavor;
     plan = context.plan();
     SqlConnector connector = MysqlConnector.forAdmin(context);
     pool = new SqlSessionPool(connector, MysqlErrors::isPermanent);
-    checks = new ClusterChecks(context, flavor, connector);
+    checks =
+        sharesPool
+            ? new ClusterChecks(context, flavor, connector, pool)
+            : new ClusterChecks(context, flavor, connector);
+  }
+
+  /** Uses one connection per node, because set-up inspects while the clients are connected. */
+  static AttachedMysqlAdmin createForInspection(AdapterContext context, Flavor flavor) {
+    return new AttachedMysqlAdmin(context, flavor, /* sharesPool= */ true);
   }
 
   /**
@@ -123,6 +135,7 @@ final class AttachedMysqlAdmin implements ClusterObserver {
   /** Runs the checks of {@link #initializeCluster} that depend on no passing state. */
   ConfigurationInspection inspectCluster() throws IOException {
     String primary = findPrimary();
+    pool.closeIdleConnections();
     probeBinaryLogs();
     List<String> filters = checkNodes(primary);
     SemiSyncRules rules = checks.queryRules(primary);

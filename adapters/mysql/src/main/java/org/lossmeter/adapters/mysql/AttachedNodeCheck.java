@@ -13,7 +13,6 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapters.sql.AccountTable;
-import org.lossmeter.adapters.sql.ParallelReads;
 import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.sql.SqlRow;
 import org.lossmeter.adapters.sql.SqlSession;
@@ -28,7 +27,7 @@ import org.lossmeter.settings.WorkloadType;
  */
 record AttachedNodeCheck(
     AttemptPlan plan, Flavor flavor, String node, SqlSession session, ServerVariables variables) {
-  /** The connections beside those of the clients or of a parallel read. */
+  /** The controller's three, and one for an inspection or a read. */
   private static final long ADMINISTRATIVE_SESSIONS = 4;
 
   private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(5);
@@ -74,9 +73,7 @@ record AttachedNodeCheck(
     if (plan.settings().database().endpoint() != null) {
       return;
     }
-    long ownCount =
-        Math.max(load.clients() / load.clientsPerConnection(), ParallelReads.MAX_GROUP_COUNT)
-            + ADMINISTRATIVE_SESSIONS;
+    long ownCount = load.clients() / load.clientsPerConnection() + ADMINISTRATIVE_SESSIONS;
     long otherCount =
         sampleOtherConnections(Long.parseLong(variables.getText("max_connections")) - ownCount);
     String consequence =

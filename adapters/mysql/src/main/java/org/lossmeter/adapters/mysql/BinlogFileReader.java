@@ -121,6 +121,21 @@ final class BinlogFileReader extends BinaryLogClient.AbstractLifecycleListener {
    * stream ends. Returns the error that ended it, if any.
    */
   Optional<Exception> streamEvents(String node, Predicate<byte[]> consumer) throws IOException {
+    Polling.awaitCondition(
+        "a free connection to " + node,
+        Duration.ofMillis(READ_TIMEOUT_MILLIS),
+        IOException::new,
+        () -> tryStreamEvents(node, consumer));
+    if (failure instanceof ServerException error
+        && error.getErrorCode() == MysqlErrors.MISSING_PRIVILEGE) {
+      throw new PermanentSetupException(
+          "cannot read the binary log of " + node + ": " + error.getMessage(), error);
+    }
+    return Optional.ofNullable(failure);
+  }
+
+  /** Returns false if the server refused the connection at a limit. */
+  private boolean tryStreamEvents(String node, Predicate<byte[]> consumer) throws IOException {
     try (Socket socket = new Socket()) {
       socket.setSoTimeout(READ_TIMEOUT_MILLIS);
       BinaryLogClient client = createClient(plan.getProcess(node).address());
@@ -139,13 +154,13 @@ final class BinlogFileReader extends BinaryLogClient.AbstractLifecycleListener {
             }
           });
       client.connect();
+      return true;
+    } catch (ServerException e) {
+      if (MysqlErrors.isConnectionLimit(e.getErrorCode())) {
+        return false;
+      }
+      throw e;
     }
-    if (failure instanceof ServerException error
-        && error.getErrorCode() == MysqlErrors.MISSING_PRIVILEGE) {
-      throw new PermanentSetupException(
-          "cannot read the binary log of " + node + ": " + error.getMessage(), error);
-    }
-    return Optional.ofNullable(failure);
   }
 
   @Override

@@ -46,6 +46,7 @@ record BinlogReader(AdapterContext context, Flavor flavor, SqlConnector connecto
       for (String node : nodes) {
         List<BinlogCursor.LogEnd> files =
             pool.runQuery(node, LIST_TIMEOUT, session -> queryFiles(session, "", ""));
+        pool.closeIdleConnections();
         String fileName = files.get(files.size() - 1).fileName();
         new BinlogFileReader(
                 context,

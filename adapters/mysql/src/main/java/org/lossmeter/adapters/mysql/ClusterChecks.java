@@ -32,9 +32,14 @@ final class ClusterChecks implements AutoCloseable {
   private final FallbackMonitor fallbackMonitor;
 
   ClusterChecks(AdapterContext context, Flavor flavor, SqlConnector connector) {
+    this(context, flavor, connector, new SqlSessionPool(connector, MysqlErrors::isPermanent));
+  }
+
+  ClusterChecks(
+      AdapterContext context, Flavor flavor, SqlConnector connector, SqlSessionPool pool) {
     this.flavor = flavor;
     plan = context.plan();
-    pool = new SqlSessionPool(connector, MysqlErrors::isPermanent);
+    this.pool = pool;
     fallbackMonitor = new FallbackMonitor(context, connector);
   }
 

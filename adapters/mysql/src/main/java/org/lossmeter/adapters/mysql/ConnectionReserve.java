@@ -1,8 +1,10 @@
 package org.lossmeter.adapters.mysql;
 
+import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import org.lossmeter.adapter.ConnectionLimitException;
+import org.lossmeter.adapter.ConnectionThrottleException;
 import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.sql.SqlRow;
 import org.lossmeter.adapters.sql.SqlSession;
@@ -42,7 +44,7 @@ final class ConnectionReserve {
    * @throws ConnectionLimitException if no further commit can be sent, which rules out zero_loss
    */
   static void admitSession(SqlSession session, ProbeTable table, LoadSettings load)
-      throws SQLException, ConnectionLimitException {
+      throws SQLException, IOException {
     if (querySemiSyncStatus(session).findUnconfirmedCommit().isEmpty()) {
       return;
     }
@@ -58,7 +60,7 @@ final class ConnectionReserve {
     String message =
         "abandoned commits that wait for a replica have nearly exhausted max_connections or max_user_connections";
     if (!acquireIntervalLock(session, table, load)) {
-      throw new SQLException(message);
+      throw new ConnectionThrottleException(message);
     }
     if (spareCount < 0
         && sessions.getLong("blocked_count") > 0

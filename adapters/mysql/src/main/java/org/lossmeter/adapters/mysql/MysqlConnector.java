@@ -5,8 +5,10 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Properties;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.AdapterContext;
@@ -16,6 +18,7 @@ import org.lossmeter.adapters.sql.ProvidedSocketFactory;
 import org.lossmeter.adapters.sql.ProvidedTlsFactory;
 import org.lossmeter.adapters.sql.SqlConnector;
 import org.lossmeter.common.Endpoint;
+import org.lossmeter.common.Polling;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.FaultStep;
 
@@ -107,8 +110,31 @@ final class MysqlConnector implements SqlConnector {
         ADMIN_SESSION_SQL);
   }
 
+  /** At a connection limit, all but the load wait up to {@code timeout} for a free connection. */
   @Override
   public Connection openConnection(String node, Duration timeout) throws SQLException {
+    AtomicReference<Connection> connection = new AtomicReference<>();
+    if (sessionSql.equals(ADMIN_SESSION_SQL)
+        && Polling.waitUntil(timeout, () -> tryConnect(node, timeout, connection))) {
+      return Objects.requireNonNull(connection.get());
+    }
+    return connectOnce(node, timeout);
+  }
+
+  private boolean tryConnect(String node, Duration timeout, AtomicReference<Connection> result)
+      throws SQLException {
+    try {
+      result.set(connectOnce(node, timeout));
+      return true;
+    } catch (SQLException e) {
+      if (MysqlErrors.isConnectionLimit(e.getErrorCode())) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
+  private Connection connectOnce(String node, Duration timeout) throws SQLException {
     if (!limitsHandshakes) {
       return connectDriver(node, endpoints.apply(node), timeout);
     }

@@ -1,5 +1,6 @@
 package org.lossmeter.adapters.mysql;
 
+import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Set;
@@ -39,7 +40,7 @@ record MysqlDialect(Flavor flavor, AttemptPlan plan) implements SqlDialect {
 
   @Override
   public void prepareLoadSession(SqlSession session, TrialSettings settings)
-      throws SQLException, PermanentSetupException {
+      throws SQLException, IOException {
     enableVariable(session, "autocommit");
     enableVariable(session, "sql_log_bin");
     if (isInTransaction(session.connection())) {
@@ -108,6 +109,11 @@ record MysqlDialect(Flavor flavor, AttemptPlan plan) implements SqlDialect {
   @Override
   public boolean isRejection(SQLException error) {
     return error.getErrorCode() == ER_OPTION_PREVENTS_STATEMENT;
+  }
+
+  @Override
+  public boolean isConnectionLimit(SQLException error) {
+    return MysqlErrors.isConnectionLimit(error.getErrorCode());
   }
 
   @Override

@@ -24,7 +24,14 @@ final class MysqlErrors {
           3750, // sql_require_primary_key is on.
           4151); // The account is locked (MariaDB).
 
+  /** {@code max_connections}, {@code max_user_connections}, and a limit of the account. */
+  private static final Set<Integer> CONNECTION_LIMIT_CODES = Set.of(1040, 1203, 1226);
+
   private MysqlErrors() {}
+
+  static boolean isConnectionLimit(int errorCode) {
+    return CONNECTION_LIMIT_CODES.contains(errorCode);
+  }
 
   /** Returns whether {@code error} is permanent although its SQLSTATE does not say so. */
   static boolean isPermanent(SQLException error) {

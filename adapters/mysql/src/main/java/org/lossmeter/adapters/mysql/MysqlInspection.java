@@ -93,7 +93,7 @@ final class MysqlInspection {
 
   static ConfigurationInspection inspectAttachedCluster(AdapterContext context, Flavor flavor)
       throws IOException {
-    try (AttachedMysqlAdmin admin = new AttachedMysqlAdmin(context, flavor)) {
+    try (AttachedMysqlAdmin admin = AttachedMysqlAdmin.createForInspection(context, flavor)) {
       return admin.inspectCluster();
     } catch (PermanentSetupException e) {
       throw new UsageException(String.valueOf(e.getMessage()), e);

@@ -1,5 +1,6 @@
 package org.lossmeter.adapters.mysql;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.lossmeter.adapters.testkit.ServerCluster.NODE_1;
 
@@ -8,15 +9,61 @@ import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.adapter.AdapterContext;
+import org.lossmeter.adapter.Adapters;
+import org.lossmeter.adapter.ClusterObserver;
+import org.lossmeter.adapter.DatabaseLogin;
+import org.lossmeter.adapter.RowReader;
+import org.lossmeter.adapters.testkit.LoadSession;
 import org.lossmeter.adapters.testkit.ServerCluster;
+import org.lossmeter.recording.RowSink;
 
 @Tag("extended")
 class AttachedConnectionLimitTest {
   @RegisterExtension final ServerCluster cluster = new ServerCluster();
+
+  /** The set-up's inspection and an intermediate read both run while the clients are connected. */
+  @ParameterizedTest
+  @CsvSource({"mysql, 8", "mariadb, 2"})
+  void smallestAcceptedLimitServesTheInspectionAndTheRead(
+      String type, int clientCount, @TempDir Path directory) throws Exception {
+    cluster.startCluster(directory, type);
+    cluster.getObserver().close();
+    DatabaseLogin login = MysqlStatements.getLogin(cluster);
+    MysqlStatements.executeStatements(
+        cluster,
+        NODE_1,
+        "ALTER USER %s WITH MAX_USER_CONNECTIONS %s".formatted(login.user(), clientCount + 4));
+    String clients = "load.clients=" + clientCount;
+    AdapterContext context = cluster.createAttachedContext(login, clients);
+
+    try (ClusterObserver observer = Adapters.find(type).createClusterObserver(context);
+        LoadSession load = new LoadSession(context);
+        RowReader reader = Adapters.find(type).createRowReader(context)) {
+      observer.initializeCluster();
+      MysqlStatements.runWithRetries(() -> observer.confirmReplication(NODE_1));
+      for (int index = 0; index < clientCount; index++) {
+        assertThat(ServerCluster.awaitReply(load.sendWrite(NODE_1, "write" + index)))
+            .isEqualTo("ACKNOWLEDGED");
+        MysqlStatements.executeStatements(cluster, NODE_1, "FLUSH LOCAL BINARY LOGS");
+      }
+
+      Adapters.inspectConfiguration(context.plan().settings(), context.localConfiguration());
+      LongAdder rowCount = new LongAdder();
+      RowSink sink =
+          (key, keyOffset, keyLength, value, valueOffset, valueLength) -> rowCount.increment();
+      reader.readState(NODE_1, () -> sink);
+      reader.readLog(NODE_1, () -> sink);
+      assertThat(rowCount.sum()).isEqualTo(2L * clientCount);
+    }
+  }
 
   @Test
   void pendingHandshakesDoNotCountAsOtherAccounts(@TempDir Path directory) throws IOException {

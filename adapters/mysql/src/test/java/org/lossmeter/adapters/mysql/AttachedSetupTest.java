@@ -69,7 +69,7 @@ class AttachedSetupTest {
         "database-3 has max_connections=11",
         "SET GLOBAL max_connections = 11",
         "SET GLOBAL max_connections = 200",
-        "load.clients=4");
+        "load.clients=8");
     executeStatements(NODE_3, "STOP REPLICA");
     assertThatThrownBy(this::attachCluster).hasMessageContaining("database-3: not replicating");
     assertThat(hasProbeTable(NODE_1)).isFalse();

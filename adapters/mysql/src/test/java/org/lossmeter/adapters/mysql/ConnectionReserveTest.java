@@ -16,6 +16,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.adapter.ConnectionLimitException;
 import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.adapters.testkit.LoadSession;
@@ -47,6 +49,28 @@ class ConnectionReserveTest {
 
       primary.executeStatement("SET GLOBAL rpl_semi_sync_source_enabled = OFF");
       assertThat(awaitReply(reconnected)).isEqualTo("ACKNOWLEDGED");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SET GLOBAL max_connections = 1",
+        "ALTER USER " + NodeSchema.LOAD_USER + " WITH MAX_USER_CONNECTIONS 1"
+      })
+  void primaryAtItsOwnLimitRulesOutZeroLoss(String limitSql, @TempDir Path directory)
+      throws Exception {
+    cluster.startCluster(directory, "mysql");
+    try (LoadSession load = new LoadSession(cluster.getContext())) {
+      load.endSetup();
+      awaitReply(load.sendWrite(NODE_1, "first"));
+
+      MysqlStatements.executeStatements(cluster, NODE_1, limitSql);
+
+      runWithRetries(
+          () ->
+              assertThatThrownBy(() -> load.sendWrite(NODE_1, "refused"))
+                  .hasCauseInstanceOf(ConnectionLimitException.class));
     }
   }
 

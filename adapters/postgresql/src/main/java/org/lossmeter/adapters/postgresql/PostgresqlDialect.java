@@ -1,10 +1,14 @@
 package org.lossmeter.adapters.postgresql;
 
+import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import org.lossmeter.adapter.ConnectionLimitException;
+import org.lossmeter.adapter.ConnectionThrottleException;
 import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.sql.SqlDialect;
+import org.lossmeter.adapters.sql.SqlRow;
 import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.settings.AckPoint;
@@ -30,6 +34,7 @@ final class PostgresqlDialect implements SqlDialect {
       "extract(epoch FROM pg_postmaster_start_time())::text";
   private static final String READ_ONLY_SQL_STATE = "25006";
   private static final String UNIQUE_VIOLATION_SQL_STATE = "23505";
+  private static final String TOO_MANY_CONNECTIONS_SQL_STATE = "53300";
 
   /** For the read, the status queries and the failover tool. */
   private static final int RESERVED_CONNECTION_COUNT = 20;
@@ -40,6 +45,18 @@ final class PostgresqlDialect implements SqlDialect {
       SELECT count(*) FILTER (WHERE wait_event = 'SyncRep' AND application_name = current_setting('application_name')) > %d
         AND count(*) + %d > current_setting('max_connections')::int
       FROM pg_stat_activity WHERE backend_type = 'client backend'
+      """;
+
+  /** The part of the reserve that the throttled sessions leave free. */
+  private static final int MIN_FREE_CONNECTION_COUNT = 10;
+
+  /** The parameter is {@code load.timeout} in ms. A load session that does not wait will close. */
+  private static final String ADMISSION_QUERY =
+      """
+      SELECT pg_try_advisory_lock(hashtextextended(current_setting('application_name'), (extract(epoch FROM now()) * 1000)::bigint / %d)) AS locked,
+        current_setting('max_connections')::int - count(*) AS free_count
+      FROM pg_stat_activity WHERE backend_type = 'client backend'
+        AND (wait_event = 'SyncRep' OR application_name <> current_setting('application_name'))
       """;
 
   /** With {@code load.retries}, a write's identity is its idempotency key. */
@@ -74,7 +91,7 @@ final class PostgresqlDialect implements SqlDialect {
 
   @Override
   public void prepareLoadSession(SqlSession session, TrialSettings settings)
-      throws SQLException, PermanentSetupException {
+      throws SQLException, IOException {
     // At a weaker level, a commit can be acknowledged while the abandoned ones still wait.
     if (!isWeakerLevel(queryCommitLevel(session), settings.replication())) {
       checkFreeConnections(session, settings.load());
@@ -84,17 +101,27 @@ final class PostgresqlDialect implements SqlDialect {
   /**
    * A commit that waits for a standby keeps its backend after the client has closed, so
    * reconnecting clients would use up {@code max_connections}. All of them may connect at once.
+   * Near the limit, one session per {@code load.timeout} is admitted, because only a connected
+   * client observes the acks of a demotion.
    */
   private static void checkFreeConnections(SqlSession session, LoadSettings load)
-      throws SQLException {
+      throws SQLException, IOException {
     int connectionCount = load.clients() / load.clientsPerConnection();
-    if (session
+    if (!session
         .queryText(
             EXHAUSTION_QUERY.formatted(
                 connectionCount, connectionCount + RESERVED_CONNECTION_COUNT))
         .equals("t")) {
-      throw new SQLException(
-          "abandoned commits that wait for a standby have nearly used up max_connections");
+      return;
+    }
+    String message =
+        "abandoned commits that wait for a standby have nearly used up max_connections";
+    SqlRow admission = session.queryRow(ADMISSION_QUERY.formatted(load.timeout().toMillis()));
+    if (!admission.getText("locked").equals("t")) {
+      throw new ConnectionThrottleException(message);
+    }
+    if (admission.getLong("free_count") <= MIN_FREE_CONNECTION_COUNT) {
+      throw new ConnectionLimitException(message);
     }
   }
 
@@ -147,6 +174,11 @@ final class PostgresqlDialect implements SqlDialect {
   @Override
   public boolean isRejection(SQLException error) {
     return READ_ONLY_SQL_STATE.equals(error.getSQLState());
+  }
+
+  @Override
+  public boolean isConnectionLimit(SQLException error) {
+    return TOO_MANY_CONNECTIONS_SQL_STATE.equals(error.getSQLState());
   }
 
   @Override

@@ -12,6 +12,7 @@ import static org.lossmeter.adapters.testkit.ServerCluster.awaitReply;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.time.Duration;
+import java.util.Objects;
 import org.agrona.CloseHelper;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.adapter.AdapterContext;
+import org.lossmeter.adapter.ConnectionLimitException;
 import org.lossmeter.adapter.DatabaseLogin;
 import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapter.RowReader;
@@ -138,6 +140,54 @@ class PostgresqlDialectTest {
     primary.executeStatement(
         "SET synchronous_commit = local; ALTER ROLE lossmeter SET synchronous_commit = local");
     assertThat(awaitReply(load.sendWrite(NODE_1, "weak"))).isEqualTo("ACKNOWLEDGED");
+  }
+
+  @Test
+  void reserveAdmitsAClientPerTimeoutUntilItRulesOutZeroLoss() throws Exception {
+    cluster.getAdmin().fence(NODE_2, 2);
+    cluster.getAdmin().fence(NODE_3, 2);
+    load.endSetup();
+    // The reserve reads the limit through this function.
+    String limitSql =
+        """
+        CREATE OR REPLACE FUNCTION public.current_setting(text) RETURNS text RETURN
+          CASE $1 WHEN 'max_connections' THEN (SELECT (count(*) + %s)::text FROM pg_stat_activity WHERE backend_type = 'client backend')
+          ELSE pg_catalog.current_setting($1) END
+        """;
+    primary.executeStatement(
+        "SET synchronous_commit = local; ALTER ROLE lossmeter SET search_path = public, pg_catalog;"
+            + limitSql.formatted(20));
+    await()
+        .atMost(TIMEOUT)
+        .pollInterval(Duration.ofMillis(1))
+        .untilAsserted(
+            () ->
+                assertThatThrownBy(() -> load.sendWrite(NODE_1, "abandoned"))
+                    .hasMessageContaining("abandoned commits"));
+
+    await()
+        .atMost(TIMEOUT)
+        .ignoreExceptions()
+        .until(() -> load.sendWrite(NODE_1, "admitted"), Objects::nonNull);
+    primary.executeStatement(limitSql.formatted(5));
+    awaitLimitRefusal();
+  }
+
+  @Test
+  void primaryAtItsOwnLimitRulesOutZeroLoss() {
+    load.endSetup();
+
+    awaitLimitRefusal();
+  }
+
+  private void awaitLimitRefusal() {
+    await()
+        .atMost(TIMEOUT)
+        .pollInterval(Duration.ofMillis(1))
+        .untilAsserted(
+            () ->
+                assertThatThrownBy(() -> load.sendWrite(NODE_1, "refused"))
+                    .hasCauseInstanceOf(ConnectionLimitException.class));
   }
 
   /** A function of the same name gives the INSERT another server's identity, as a pooler would. */

@@ -1,5 +1,6 @@
 package org.lossmeter.adapters.sql;
 
+import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
@@ -31,7 +32,7 @@ public interface SqlDialect {
    * a primary, before its first insert.
    */
   void prepareLoadSession(SqlSession session, TrialSettings settings)
-      throws SQLException, PermanentSetupException;
+      throws SQLException, IOException;
 
   /** Throws if a load session of the set-up commits less durably than {@code settings} state. */
   default void checkDurability(SqlSession session, TrialSettings settings)
@@ -64,6 +65,11 @@ public interface SqlDialect {
 
   /** Returns whether {@code error} says that a row with the same unique key is committed. */
   boolean isDuplicateKey(SQLException error);
+
+  /** Returns whether {@code error} is a server's refusal of a connection at one of its limits. */
+  default boolean isConnectionLimit(SQLException error) {
+    return false;
+  }
 
   /** Returns a canceller that can affect no other session, even after a server restart. */
   Canceller createCanceller(SqlSession session, ConnectionSource sameNode) throws SQLException;

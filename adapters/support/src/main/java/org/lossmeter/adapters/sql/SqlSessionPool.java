@@ -82,9 +82,13 @@ public final class SqlSessionPool implements AutoCloseable {
         });
   }
 
+  public void closeIdleConnections() {
+    idleConnections.keySet().forEach(node -> CloseHelper.quietClose(idleConnections.remove(node)));
+  }
+
   @Override
   public void close() {
-    idleConnections.values().forEach(CloseHelper::quietClose);
+    closeIdleConnections();
   }
 
   private boolean isPermanent(SQLException error) {

@@ -6,6 +6,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -39,6 +40,7 @@ public final class SqlWriteClient implements WriteClient {
   private final EventLoopGroup socketLoops = EventLoops.createGroup(1, "sql-sockets");
   private final Set<SqlWriteConnection> openConnections = ConcurrentHashMap.newKeySet();
   private final AckGapCounter ackGaps = new AckGapCounter();
+  private final Map<String, LimitRefusalTracker> refusalsByNode = new ConcurrentHashMap<>();
   private final Dialer dialer;
   private final SqlConnector connector;
   private final SqlDialect dialect;
@@ -96,6 +98,7 @@ public final class SqlWriteClient implements WriteClient {
               },
               this::resolveIdentity,
               ackGaps,
+              refusalsByNode.computeIfAbsent(node, unused -> createRefusalTracker()),
               dialer.getPlan().settings(),
               connected);
           openConnections.remove(connection);
@@ -106,6 +109,12 @@ public final class SqlWriteClient implements WriteClient {
   @Override
   public void endSetup() {
     setupEnded = true;
+  }
+
+  /** Set-up's own sessions may reach a limit, and a reported refusal would end the trial. */
+  private LimitRefusalTracker createRefusalTracker() {
+    return new LimitRefusalTracker(
+        error -> setupEnded && dialect.isConnectionLimit(error), System::nanoTime);
   }
 
   private String locateNode(String peer, SqlSession session) throws SQLException, IOException {

@@ -153,10 +153,11 @@ final class SqlWriteConnection implements WriteConnection {
       NodeLocator locator,
       NodeTracker.IdentityResolver resolver,
       AckGapCounter ackGaps,
+      LimitRefusalTracker refusals,
       TrialSettings settings,
       CompletableFuture<WriteConnection> connected) {
     ProvidedSocketFactory.setThreadProvider(loadConnection);
-    try (Connection connection = connectionSource.openConnection();
+    try (Connection connection = openConnection(refusals);
         Statement statement = connection.createStatement()) {
       DriverSocket socket = loadConnection.findSocket();
       if (socket == null || !socket.isDialed()) {
@@ -164,7 +165,9 @@ final class SqlWriteConnection implements WriteConnection {
             "the driver for " + node + " did not use ProvidedSocketFactory");
       }
       SqlSession session = new SqlSession(connection);
-      if (!dialect.isPrimary(session)) {
+      boolean primary = dialect.isPrimary(session);
+      refusals.recordRole(primary);
+      if (!primary) {
         throw new SQLException(node + " is not a primary");
       }
       String firstNode = locator.locateNode(session);
@@ -205,6 +208,15 @@ final class SqlWriteConnection implements WriteConnection {
               listener.onClosed();
             }
           });
+    }
+  }
+
+  private Connection openConnection(LimitRefusalTracker refusals) throws SQLException, IOException {
+    try {
+      return connectionSource.openConnection();
+    } catch (SQLException e) {
+      refusals.recordConnectFailure(e);
+      throw e;
     }
   }
 

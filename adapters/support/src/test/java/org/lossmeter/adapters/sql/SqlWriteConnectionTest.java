@@ -202,6 +202,7 @@ class SqlWriteConnectionTest {
                     session -> NODE,
                     identity -> identity,
                     new AckGapCounter(),
+                    new LimitRefusalTracker(error -> false, System::nanoTime),
                     settings,
                     connected))
         .start();

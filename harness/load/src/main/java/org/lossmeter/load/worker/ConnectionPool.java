@@ -15,6 +15,7 @@ import java.util.function.Function;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.ConnectionLimitException;
+import org.lossmeter.adapter.ConnectionThrottleException;
 import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapter.WriteClient;
 import org.lossmeter.adapter.WriteConnection;
@@ -34,6 +35,9 @@ final class ConnectionPool {
 
   private static final long RECENT_STALL_MICROS = 250_000;
 
+  /** How long the last waiting write outlasts the latest throttled reconnect. */
+  private static final long THROTTLE_EXPIRY_MICROS = 10_000_000;
+
   private final WriteClient writeClient;
   private final EventLoop loop;
   private final List<String> nodes;
@@ -49,6 +53,8 @@ final class ConnectionPool {
 
   private final Set<String> probedNodes = new HashSet<>();
   private final Set<String> refusedNodes = new HashSet<>();
+  private long maintenanceMicros;
+  private long throttleExpiryMicros = Long.MIN_VALUE;
   private long fullStallExpiryMicros = Long.MIN_VALUE;
   private boolean repliesStalled;
   private boolean stallUnreported;
@@ -122,6 +128,8 @@ final class ConnectionPool {
   void maintainConnections(long nowMicros, TimeoutClock timeoutClock) {
     retryQueues.forEach(queue -> queue.expireRetries(nowMicros));
     observeStalls(nowMicros);
+    maintenanceMicros = nowMicros;
+    boolean throttled = !draining && nowMicros < throttleExpiryMicros;
     boolean missing = false;
     for (int index = 0; index < connections.length; index++) {
       ClientConnection connection = connections[index];
@@ -131,13 +139,26 @@ final class ConnectionPool {
         }
         connections[index] = null;
         missing = true;
-      } else {
+      } else if (!throttled || !isLastWaitingConnection(connection)) {
         connection.closeIfDue(timeoutClock, cancelsOnTimeout.test(index));
       }
     }
     if (missing && !draining) {
       nodes.forEach(this::probeNode);
     }
+  }
+
+  /** A demotion acknowledges the waiting commits at one instant, which some client must observe. */
+  private boolean isLastWaitingConnection(ClientConnection connection) {
+    return isWaiting(connection)
+        && Arrays.stream(connections).filter(ConnectionPool::isWaiting).limit(2).count() == 1;
+  }
+
+  private static boolean isWaiting(@Nullable ClientConnection connection) {
+    return connection != null
+        && connection.isOpen()
+        && !connection.isStalled()
+        && connection.getInFlightCount() > 0;
   }
 
   void startDraining(long nowMicros) {
@@ -222,6 +243,8 @@ final class ConnectionPool {
           timer.cancel(false);
           if (failure instanceof ConnectionLimitException) {
             limitRefusalCount++;
+          } else if (failure instanceof ConnectionThrottleException) {
+            throttleExpiryMicros = maintenanceMicros + THROTTLE_EXPIRY_MICROS;
           }
           if (failure instanceof PermanentSetupException) {
             setupFailure = "the load connection to " + node + " failed: " + failure.getMessage();

@@ -17,6 +17,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.lossmeter.adapter.ConnectionThrottleException;
 import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapter.WriteClient;
 import org.lossmeter.adapter.WriteConnection;
@@ -29,6 +30,7 @@ final class SimulatedDatabase implements WriteClient {
   final List<Connection> connections = new CopyOnWriteArrayList<>();
   final Set<String> silentNodes = new HashSet<>();
   boolean refusing;
+  boolean throttlingReconnects;
   boolean setupEnded;
   String primary = "database-1";
   boolean supportsCancel;
@@ -160,6 +162,9 @@ final class SimulatedDatabase implements WriteClient {
     }
     if (!node.equals(primary)) {
       return CompletableFuture.failedFuture(new IOException(node + " is not the primary"));
+    }
+    if (throttlingReconnects) {
+      return CompletableFuture.failedFuture(new ConnectionThrottleException("near the limit"));
     }
     if (refusing) {
       return CompletableFuture.failedFuture(new PermanentSetupException("sql_log_bin is OFF"));
