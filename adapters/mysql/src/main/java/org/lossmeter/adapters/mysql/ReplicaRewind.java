@@ -261,12 +261,7 @@ final class ReplicaRewind implements AutoCloseable {
   private Optional<IdentitySet> findDifferences(String cursor) throws IOException {
     awaitCommits(primary);
     Optional<RowScan> earlier = index.scanRows(primary, cursor);
-    GtidPosition committed = awaitCommits(primary);
-    Polling.awaitCondition(
-        node + " to apply " + committed.formatList(),
-        TIMEOUT,
-        IOException::new,
-        () -> committed.countMissingFrom(pool.runQuery(node, TIMEOUT, flavor::queryApplied)) == 0);
+    awaitApplier(awaitCommits(primary));
     Optional<RowScan> own = index.scanRows(node, cursor);
     awaitCommits(primary);
     Optional<RowScan> later = index.scanRows(primary, cursor);
@@ -277,6 +272,21 @@ final class ReplicaRewind implements AutoCloseable {
     IdentitySet extra = own.get().valid().subtract(later.get().valid());
     return Optional.of(
         missing.union(extra).union(own.get().duplicates().subtract(later.get().duplicates())));
+  }
+
+  /** Throws if the node applies none of its missing transactions within {@link #TIMEOUT}. */
+  private void awaitApplier(GtidPosition target) throws IOException {
+    for (long count = countUnapplied(target); count > 0; count = countUnapplied(target)) {
+      long previousCount = count;
+      if (!Polling.waitUntil(TIMEOUT, () -> countUnapplied(target) == 0)
+          && countUnapplied(target) >= previousCount) {
+        throw new IOException(node + " has stopped applying " + target.formatList());
+      }
+    }
+  }
+
+  private long countUnapplied(GtidPosition target) throws IOException {
+    return target.countMissingFrom(pool.runQuery(node, TIMEOUT, flavor::queryApplied));
   }
 
   /**

@@ -2,9 +2,12 @@ package org.lossmeter.controller.round;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.PermanentSetupException;
+import org.lossmeter.common.Failures;
 import org.lossmeter.controller.TrialContext;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.async.Timers;
@@ -41,6 +44,7 @@ final class ClusterRestore {
   private final ReadObservation read;
   private final String cursor;
   private final Duration timeout;
+  private @Nullable CompletableFuture<Void> latestAttempt;
 
   /**
    * {@code observationCount} role observations were saved after the restore, which ended at {@code
@@ -73,10 +77,8 @@ final class ClusterRestore {
 
   /** Completes once every other node is a replica that has caught up. */
   CompletableFuture<Result> restoreCluster() {
-    Timers timers = context.timers();
     CompletableFuture<LoadObservation> startCounters = context.workers().observeLoad();
-    return timers
-        .callWithRetries("the restore", timeout, () -> timers.awaitReply(attemptRestore(), timeout))
+    return retryRestore(null)
         .exceptionallyCompose(this::saveAndFail)
         .thenCompose(unused -> context.workers().observeLoad())
         .thenCombine(startCounters, (end, start) -> hasInterruptedLoad(start, end))
@@ -84,6 +86,43 @@ final class ClusterRestore {
             loadInterrupted ->
                 Futures.runSequence(context.monitor()::probeAllNodes, this::checkPrimary)
                     .thenCompose(unused -> saveResult(loadInterrupted)));
+  }
+
+  /**
+   * Renews the timeout while a replica's backlog shrinks. Without {@code previousSample}, the
+   * comparison starts after half of the timeout, when the nodes have restarted.
+   */
+  private CompletableFuture<Void> retryRestore(@Nullable LagSample previousSample) {
+    Timers timers = context.timers();
+    CompletableFuture<Void> restored =
+        timers.callWithRetries(
+            "the restore", timeout, () -> timers.awaitReply(continueAttempt(), timeout));
+    CompletableFuture<LagSample> earlier =
+        previousSample != null
+            ? CompletableFuture.completedFuture(previousSample)
+            : timers
+                .awaitReply(restored, timeout.dividedBy(2))
+                .thenApply(unused -> new LagSample(read.node(), Map.of()))
+                .exceptionallyCompose(unfinished -> LagSample.takeSample(context, read.node()));
+    return restored.exceptionallyCompose(
+        failure ->
+            Failures.unwrapFailure(failure) instanceof PermanentSetupException
+                ? restored
+                : earlier.thenCompose(sample -> retryIfCatchingUp(sample, restored)));
+  }
+
+  private CompletableFuture<Void> retryIfCatchingUp(
+      LagSample earlier, CompletableFuture<Void> failed) {
+    return LagSample.takeSample(context, read.node())
+        .thenCompose(sample -> sample.hasSmallerBacklog(earlier) ? retryRestore(sample) : failed);
+  }
+
+  /** An attempt that outlasted a timeout may still be running, or have succeeded since. */
+  private CompletableFuture<Void> continueAttempt() {
+    if (latestAttempt == null || latestAttempt.isCompletedExceptionally()) {
+      latestAttempt = attemptRestore();
+    }
+    return latestAttempt;
   }
 
   /** Counters that are read at different instants differ by up to one slot per worker. */

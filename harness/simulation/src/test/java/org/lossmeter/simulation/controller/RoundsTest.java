@@ -102,6 +102,33 @@ class RoundsTest {
     assertThat(trial.getObservations().rounds()).hasSize(2);
   }
 
+  /** The primary writes 100 records per second, and the replica starts 3,000 behind. */
+  @ParameterizedTest
+  @CsvSource({"110, 2", "90, 1", "0, 1"})
+  void restoreAwaitsOnlyAReplicaWhoseLagShrinks(int applyRate, int expectedRoundCount) {
+    FakeTrial trial = createTrial(2);
+    trial.cluster.restoreFailure = new IOException("not caught up");
+    for (int second = 0; second < 300; second += 5) {
+      long primaryOffset = 3_000 + 100L * second;
+      long replicaOffset = (long) applyRate * second;
+      trial.runAt(
+          30_000 + 1_000L * second,
+          () -> {
+            String primary = trial.cluster.findPrimary().orElseThrow();
+            long term = trial.cluster.getStatus(primary).join().term();
+            trial.cluster.offset = replicaOffset;
+            trial.cluster.electPrimary(primary, term);
+            trial.cluster.offset = primaryOffset;
+            trial.cluster.setPrimary(primary, term, "first");
+            trial.cluster.offset = replicaOffset;
+          });
+    }
+    trial.runAt(330_000, () -> trial.cluster.restoreFailure = null);
+
+    assertThat(trial.runToRecording().invalidity()).isNull();
+    assertThat(trial.getObservations().rounds()).hasSize(expectedRoundCount);
+  }
+
   @Test
   void failedRestoreKeepsTheFinishedRounds() {
     FakeTrial trial = createTrial(5);
