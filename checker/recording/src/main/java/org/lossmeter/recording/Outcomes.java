@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * accepted; ascending sequence numbers per client are the fastest. Not thread-safe.
  */
 public final class Outcomes {
+  /** The node of a reply behind {@code database.endpoint} whose server could not be identified. */
+  public static final String UNKNOWN_NODE = "unknown-node";
+
   private record Group(Outcome outcome, String node) {}
 
   private final IdentitySet issued = new IdentitySet();
@@ -88,6 +91,11 @@ public final class Outcomes {
   /** Returns the writes that {@code node} acknowledged. Callers must not modify the set. */
   public IdentitySet getAcks(String node) {
     return groups.getOrDefault(new Group(Outcome.ACKNOWLEDGED, node), new IdentitySet());
+  }
+
+  /** Returns the writes that any node may have acknowledged. */
+  public IdentitySet findUnattributedWrites() {
+    return getIdentities(Outcome.UNCOVERED).union(getAcks(UNKNOWN_NODE));
   }
 
   /** Returns the size of {@code writes} for each client that issued any, in order of client ID. */

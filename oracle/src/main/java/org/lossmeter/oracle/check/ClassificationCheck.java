@@ -39,7 +39,9 @@ final class ClassificationCheck {
             expectNone(
                 Promise.DURABLE_ACKS,
                 identities.subtractSet(
-                    wire.acknowledgedByNode.getOrDefault(node, new IdentitySet())),
+                    node.equals("unknown-node")
+                        ? wire.acknowledged
+                        : wire.acknowledgedByNode.getOrDefault(node, new IdentitySet())),
                 "recorded ack not sent by " + node));
     expectNone(
         Promise.CLASSIFICATION,

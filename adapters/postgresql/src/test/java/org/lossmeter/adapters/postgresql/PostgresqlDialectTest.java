@@ -214,7 +214,10 @@ class PostgresqlDialectTest {
     }
   }
 
-  /** From its INSERT on, the session has another server's identity. */
+  /**
+   * From its INSERT on, only the load's session has another server's identity. The standbys report
+   * theirs slowly, so the primary is queried again.
+   */
   @Test
   void duplicateKeyBehindAnEndpointIsCreditedToTheServerThatReportedIt() throws Exception {
     DatabaseLogin login =
@@ -225,11 +228,12 @@ class PostgresqlDialectTest {
     primary.executeStatement(
         """
         INSERT INTO %1$s VALUES ('retried', 'retried');
-        CREATE SEQUENCE public.inserts;
-        ALTER TABLE %1$s ADD insert_number bigint;
-        ALTER TABLE %1$s ALTER insert_number SET DEFAULT nextval('public.inserts');
+        ALTER TABLE %1$s ADD session_locked boolean;
+        ALTER TABLE %1$s ALTER session_locked SET DEFAULT pg_try_advisory_lock(1);
         CREATE FUNCTION public.pg_postmaster_start_time() RETURNS timestamptz RETURN
-          CASE WHEN (SELECT is_called FROM public.inserts) THEN 'epoch'::timestamptz + '%2$s seconds'
+          CASE WHEN EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid())
+          THEN 'epoch'::timestamptz + '%2$s seconds'
+          WHEN pg_is_in_recovery() AND pg_sleep(2) IS NULL THEN NULL
           ELSE pg_catalog.pg_postmaster_start_time() END;
         ALTER ROLE lossmeter SET search_path = public, pg_catalog
         """

@@ -6,6 +6,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.recording.Outcomes;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -75,26 +76,33 @@ final class NodeTracker {
   }
 
   /**
-   * Returns the node that acknowledged the last commit, if it is not the first one or has
-   * restarted. A failure must not withhold the ack.
+   * Returns the node that acknowledged the last commit, if it is not the first one or may have
+   * restarted. A failed lookup must not withhold the ack, and returns {@link
+   * Outcomes#UNKNOWN_NODE}.
    */
   Optional<String> findNewNode(long commitNanos, boolean duplicateKey) {
     if (resolver == null) {
       return Optional.empty();
     }
-    boolean newProcess = false;
-    String node = firstNode;
+    if (returnedIdentity == null
+        && !recordAckAndCheckGap()
+        && !duplicateKey
+        && commitNanos <= CHECK_INTERVAL_NANOS) {
+      return Optional.empty();
+    }
+    boolean newProcess = true;
+    String node = Outcomes.UNKNOWN_NODE;
     try {
       if (returnedIdentity != null) {
         newProcess = !returnedIdentity.equals(firstProcess);
         node = resolver.resolveIdentity(returnedIdentity);
-      } else if (recordAckAndCheckGap() || duplicateKey || commitNanos > CHECK_INTERVAL_NANOS) {
+      } else {
         if (duplicateKey && dialect.isInTransaction(session.connection())) {
           // A failed transaction runs no query. The chained one keeps a pooler on the same server.
           session.executeStatement("ROLLBACK AND CHAIN");
         }
-        newProcess = !firstProcess.equals(dialect.queryProcessIdentity(session));
         node = resolver.resolveIdentity(dialect.queryServerIdentity(session));
+        newProcess = !firstProcess.equals(dialect.queryProcessIdentity(session));
       }
     } catch (SQLException | IOException e) {
       LOGGER.debug("Cannot identify the node that acknowledged a commit", e);

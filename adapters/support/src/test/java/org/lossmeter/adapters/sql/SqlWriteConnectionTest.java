@@ -16,6 +16,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.adapter.WriteConnection;
 import org.lossmeter.adapters.testkit.RecordingListener;
@@ -159,6 +161,36 @@ class SqlWriteConnectionTest {
   @ParameterizedTest
   @ValueSource(strings = {"database-2", NODE})
   void creditsAHeldCommitToTheNodeThatThePoolerSentItTo(String node) throws Exception {
+    startHeldInsert();
+
+    servingNode = node;
+    servingProcess = node.equals(NODE) ? "second" : "first";
+    server.getOutputStream().write(1);
+
+    assertCalls(node, "ACKNOWLEDGED", "closed");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    ", first, unknown-node",
+    "unresolvable, first, unknown-node",
+    "database-2, , database-2",
+    "database-1, , database-1"
+  })
+  void failedLookupCreditsOnlyAnIdentifiedNode(String node, String process, String expectedNode)
+      throws Exception {
+    startHeldInsert();
+
+    servingNode = node;
+    servingProcess = process;
+    server.getOutputStream().write(1);
+
+    await().until(() -> listener.getCalls().contains("ACKNOWLEDGED"));
+    assertThat(listener.getCalls()).startsWith(expectedNode);
+    assertCalls(expectedNode, "ACKNOWLEDGED", "closed");
+  }
+
+  private void startHeldInsert() throws Exception {
     settings =
         SettingsLoader.load(
             null,
@@ -169,13 +201,19 @@ class SqlWriteConnectionTest {
                 "fault.type=none"),
             2);
     startInsert(this::createDialedSocket);
-
     Thread.sleep(300);
-    servingNode = node;
-    servingProcess = node.equals(NODE) ? "second" : "first";
-    server.getOutputStream().write(1);
+  }
 
-    assertCalls(node, "ACKNOWLEDGED", "closed");
+  /** Throws if {@code identity} is null. */
+  private static String queryIdentity(String identity) throws SQLException {
+    return Optional.ofNullable(identity).orElseThrow(SQLException::new);
+  }
+
+  private static String resolveIdentity(String identity) throws IOException {
+    if (!identity.startsWith("database-")) {
+      throw new IOException("no node has the identity " + identity);
+    }
+    return identity;
   }
 
   private void assertCalls(String... expectedCalls) {
@@ -200,7 +238,7 @@ class SqlWriteConnectionTest {
                 connection.runSession(
                     NODE,
                     session -> NODE,
-                    identity -> identity,
+                    SqlWriteConnectionTest::resolveIdentity,
                     new AckGapCounter(),
                     new LimitRefusalTracker(error -> false, System::nanoTime),
                     settings,
@@ -274,9 +312,9 @@ class SqlWriteConnectionTest {
             "isPrimary",
             () -> true,
             "queryServerIdentity",
-            () -> servingNode,
+            () -> queryIdentity(servingNode),
             "queryProcessIdentity",
-            () -> servingProcess,
+            () -> queryIdentity(servingProcess),
             "createCanceller",
             () -> canceller,
             "isRejection",

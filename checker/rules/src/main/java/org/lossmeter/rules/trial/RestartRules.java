@@ -3,7 +3,6 @@ package org.lossmeter.rules.trial;
 import java.util.List;
 import java.util.Optional;
 import org.lossmeter.recording.IdentitySet;
-import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.observation.ReadObservation;
 import org.lossmeter.recording.observation.StepObservation;
 
@@ -64,7 +63,7 @@ record RestartRules(RoundRules round, RoleHistory history) {
             .recording
             .outcomes()
             .getAcks(restart.getNode())
-            .union(rounds.recording.outcomes().getIdentities(Outcome.UNCOVERED));
+            .union(rounds.recording.outcomes().findUnattributedWrites());
     IdentitySet untilRoundEnd =
         Optional.ofNullable(round.observed().read())
             .map(ReadObservation::name)

@@ -12,7 +12,7 @@ import org.lossmeter.common.fact.ActionProperties;
 import org.lossmeter.recording.IdentityRange;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Marker;
-import org.lossmeter.recording.Outcome;
+import org.lossmeter.recording.Outcomes;
 import org.lossmeter.recording.observation.NodeRole;
 import org.lossmeter.recording.observation.StepObservation;
 
@@ -96,7 +96,25 @@ record TenureAcks(RoundRules round, RoleHistory history) {
                       .computeIfAbsent(acks.node(), node -> new IdentitySet())
                       .add(range.clientId(), range.lastSequence(), range.lastSequence()));
     }
+    IdentitySet unknownAcks = round.getAcks(Outcomes.UNKNOWN_NODE);
+    if (!unknownAcks.isEmpty() && !hasPrimaryForUnknownAcks(fromMillis, untilMillis)) {
+      unobserved.put(Outcomes.UNKNOWN_NODE, unknownAcks);
+    }
     return unobserved;
+  }
+
+  /** Returns whether a poll saw a primary at the time of each ack whose node is unknown. */
+  private boolean hasPrimaryForUnknownAcks(long fromMillis, long untilMillis) {
+    return !lacksWorkerEvents(untilMillis)
+        && round.rounds().listAckRuns(Outcomes.UNKNOWN_NODE).stream()
+            .filter(run -> run.startMillis() > fromMillis && run.startMillis() <= untilMillis)
+            .allMatch(
+                run ->
+                    history.listNodes().stream()
+                        .anyMatch(
+                            node ->
+                                history.hasSeenPrimaryProcess(
+                                    node, run.startMillis(), run.observedEndMillis())));
   }
 
   /**
@@ -202,7 +220,7 @@ record TenureAcks(RoundRules round, RoleHistory history) {
     if (stepMillis - run.startMillis() > RoleHistory.MAX_ACK_DELAY_MILLIS) {
       return false;
     }
-    IdentitySet uncovered = round.rounds().recording.outcomes().getIdentities(Outcome.UNCOVERED);
+    IdentitySet uncovered = round.rounds().recording.outcomes().findUnattributedWrites();
     long endMillis = Math.min(run.endMillis(), Long.MAX_VALUE - RoleHistory.MAX_ACK_DELAY_MILLIS);
     IdentitySet candidates =
         excludeLaterWrites(

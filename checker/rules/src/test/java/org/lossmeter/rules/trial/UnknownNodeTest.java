@@ -1,0 +1,71 @@
+package org.lossmeter.rules.trial;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.lossmeter.recording.Outcome.ACKNOWLEDGED;
+import static org.lossmeter.recording.Outcomes.UNKNOWN_NODE;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.common.Event;
+import org.lossmeter.common.EventKinds;
+import org.lossmeter.recording.IdentitySet;
+import org.lossmeter.recording.LossBounds;
+import org.lossmeter.recording.Outcome;
+import org.lossmeter.recording.Reason;
+import org.lossmeter.recording.observation.NodeRole;
+import org.lossmeter.recording.observation.RoleObservation;
+import org.lossmeter.result.TrialResult;
+import org.lossmeter.result.Verdict;
+
+/** The fault is at 3,000 ms, and the first promotion at 4,000 ms. */
+class UnknownNodeTest {
+  private final RoundsBuilder builder = new RoundsBuilder(1, 1);
+
+  @Test
+  void absentAckIsAnExactLoss() {
+    builder.injectFault();
+
+    TrialResult result = builder.reconcile(addUnknownAck());
+
+    assertThat(result.lossBounds()).isEqualTo(new LossBounds(1, 1));
+    assertThat(result.lostByNode()).isEqualTo(Map.of(UNKNOWN_NODE, 1L));
+  }
+
+  @Test
+  void ackMayBelongToAnUnreadPrimary() {
+    builder.successorOutcome = Outcome.UNANSWERED;
+    builder.injectFault();
+    addUnknownAck();
+    builder.promoteNode(1);
+    builder.sendWrites(10, ACKNOWLEDGED);
+
+    assertThat(builder.reconcile().reasons()).contains(Reason.UNREAD_PRIMARY);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2500, ZERO_LOSS", "3400, INCONCLUSIVE", "4500, ZERO_LOSS"})
+  void ackNeedsAnObservedPrimary(long ackMillis, Verdict expected) {
+    builder.injectFault();
+    builder.roles.removeIf(role -> role.millis() == 4_000 && role.node().equals("database-1"));
+    builder.roles.add(
+        new RoleObservation(3_100, "database-1", NodeRole.UNREACHABLE, 0, "", null, false));
+    builder.roles.sort(Comparator.comparingLong(RoleObservation::millis));
+    addUnknownAck();
+    for (String kind : List.of(EventKinds.ACKS_STARTED, EventKinds.ACKS_STOPPED)) {
+      builder.events.add(new Event("worker-1", kind, UNKNOWN_NODE, Map.of()).withMillis(ackMillis));
+    }
+
+    assertThat(builder.reconcile().verdict()).isEqualTo(expected);
+  }
+
+  private IdentitySet addUnknownAck() {
+    int clientId = builder.outcomes.getIssued().getClientIds()[0];
+    long sequence = builder.outcomes.getIssued().getRanges(clientId).getMaximum() + 1;
+    builder.outcomes.add(clientId, sequence, sequence, ACKNOWLEDGED, UNKNOWN_NODE);
+    return builder.outcomes.getAcks(UNKNOWN_NODE);
+  }
+}
