@@ -28,7 +28,8 @@ final class UnverifiedAcks {
     present = classes.getIdentities(WriteClass.PRESENT);
     IdentitySet uncovered = classes.getIdentities(Outcome.UNCOVERED);
     IdentitySet possibleAcks = classes.getIdentities(Outcome.ACKNOWLEDGED).union(uncovered);
-    List<IdentitySet> uncoveredByRound = rounds.splitBySendingRound(uncovered);
+    List<IdentitySet> uncoveredByRound =
+        rounds.splitBySendingRound(rounds.recording.outcomes().findUnattributedWrites());
     List<IdentitySet> absentByRound = rounds.splitBySendingRound(possibleAcks.subtract(present));
     List<IdentitySet> countedByRound = rounds.splitByRound(possibleAcks.subtract(present));
     List<IdentitySet> sentByRound = null;

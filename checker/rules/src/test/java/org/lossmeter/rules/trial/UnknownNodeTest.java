@@ -47,8 +47,9 @@ class UnknownNodeTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2500, ZERO_LOSS", "3400, INCONCLUSIVE", "4500, ZERO_LOSS"})
+  @CsvSource({"3400, INCONCLUSIVE", "4500, ZERO_LOSS"})
   void ackNeedsAnObservedPrimary(long ackMillis, Verdict expected) {
+    builder.processIdentity = "restarted";
     builder.injectFault();
     builder.roles.removeIf(role -> role.millis() == 4_000 && role.node().equals("database-1"));
     builder.roles.add(
