@@ -14,6 +14,22 @@ options, of which one round tests only the first primary, and a step on `synchro
 
 **Tests.** `ServerPoolingTest` and `ConfigurationInspectorTest.poolingKeyDoesNotDependOnTheRoundCount`, which failed without the fixes. The tester's scripts pass.
 
+## A fault's other settings split its profile
+
+**Found by** an independent tester (a model) of the operator's tools.
+
+**Symptom.** With `faults: [none, kill-9]` and a short `failover.settle_time`, the baseline lost writes, and "variant 2" got "yes".
+
+**Cause.** That time is raised except for `none`, and MySQL's `replication.*` can depend on `fault.count`. Pooling took different
+settings outside `fault` for unrelated plans, each with only its own faults.
+
+**Fix.** All settings of one profile in one campaign are one plan, which also includes any campaign that has one of them. Rows with
+different settings keep separate bounds.
+
+**Rejected.** Comparing the campaigns' whole sets of settings: a night with fewer faults would ignore an earlier night's loss.
+
+**Test.** `PoolingTest.faultThatChangesOtherSettingsSplitsNoProfile`, which failed without the fix.
+
 ## Stored campaigns stayed split
 
 **Found by** an independent tester (a model), as a lead. A PostgreSQL 18 campaign of version 0.2.0, with faults of one and two rounds,

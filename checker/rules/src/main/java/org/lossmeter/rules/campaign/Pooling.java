@@ -2,9 +2,12 @@ package org.lossmeter.rules.campaign;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BinaryOperator;
@@ -63,15 +66,13 @@ public final class Pooling {
    */
   public static List<ProfileSummary> groupProfiles(
       List<TrialSummary> trials, Function<String, String> sharedSettings) {
-    Function<TrialSummary, List<?>> toPlan =
-        trial ->
-            List.of(
-                trial.profile(),
-                trial.expectation(),
-                trial.buildVersion(),
-                sharedSettings.apply(trial.settingsDigest()));
     List<Variant> variants =
-        Lists.groupBy(trials, toPlan).values().stream()
+        Lists.groupBy(
+                trials,
+                trial -> List.of(trial.profile(), trial.expectation(), trial.buildVersion()))
+            .values()
+            .stream()
+            .flatMap(profile -> splitByPlan(profile, sharedSettings))
             .flatMap(Pooling::splitByEnvironment)
             .toList();
     List<ProfileSummary> profiles = new ArrayList<>();
@@ -82,6 +83,28 @@ public final class Pooling {
       }
     }
     return profiles;
+  }
+
+  /**
+   * Other settings can be resolved by fault, so all of a profile's settings in one campaign are one
+   * plan. Campaigns that have any of them in common share that plan.
+   */
+  private static Stream<List<TrialSummary>> splitByPlan(
+      List<TrialSummary> profile, Function<String, String> sharedSettings) {
+    Function<TrialSummary, String> toSettings =
+        sharedSettings.compose(TrialSummary::settingsDigest);
+    Map<String, Set<String>> plans = new HashMap<>();
+    for (List<TrialSummary> campaign : Lists.groupBy(profile, TrialSummary::campaignId).values()) {
+      Set<String> plan = new HashSet<>();
+      campaign.stream()
+          .map(toSettings)
+          .forEach(settings -> plan.addAll(plans.getOrDefault(settings, Set.of(settings))));
+      plan.forEach(settings -> plans.put(settings, plan));
+    }
+    return Lists.groupBy(
+        profile, trial -> Objects.requireNonNull(plans.get(toSettings.apply(trial))))
+        .values()
+        .stream();
   }
 
   /** An attempt that observed nothing takes the environment of its trial, or else its campaign. */

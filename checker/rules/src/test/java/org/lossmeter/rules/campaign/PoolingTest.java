@@ -6,6 +6,7 @@ import static org.lossmeter.rules.campaign.ConfidenceBound.computeUpperBound;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.lossmeter.result.Answer;
 import org.lossmeter.result.AttemptSummary;
@@ -72,6 +73,26 @@ class PoolingTest {
   void variantHasARowForEachFaultOfItsCampaign() {
     campaign.addCleanTrial().fault = "pause";
     campaign.addTrial(PoolingTest::upgradeServers).assertResult(ZERO_LOSS, Answer.NOT_YET);
+  }
+
+  @Test
+  void faultThatChangesOtherSettingsSplitsNoProfile() {
+    campaign.addCleanTrial().campaignId = "night-2";
+    campaign.fault = "pause";
+    campaign.addCleanTrial().campaignId = "night-3";
+    campaign.fault = "none";
+    campaign.addTrial(Attempt::loseWrites).fault = "kill-9";
+    campaign.addCleanTrial();
+
+    // Each fault has other shared settings. Only night-2 has none in common with night-3.
+    List<ProfileSummary> profiles = Pooling.groupProfiles(campaign.trials, Function.identity());
+
+    assertThat(profiles)
+        .extracting(profile -> profile.rows().stream().map(CampaignRow::fault).toList())
+        .containsExactly(List.of("kill-9", "none"), List.of("pause"));
+    assertThat(profiles)
+        .extracting(new AnswerRules(profiles, 0.03)::decideAnswer)
+        .containsExactly(Answer.NO, Answer.YES);
   }
 
   @Test
