@@ -25,7 +25,7 @@ import org.lossmeter.common.Endpoint;
  *     hold one that {@code openAttempts} omits
  * @param collectedAttemptIds with {@link Status#DEADLINE_REACHED}, the attempts that the agents
  *     keep only for a rebuild
- * @param inventory the agents of all of the campaign's runs
+ * @param inventory in the coordinator's copies, the agents of all of the campaign's runs
  * @param intactCampaignIds the earlier campaigns whose disks this run found intact at its end
  */
 public record CampaignMarker(
@@ -120,6 +120,27 @@ public record CampaignMarker(
         unlistedAgents,
         List.of(),
         inventory,
+        intactCampaignIds);
+  }
+
+  /**
+   * Returns the agents' copy. With the inventory, their listings would be quadratic in its size.
+   */
+  public CampaignMarker withoutInventory() {
+    return new CampaignMarker(
+        campaignId,
+        planDigest,
+        labels,
+        outputDirectory,
+        deadlineMillis,
+        generation,
+        sequenceNumber,
+        status,
+        findings,
+        openAttempts,
+        unlistedAgents,
+        collectedAttemptIds,
+        List.of(),
         intactCampaignIds);
   }
 

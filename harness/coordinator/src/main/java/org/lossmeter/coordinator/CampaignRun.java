@@ -27,6 +27,7 @@ import org.lossmeter.coordinator.fleet.ClaimCheck;
 import org.lossmeter.coordinator.fleet.Fleet;
 import org.lossmeter.coordinator.fleet.Preflight;
 import org.lossmeter.coordinator.fleet.StoredAttempt;
+import org.lossmeter.coordinator.placement.MachineLoad;
 import org.lossmeter.report.CampaignFiles;
 import org.lossmeter.report.CampaignResult;
 import org.lossmeter.result.TrialSummary;
@@ -87,6 +88,8 @@ public final class CampaignRun {
         fresh.writeTo(directory);
       }
       try (Fleet fleet = options.openFleet()) {
+        // A failed listing makes its machine unavailable for some seconds.
+        List<MachineLoad> machines = fleet.listAvailableMachines();
         Map<Endpoint, List<AttemptListing>> listings = StoredAttempt.fetchListings(fleet);
         Collection<StoredAttempt> stored = StoredAttempt.mergeListings(listings).values();
         CampaignIdentity identity =
@@ -104,8 +107,7 @@ public final class CampaignRun {
             stored.stream().filter(attempt -> !identity.ownsAttempt(attempt)));
         ClaimCheck.requireUnclaimed(fleet, identity.campaignId());
         if (identity.equals(fresh)) {
-          Preflight.checkMachines(
-              plan.listRowSettings(), fleet.listAvailableMachines(), options.log());
+          Preflight.checkMachines(plan.listRowSettings(), machines, options.log());
           options
               .log()
               .accept(

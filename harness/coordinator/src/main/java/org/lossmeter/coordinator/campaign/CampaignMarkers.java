@@ -11,7 +11,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Function;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -56,18 +57,19 @@ final class CampaignMarkers {
 
   /** Returns the merged copies of the reachable agents, by campaign ID. */
   static Map<String, CampaignMarker> listMarkers(Fleet fleet, String planDigest) {
-    return fleet
-        .callAgents(
-            fleet.listAgents(),
-            REPLY_TIMEOUT,
-            (agent, client) -> client.getApi().listCampaignMarkers(planDigest))
-        .values()
-        .values()
-        .stream()
-        .flatMap(List::stream)
-        .collect(
-            Collectors.toMap(
-                CampaignMarker::campaignId, Function.identity(), CampaignMarker::mergeWith));
+    // Every agent lists every earlier night, so no reply is retained after its merge.
+    Map<String, CampaignMarker> merged = new ConcurrentHashMap<>();
+    Consumer<CampaignMarker> mergeCopy =
+        marker -> merged.merge(marker.campaignId(), marker, CampaignMarker::mergeWith);
+    fleet.callAgents(
+        fleet.listAgents(),
+        REPLY_TIMEOUT,
+        (agent, client) ->
+            client
+                .getApi()
+                .listCampaignMarkers(planDigest)
+                .thenAccept(markers -> markers.forEach(mergeCopy)));
+    return Map.copyOf(merged);
   }
 
   /**
@@ -134,7 +136,7 @@ final class CampaignMarkers {
       // The local agent's files are part of the output directory.
       return true;
     }
-    CampaignMarker marker = Objects.requireNonNull(lastMarker);
+    CampaignMarker marker = Objects.requireNonNull(lastMarker).withoutInventory();
     List<Endpoint> recipients =
         fleet.listAgents().stream().filter(agent -> !currentAgents.contains(agent)).toList();
     Replies<Void> replies =

@@ -6,7 +6,6 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -47,12 +46,20 @@ public final class UnfinishedCampaigns {
     Map<String, CampaignMarker> markers =
         new HashMap<>(CampaignMarkers.listMarkers(fleet, planDigest));
     String path = outputDirectory.toRealPath().toString();
+    Map<String, CampaignIdentity> stored = new HashMap<>();
+    for (StoredAttempt attempt : StoredAttempt.mergeListings(listings).values()) {
+      CampaignIdentity identity = CampaignIdentity.parseLabels(attempt.plan().labels());
+      if (identity.planDigest().equals(planDigest)) {
+        stored.put(identity.campaignId(), identity);
+      }
+    }
     for (CampaignMarker local : StateDirectory.listAllMarkers()) {
       if (fleet.isLocal() || local.generation() == 0 || !local.planDigest().equals(planDigest)) {
         continue;
       }
       boolean samePath = local.outputDirectory().equals(path);
       if (markers.containsKey(local.campaignId())
+          || stored.containsKey(local.campaignId())
           || (samePath
               && !Collections.disjoint(Set.copyOf(local.inventory()), fleet.listAgents()))) {
         markers.merge(local.campaignId(), local, CampaignMarker::mergeWith);
@@ -62,21 +69,15 @@ public final class UnfinishedCampaigns {
                 .formatted(CampaignIdentity.parseLabels(local.labels()).startedAt()));
       }
     }
-    Set<String> storedIds = new HashSet<>();
-    for (StoredAttempt attempt : StoredAttempt.mergeListings(listings).values()) {
-      CampaignIdentity identity = CampaignIdentity.parseLabels(attempt.plan().labels());
-      if (identity.planDigest().equals(planDigest)) {
-        storedIds.add(identity.campaignId());
-        markers.putIfAbsent(identity.campaignId(), createPlaceholder(identity));
-      }
-    }
+    stored.forEach(
+        (campaignId, identity) -> markers.putIfAbsent(campaignId, createPlaceholder(identity)));
     // With every listing, a campaign without attempts has lost them or never started one. Its
     // findings make a rebuild fail, but must not block every later night in a new directory.
     boolean agentMissing = !listings.keySet().containsAll(fleet.listAgents());
     Predicate<CampaignMarker> rebuildable =
         marker ->
             marker.status() != CampaignMarker.Status.ENDED
-                && (storedIds.contains(marker.campaignId())
+                && (stored.containsKey(marker.campaignId())
                     || agentMissing
                     || (!marker.findings().isEmpty()
                         && (!directoryCreated || marker.outputDirectory().equals(path)))

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;
@@ -16,6 +17,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.common.Json;
 import org.lossmeter.common.KnownIssue;
+import org.lossmeter.control.CampaignMarkerStore;
 import org.lossmeter.result.TrialSummary;
 import org.lossmeter.result.Verdict;
 import org.lossmeter.systemtests.LossmeterProcess;
@@ -84,6 +86,30 @@ class NightlyCampaignTest extends SimulatedCampaignFixture {
 
     assertThat(wednesday.awaitExit(5).readStderr())
         .contains(expectedNew ? "Starting campaign" : "Resuming the campaign");
+  }
+
+  @Test
+  void failedMarkerListingDoesNotContinueThePreviousNight() throws Exception {
+    fixture.writeCampaign(1, 0, LOAD);
+    LossmeterProcess monday = startNight("monday");
+    awaitNextController();
+    monday.getHandle().destroy();
+    monday.awaitExit(5);
+    fleet.failCallsEverywhere("listCampaignMarkers");
+
+    LossmeterProcess tuesday = fixture.startCampaign("tuesday", "--resume", "--deadline=1s");
+
+    assertThat(tuesday.awaitExit(5).readStderr()).contains("Starting campaign");
+  }
+
+  @Test
+  void agentsStoreNoInventory() throws Exception {
+    fixture.writeCampaign(1, 0, LOAD);
+    fixture.startCampaign("night", "--deadline=1s").awaitExit(5);
+
+    assertThat(new CampaignMarkerStore(directory.resolve("fleet/agent-0")).listAllMarkers())
+        .singleElement()
+        .satisfies(marker -> assertThat(marker.inventory()).isEmpty());
   }
 
   @Test
@@ -290,8 +316,12 @@ class NightlyCampaignTest extends SimulatedCampaignFixture {
   /** Moves the epoch time {@code property} in each agent's marker back by {@code dayCount}. */
   private void backdateMarkers(String campaignId, String property, int dayCount)
       throws IOException {
+    List<String> stores = new ArrayList<>(List.of("state/lossmeter"));
     for (int index = 0; index < fleet.listAgents().size(); index++) {
-      Path file = directory.resolve("fleet/agent-" + index + "/campaigns/" + campaignId + ".json");
+      stores.add("fleet/agent-" + index);
+    }
+    for (String store : stores) {
+      Path file = directory.resolve(store + "/campaigns/" + campaignId + ".json");
       ObjectNode marker = Json.fromBytes(Files.readAllBytes(file), ObjectNode.class);
       marker.put(
           property,
