@@ -14,6 +14,9 @@ can expand. A `loose_` setting is translated to the server's spelling, because i
 
 **Rerun.** On MySQL 9.6, with the second spelling in `--set`: `zero_loss` before the fix, and 475 lost writes after it.
 
+A rerun also showed that PostgreSQL's `sort_mem` beside a file's `work_mem` failed set-up. Files now use the current name too, which
+`ConfigurationInspectorTest.overrideReplacesAnAliasInTheFile` checks.
+
 **Cost.** Those refusals, and one call of `mysqld --help` per `loose_` setting. Aliases without a common stem are listed by hand.
 
 **Tests.** `laterOverrideReplacesAnotherSpelling` in `MysqlSettingsTest` and `PostgresqlSettingsTest`,

@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -125,7 +124,7 @@ record ParameterFiles(ServerProgram server, Path directory) {
     for (JsonNode entry : Json.getMapper().readTree(new String(entries, UTF_8))) {
       String location =
           formatLocation(entry.path("sourcefile").asText(file), entry.path("sourceline").asInt());
-      String name = entry.path("name").asText("").toLowerCase(Locale.ROOT);
+      String name = PostgresqlFormat.INSTANCE.resolveAlias(entry.path("name").asText(""));
       String error = entry.path("error").asText("");
       // The view reports an invalid value like one that needs a restart, so ServerProgram checks
       // values.

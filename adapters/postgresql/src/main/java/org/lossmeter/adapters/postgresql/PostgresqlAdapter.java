@@ -187,7 +187,7 @@ public final class PostgresqlAdapter implements DatabaseAdapter {
 
   @Override
   public String normalizeSettingName(String name) {
-    return PostgresqlFormat.INSTANCE.resolveAlias(name);
+    return PostgresqlFormat.INSTANCE.normalizeName(name);
   }
 
   @Override

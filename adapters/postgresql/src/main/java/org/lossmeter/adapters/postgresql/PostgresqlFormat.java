@@ -40,9 +40,13 @@ final class PostgresqlFormat extends ConfigurationFormat {
 
   private PostgresqlFormat() {}
 
-  /** Returns one key for all names of a parameter. */
+  /**
+   * Returns the current name, in lower case, of the parameter that the server accepts as {@code
+   * name}.
+   */
   String resolveAlias(String name) {
-    return ALIASES.getOrDefault(normalizeName(name), normalizeName(name));
+    String lowerCase = name.toLowerCase(Locale.ROOT);
+    return ALIASES.getOrDefault(lowerCase, lowerCase);
   }
 
   /** Returns whether the parameter is known to set only an identity or an outside resource. */
@@ -65,7 +69,7 @@ final class PostgresqlFormat extends ConfigurationFormat {
 
   @Override
   public String normalizeName(String name) {
-    return name.toLowerCase(Locale.ROOT).replace('-', '_');
+    return resolveAlias(name.replace('-', '_'));
   }
 
   @Override

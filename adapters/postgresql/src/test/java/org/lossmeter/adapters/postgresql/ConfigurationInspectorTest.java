@@ -313,6 +313,17 @@ class ConfigurationInspectorTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"work_mem, sort_mem", "sort_mem, work_mem"})
+  void overrideReplacesAnAliasInTheFile(String fileName, String overrideName) throws IOException {
+    assertThat(
+            inspectFile("a.conf", fileName + " = 7MB", "database.settings." + overrideName + "=9MB")
+                .nodes()
+                .get("database-1")
+                .lines())
+        .containsExactly("work_mem = '9MB'");
+  }
+
   @Test
   void alterSystemOverridesTheFile() throws IOException {
     Files.writeString(directory.resolve("postgresql.auto.conf"), "synchronous_standby_names = ''");
