@@ -172,7 +172,7 @@ final class PrimaryRules {
   private boolean hasServedBesideSuccessor(RoleObservation promotion) {
     IdentitySet writes = round.getAcks(promotion.node()).union(uncovered);
     return mayHidePrimary(
-        acks.excludeEarlierWrites(writes, new Tenure(promotion, promotion.millis())));
+        acks.selectPossibleAcks(writes, new Tenure(promotion, promotion.millis())));
   }
 
   /** Groups the tenures that count. The first group is the primary that the round began with. */
@@ -207,8 +207,8 @@ final class PrimaryRules {
   /** Returns every write that {@code tenure} may have acknowledged. */
   private IdentitySet findPossibleAcks(Tenure tenure) {
     IdentitySet nodeAcks = round.getAcks(tenure.getNode());
-    return acks.excludeEarlierWrites(uncovered, tenure)
-        .union(isFirstOfNode(tenure) ? nodeAcks : acks.excludeEarlierWrites(nodeAcks, tenure));
+    return acks.selectPossibleAcks(uncovered, tenure)
+        .union(isFirstOfNode(tenure) ? nodeAcks : acks.selectPossibleAcks(nodeAcks, tenure));
   }
 
   /** The final read is that of the last round's last tenure. */
@@ -234,7 +234,13 @@ final class PrimaryRules {
   private boolean isProvenByOwnWrites(Tenure tenure) {
     IdentitySet presentAcks = round.getAcks(tenure.getNode()).subtract(absent);
     boolean attributable = streamTenures(tenure.getNode()).count() == 1 && !presentAcks.isEmpty();
-    return areInLinearLog(attributable ? presentAcks : findPossibleAcks(tenure));
+    return areInLinearLog(attributable ? presentAcks : findPossibleAcks(extendToPromotion(tenure)));
+  }
+
+  /** A primary that restarted beside its successor may have served before its first tenure. */
+  private Tenure extendToPromotion(Tenure tenure) {
+    Tenure extended = new Tenure(tenure.promotion(), tenure.promotion().millis());
+    return tenures.contains(extended) || isFirstOfNode(tenure) ? tenure : extended;
   }
 
   /** A retried write proves nothing, because its record may be another primary's. */
@@ -303,11 +309,7 @@ final class PrimaryRules {
     return Stream.concat(
         Stream.of(uncovered),
         history.roles.listGapsWithPrimaryExit(fromMillis, untilMillis).stream()
-            .map(this::findAcksInGap));
-  }
-
-  private IdentitySet findAcksInGap(RoleObservation gap) {
-    return acks.excludeEarlierWrites(round.getAcks(gap.node()), gap.millis(), gap.millis());
+            .map(acks::findAcksInGap));
   }
 
   private boolean mayHidePrimary(IdentitySet writes) {

@@ -14,6 +14,7 @@ import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.Outcomes;
 import org.lossmeter.recording.observation.NodeRole;
+import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.StepObservation;
 
 /**
@@ -41,6 +42,51 @@ record TenureAcks(RoundRules round, RoleHistory history) {
 
   /** Returns {@code writes} without those that precede an event between the two times. */
   IdentitySet excludeEarlierWrites(IdentitySet writes, long earliestMillis, long latestMillis) {
+    return excludeMarkedWrites(writes, earliestMillis, latestMillis, /* mayHaveServed= */ false);
+  }
+
+  /** Returns those of {@code writes} that {@code tenure} may have acknowledged. */
+  IdentitySet selectPossibleAcks(IdentitySet writes, Tenure tenure) {
+    long earliestMillis = history.findEarliestStart(tenure);
+    boolean mayHaveServed =
+        streamLaterAckRuns(tenure.getNode(), earliestMillis)
+            .map(AckRun::processIdentity)
+            .anyMatch(
+                process ->
+                    process.isEmpty() || process.equals(tenure.promotion().processIdentity()));
+    return excludeMarkedWrites(writes, earliestMillis, tenure.startMillis(), mayHaveServed);
+  }
+
+  /** Returns the acks that the node of {@code gap} may have sent after a restart in that gap. */
+  IdentitySet findAcksInGap(RoleObservation gap) {
+    boolean mayHaveServed =
+        streamLaterAckRuns(gap.node(), gap.millis())
+            .anyMatch(
+                run -> !history.isObservedPrimary(gap.node(), run.processIdentity(), gap.millis()));
+    return excludeMarkedWrites(
+        round.getAcks(gap.node()), gap.millis(), gap.millis(), mayHaveServed);
+  }
+
+  /**
+   * Returns the round's runs that may belong to a tenure of {@code node} that began after {@code
+   * millis}. Behind a proxy, such a run needs no new connection.
+   */
+  private Stream<AckRun> streamLaterAckRuns(String node, long millis) {
+    return round.rounds().listAckRuns(node).stream()
+        .filter(run -> run.startMillis() <= round.observed().findEndMillis())
+        .filter(
+            run ->
+                run.newConnection()
+                    ? run.startMillis() + RoleHistory.MAX_ACK_DELAY_MILLIS >= millis
+                    : run.startMillis() - RoleHistory.MAX_ACK_DELAY_MILLIS > millis && hasProxy());
+  }
+
+  /**
+   * A client can take a step's second marker at any later time. If an ack run shows that the new
+   * primary {@code mayHaveServed}, only the first marker is known to precede its acks.
+   */
+  private IdentitySet excludeMarkedWrites(
+      IdentitySet writes, long earliestMillis, long latestMillis, boolean mayHaveServed) {
     if (hasRetries()) {
       return writes;
     }
@@ -51,7 +97,8 @@ record TenureAcks(RoundRules round, RoleHistory history) {
         boolean confirmed =
             step.resolveProperties().affectsLinks() || !step.lastsBeyond(latestMillis);
         for (Marker marker : round.getMarkers(step.name()).values()) {
-          earlier.add(marker.clientId(), 0, confirmed ? marker.after() : marker.before());
+          earlier.add(
+              marker.clientId(), 0, confirmed && !mayHaveServed ? marker.after() : marker.before());
         }
       }
     }

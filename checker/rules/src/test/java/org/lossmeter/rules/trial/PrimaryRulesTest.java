@@ -714,18 +714,59 @@ class PrimaryRulesTest {
 
   @Test
   void successorLosesTheAcksOfAFormerPrimaryThatRestartedAfterItsElection() {
-    builder.injectFault();
-    builder.roles.removeIf(role -> role.node().equals(FIRST) && role.millis() == 4_000);
-    builder.roles.add(new RoleObservation(4_200, FIRST, NodeRole.PRIMARY, 1, "2", null, false));
-    builder.outcomes.add(1, 21, 22, ACKNOWLEDGED, FIRST);
-    IdentitySet restartAcks = new IdentitySet();
-    restartAcks.add(1, 21, 22);
+    IdentitySet restartAcks = restartBesideSuccessor();
     builder.readIntermediatePrimary(builder.createRows(restartAcks), true);
     builder.processIdentity = "2";
     builder.promoteNode(-1);
 
     assertThat(builder.reconcile(builder.outcomes.getAcks(SECOND)).lostByNode())
         .isEqualTo(Map.of(FIRST, 2L, SECOND, 10L));
+  }
+
+  /** The client takes the fault's second marker only after the acks of the restart. */
+  @ParameterizedTest
+  @CsvSource({"2, 22", "'', 22", "1, 2"})
+  void lateMarkerHidesNoAcksOfARestart(String connectedProcess, long upper) {
+    IdentitySet lost = restartBesideSuccessor();
+    builder.markers.set(1, new Marker(1, Marker.REFERENCE_STEP, 10, 22));
+    builder.events.add(
+        new Event(
+                "worker-1",
+                EventKinds.ACKS_STARTED,
+                FIRST,
+                Map.of(
+                    EventKinds.NEW_CONNECTION,
+                    "true",
+                    EventKinds.PROCESS_IDENTITY,
+                    connectedProcess))
+            .withMillis(4_300));
+    builder.roles.add(new RoleObservation(4_400, FIRST, NodeRole.REPLICA, 2, "2", SECOND, false));
+
+    assertBounds(2, upper, lost);
+  }
+
+  @Test
+  void uncoveredWriteDoesNotVerifyARestartThatServedBesideItsSuccessor() {
+    IdentitySet lost = restartBesideSuccessor();
+    builder.addStep("signal", SECOND, 4_400);
+    observeRole(4_500, SECOND, NodeRole.UNREACHABLE);
+    builder.promoteNode(1);
+    builder.sendWrites(1, Outcome.UNCOVERED);
+    declareLinearLog();
+
+    assertBounds(2, 23, lost);
+  }
+
+  /** Returns the two acks of the restart of {@link #FIRST} at 4,200 ms. */
+  private IdentitySet restartBesideSuccessor() {
+    builder.injectFault();
+    builder.roles.removeIf(role -> role.node().equals(FIRST) && role.millis() == 4_000);
+    observeRole(4_100, FIRST, NodeRole.UNREACHABLE);
+    builder.roles.add(new RoleObservation(4_200, FIRST, NodeRole.PRIMARY, 1, "2", null, false));
+    builder.outcomes.add(1, 21, 22, ACKNOWLEDGED, FIRST);
+    IdentitySet restartAcks = new IdentitySet();
+    restartAcks.add(1, 21, 22);
+    return restartAcks;
   }
 
   private void assertFirstRoundCoversLaterLoss(IdentitySet lost) {
