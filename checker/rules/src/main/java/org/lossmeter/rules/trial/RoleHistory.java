@@ -205,6 +205,24 @@ public final class RoleHistory {
     return listTenures(fromMillis, untilMillis).stream().reduce((first, second) -> second);
   }
 
+  /**
+   * Returns whether {@code promotion} is an election, and some node has reported a primary in a
+   * higher term. The polls can see two elections in the wrong order.
+   */
+  public boolean isSupersededElection(RoleObservation promotion) {
+    return promotion.term() > 0
+        && replicaPromotions.contains(promotion)
+        && listNodes().stream()
+            .flatMap(
+                node -> findObservation(node, Long.MAX_VALUE, RoleHistory::showsPrimary).stream())
+            .anyMatch(role -> role.term() > promotion.term());
+  }
+
+  /** A fenced node reports the term of an election that may have promoted no node. */
+  private static boolean showsPrimary(RoleObservation role) {
+    return role.role() == NodeRole.PRIMARY || role.upstream() != null;
+  }
+
   /** Returns whether {@link #findLatestTenure} is that of a deposed primary. */
   public boolean isDeposedPrimaryLatest(long fromMillis, long untilMillis) {
     return new SuccessorRules(this, listTenures(fromMillis, untilMillis), List.of())

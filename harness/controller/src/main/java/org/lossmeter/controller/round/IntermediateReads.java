@@ -86,6 +86,7 @@ final class IntermediateReads {
   private Optional<Tenure> findWritableTenure() {
     return findLatestTenure()
         .filter(tenure -> context.monitor().listPrimaries().contains(tenure.promotion()))
+        .filter(tenure -> !context.monitor().getHistory().isSupersededElection(tenure.promotion()))
         .filter(
             tenure ->
                 !context

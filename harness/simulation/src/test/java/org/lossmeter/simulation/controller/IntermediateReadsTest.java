@@ -69,6 +69,16 @@ class IntermediateReadsTest {
     assertThat(listReadNodes()).containsExactly("database-3");
   }
 
+  @Test
+  void recordsNoReadOfAnElectionThatIsObservedAfterItsSuccessor() {
+    trial.runAt(12_000, () -> trial.cluster.silentNodes.add("database-2"));
+    trial.runAt(13_100, () -> trial.cluster.setPrimary("database-3", 3, "first"));
+    trial.runAt(13_500, trial.cluster.silentNodes::clear);
+    trial.runAt(17_000, () -> trial.cluster.setReplica("database-2", 3, "database-3"));
+
+    assertThat(listReadNodes()).doesNotContain("database-2");
+  }
+
   private List<String> listReadNodes() {
     return trial.runRound().intermediateReads().stream().map(ReadObservation::node).toList();
   }
