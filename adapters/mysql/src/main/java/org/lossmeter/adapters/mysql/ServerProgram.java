@@ -37,12 +37,7 @@ record ServerProgram(Path path, Flavor flavor) {
     List<String> command =
         new ArrayList<>(
             List.of(
-                "env",
-                "--unset=MYSQL_GROUP_SUFFIX",
-                "--unset=MARIADB_GROUP_SUFFIX",
-                "--chdir=" + file.getParent(),
-                path.toString(),
-                "--defaults-file=" + file));
+                "env", "--chdir=" + file.getParent(), path.toString(), "--defaults-file=" + file));
     if (!groupSuffix.isEmpty()) {
       command.add("--defaults-group-suffix=" + groupSuffix);
     }

@@ -5,6 +5,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -105,13 +106,12 @@ public final class ServerDirectory {
   }
 
   synchronized List<String> wrapCommand(List<String> command) throws IOException {
-    List<String> unprivilegedCommand =
-        ServerUser.wrapCommand(
-            Stream.concat(
-                    Stream.of(
-                        "sh", "-c", "cd \"$0\" && HOME=$0 exec \"$@\"", serverPath.toString()),
-                    command.stream())
-                .toList());
+    List<String> arguments = new ArrayList<>(List.of("env"));
+    ServerPrograms.listClientVariables().forEach(name -> arguments.add("--unset=" + name));
+    arguments.addAll(
+        List.of("sh", "-c", "cd \"$0\" && HOME=$0 exec \"$@\"", serverPath.toString()));
+    arguments.addAll(command);
+    List<String> unprivilegedCommand = ServerUser.wrapCommand(arguments);
     return mount == null ? unprivilegedCommand : mount.wrapCommand(unprivilegedCommand);
   }
 

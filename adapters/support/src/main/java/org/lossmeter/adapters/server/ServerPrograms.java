@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.process.Commands;
@@ -19,6 +20,11 @@ public final class ServerPrograms {
       List.of("setpriv", "--pdeathsig", "TERM", "timeout", "--verbose", "--kill-after=5s", "120s");
 
   private static final String SYSTEM_PATH = "/usr/sbin:/sbin";
+
+  /**
+   * The clients' variables describe the user's own servers, and override passwords and addresses.
+   */
+  private static final Pattern CLIENT_VARIABLE = Pattern.compile("(PG|MYSQL_|MARIADB_)[A-Z_]+");
 
   private ServerPrograms() {}
 
@@ -95,9 +101,15 @@ public final class ServerPrograms {
     return createBuilder(command).redirectErrorStream(true).start();
   }
 
+  /** Returns the names of this process's variables that a server's programs must not inherit. */
+  static List<String> listClientVariables() {
+    return System.getenv().keySet().stream().filter(CLIENT_VARIABLE.asMatchPredicate()).toList();
+  }
+
   /** PATH gains the directories of the mount tools. */
   private static ProcessBuilder createBuilder(List<String> command) {
     ProcessBuilder builder = new ProcessBuilder(command);
+    listClientVariables().forEach(builder.environment()::remove);
     builder.environment().merge("PATH", SYSTEM_PATH, (path, added) -> path + ":" + added);
     return builder;
   }
