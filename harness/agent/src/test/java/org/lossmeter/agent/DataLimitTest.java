@@ -39,6 +39,20 @@ class DataLimitTest extends AgentFixture {
   }
 
   @Test
+  void ageCountsFromTheFirstStop() throws IOException {
+    api.prepareAttempt(GENERATION, ATTEMPT_ID, SETTINGS, List.of()).join();
+    Files.setLastModifiedTime(resolveAttempt(ATTEMPT_ID), FileTime.fromMillis(0));
+
+    api.stopAttempt(GENERATION, ATTEMPT_ID, true).join();
+    api.stopAttempt(GENERATION, OLD_ID, true).join();
+
+    assertThat(api.listKeptData().join())
+        .filteredOn(data -> data.age().toDays() == 0)
+        .extracting(KeptData::attemptId)
+        .containsExactly(ATTEMPT_ID);
+  }
+
+  @Test
   void deletesNoOlderDataForAttemptAboveLimit() throws IOException {
     assertThat(keepData(ATTEMPT_ID, 101)).containsExactly(ATTEMPT_ID);
   }

@@ -177,6 +177,7 @@ public final class Attempt {
   public synchronized void suspendAttempt() throws IOException {
     if (state.active()) {
       state = new State(state.addresses(), state.plan(), false);
+      files.recordEndTime();
       try {
         if (deployment != null) {
           getDeployment().stopProcesses();

@@ -22,6 +22,7 @@ import org.lossmeter.control.FileTransfer;
 import org.lossmeter.control.FinalRows;
 import org.lossmeter.control.KeptData;
 import org.lossmeter.recording.RecordingWriter;
+import org.slf4j.LoggerFactory;
 
 /**
  * One attempt's directory on an agent. Every name from the network is confined to it. Thread-safe.
@@ -72,6 +73,14 @@ public final class AttemptFiles {
             Objects.requireNonNullElse(getDataDirectory().toFile().listFiles(), new File[0]))
         .filter(file -> !file.toPath().equals(resolveArea(FileArea.ROWS)))
         .collect(Collectors.toMap(File::getName, ProcessFiles::measureFile));
+  }
+
+  /** The directory's modification time starts the attempt's age. It needs no free disk space. */
+  void recordEndTime() {
+    if (!directory.toFile().setLastModified(System.currentTimeMillis())) {
+      LoggerFactory.getLogger(AttemptFiles.class)
+          .warn("Cannot set the modification time of {}", directory);
+    }
   }
 
   KeptData measureFiles(String attemptId, Map<String, String> labels) {
