@@ -13,14 +13,16 @@ public sealed interface LaunchCommand {
    * Any other program. It is ready once its port accepts, and signals reach its whole process tree.
    *
    * @param supervisorPatterns null unless the program is the supervisor of a server
+   * @param shutsDownOnInterrupt whether the ready program alone gets SIGINT in place of SIGTERM
    */
   record Native(
       List<String> arguments,
       Map<String, String> environment,
-      @Nullable SupervisorPatterns supervisorPatterns)
+      @Nullable SupervisorPatterns supervisorPatterns,
+      boolean shutsDownOnInterrupt)
       implements LaunchCommand {
     public Native(List<String> arguments, Map<String, String> environment) {
-      this(arguments, environment, null);
+      this(arguments, environment, null, false);
     }
   }
 }

@@ -190,6 +190,12 @@ final class PostgresqlSetup implements ServerSetup {
     }
   }
 
+  /** SIGTERM would end the WAL senders at once, and make the postmaster wait for its clients. */
+  @Override
+  public boolean shutsDownOnInterrupt(ProcessConfiguration node) {
+    return !PatroniTool.isSelected(node.plan().settings());
+  }
+
   @Override
   public @Nullable SupervisorPatterns findSupervisorPatterns(ProcessConfiguration node) {
     return PatroniTool.isSelected(node.plan().settings())

@@ -49,7 +49,10 @@ public final class ServerLauncher implements NodeLauncher {
       directory.syncImage();
     }
     return new LaunchCommand.Native(
-        directory.wrapCommand(command), Map.of(), setup.findSupervisorPatterns(node));
+        directory.wrapCommand(command),
+        Map.of(),
+        setup.findSupervisorPatterns(node),
+        setup.shutsDownOnInterrupt(node));
   }
 
   @Override

@@ -24,6 +24,11 @@ public interface ServerSetup {
     return null;
   }
 
+  /** See {@link org.lossmeter.adapter.LaunchCommand.Native#shutsDownOnInterrupt}. */
+  default boolean shutsDownOnInterrupt(ProcessConfiguration node) {
+    return false;
+  }
+
   /** See {@link org.lossmeter.adapter.NodeLauncher#restoreNode}. */
   default void restoreServer(RestoreRequest request, ServerDirectory directory) throws IOException {
     request.process().startOrThrow();

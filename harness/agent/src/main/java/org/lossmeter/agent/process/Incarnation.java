@@ -31,6 +31,7 @@ public final class Incarnation {
   private final @Nullable RoleProcessHandle control;
   private final BooleanSupplier portCheck;
   private final @Nullable SupervisedServer supervisedServer;
+  private final boolean shutsDownOnInterrupt;
   private final long startNanos = System.nanoTime();
   private final AtomicLong cpuNanos = new AtomicLong();
   private final AtomicLong peakResidentBytes = new AtomicLong();
@@ -47,7 +48,9 @@ public final class Incarnation {
       ProcessTree tree,
       @Nullable RoleProcessHandle control,
       BooleanSupplier portCheck,
-      @Nullable SupervisorLog supervisorLog) {
+      @Nullable SupervisorLog supervisorLog,
+      boolean shutsDownOnInterrupt) {
+    this.shutsDownOnInterrupt = shutsDownOnInterrupt;
     this.tree = tree;
     this.process = tree.getRoot();
     this.control = control;
@@ -65,7 +68,15 @@ public final class Incarnation {
       case STOP -> targets.forEach(Incarnation::planStop);
       case CONT -> targets.forEach(target -> target.activeStopCount.set(0));
     }
-    List<ProcessHandle> handles = listRecipients(signal, targets);
+    List<Incarnation> interrupted =
+        targets.stream()
+            .filter(target -> signal == Signal.TERM && target.shutsDownOnInterrupt && target.ready)
+            .toList();
+    OsProcesses.sendInterrupt(
+        interrupted.stream().map(target -> target.process.toHandle()).toList());
+    List<Incarnation> signalled =
+        targets.stream().filter(target -> !interrupted.contains(target)).toList();
+    List<ProcessHandle> handles = listRecipients(signal, signalled);
     OsProcesses.sendSignal(signal, handles);
     if (signal == Signal.TERM) {
       // A server can replace a child that exits before it, and then wait for the new one forever.
@@ -75,7 +86,7 @@ public final class Incarnation {
           () ->
               OsProcesses.sendSignal(
                   signal,
-                  listRecipients(signal, targets).stream()
+                  listRecipients(signal, signalled).stream()
                       .filter(handle -> !handles.contains(handle))
                       .toList()));
     }

@@ -36,9 +36,9 @@ public final class OsProcesses {
     switch (signal) {
       case KILL -> handles.forEach(ProcessHandle::destroyForcibly);
       case TERM -> handles.forEach(ProcessHandle::destroy);
-      case CONT -> runKillCommand(signal, handles);
+      case CONT -> runKillCommand(signal.name(), handles);
       case STOP -> {
-        runKillCommand(signal, handles);
+        runKillCommand(signal.name(), handles);
         if (!waitForThreads(handles, ProcessStat::isSuspended, STOP_TIMEOUT)) {
           throw new IOException(
               "the processes "
@@ -48,6 +48,10 @@ public final class OsProcesses {
         }
       }
     }
+  }
+
+  static void sendInterrupt(List<ProcessHandle> handles) throws IOException {
+    runKillCommand("INT", handles);
   }
 
   /** Returns whether all threads of {@code handles} met {@code condition} within the timeout. */
@@ -145,7 +149,7 @@ public final class OsProcesses {
   }
 
   /** Java has no API for SIGSTOP and SIGCONT. A process may exit meanwhile, which is no error. */
-  private static void runKillCommand(Signal signal, List<ProcessHandle> handles)
+  private static void runKillCommand(String signalName, List<ProcessHandle> handles)
       throws IOException {
     List<String> pids =
         handles.stream()
@@ -154,7 +158,7 @@ public final class OsProcesses {
             .toList();
     if (!pids.isEmpty()) {
       List<String> command =
-          new ArrayList<>(List.of("sh", "-c", "kill -s \"$@\" || true", "sh", signal.name()));
+          new ArrayList<>(List.of("sh", "-c", "kill -s \"$@\" || true", "sh", signalName));
       command.addAll(pids);
       Commands.runCommand(command, Map.of());
     }

@@ -78,7 +78,8 @@ public record ProcessLauncher(
         tree,
         isNative ? null : new RoleProcessHandle(tree.getRoot()),
         () -> network.acceptsConnections(process.address()),
-        supervisorLog);
+        supervisorLog,
+        launch instanceof LaunchCommand.Native program && program.shutsDownOnInterrupt());
   }
 
   /** Returns whether the local configuration may supply the process's program or adapter. */
