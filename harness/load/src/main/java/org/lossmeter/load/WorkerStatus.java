@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param repliesStalled whether {@code conditions} stalled all of its connections at once within
  *     the last 250 ms, or since its previous status
  * @param limitRefusalCount the connections that failed with a {@code ConnectionLimitException}
+ * @param replicaShortageCount the attempts that a primary rejected because it had too few replicas
  */
 public record WorkerStatus(
     int incarnation,
@@ -41,7 +42,8 @@ public record WorkerStatus(
     RateSchedule rateSchedule,
     @Nullable String setupFailure,
     boolean repliesStalled,
-    long limitRefusalCount) {
+    long limitRefusalCount,
+    long replicaShortageCount) {
   public enum State {
     CONNECTING,
     READY,

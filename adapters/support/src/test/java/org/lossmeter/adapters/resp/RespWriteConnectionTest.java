@@ -58,6 +58,16 @@ class RespWriteConnectionTest {
   }
 
   @Test
+  void shouldReportOnlyNoReplicasAsAReplicaShortage() {
+    sendWrites(openConnection(RespDialect.withoutConfirmation(SETUP)), 3);
+
+    receiveText("-OOM\r\n-NOREPLICAS too few\r\n-MISCONF\r\n");
+
+    assertThat(listener.getCalls()).containsExactly("REJECTED", "REJECTED", "REJECTED");
+    assertThat(listener.getReplicaShortageCount()).isEqualTo(1);
+  }
+
+  @Test
   void shouldRequireBothCountsOfAnFsyncConfirmation() {
     WriteConnection connection =
         openConnection(new RespDialect(SETUP, List.of("WAITAOF", "1", "2", "0"), 2, ""));

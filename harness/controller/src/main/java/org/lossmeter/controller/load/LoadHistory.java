@@ -126,8 +126,8 @@ public final class LoadHistory {
     return workers.stream().map(statusByWorker::get).filter(Objects::nonNull).toList();
   }
 
-  public long countRejected() {
-    return sumCounter(statusByStream, WorkerStatus::rejected);
+  public long countReplicaShortages() {
+    return sumCounter(statusByStream, WorkerStatus::replicaShortageCount);
   }
 
   public long countLimitRefusals() {

@@ -5,13 +5,20 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.common.Failures;
+import org.lossmeter.common.fact.ActionProperties.Evidence;
+import org.lossmeter.common.fact.ActionProperties.Impact;
 import org.lossmeter.common.fact.ProcessGraph;
 import org.lossmeter.common.fact.ProcessKind;
 import org.lossmeter.controller.TrialContext;
+import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.fault.HarnessFaults;
 import org.lossmeter.recording.observation.LoadInterval;
 import org.lossmeter.recording.observation.LoadObservation;
@@ -19,14 +26,18 @@ import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.rules.trial.ClientAccess;
 import org.lossmeter.rules.trial.LoadRules;
 import org.lossmeter.settings.FaultStep;
+import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.ReplicationMode;
 import org.lossmeter.settings.TrialSettings;
 import org.lossmeter.settings.action.DiskActions;
 import org.lossmeter.settings.action.LinkActions;
+import org.lossmeter.settings.action.ProcessActions;
+import org.lossmeter.settings.action.ServerActions;
 
 /**
- * Finds the steps at which the load did not reach the primary: its acks had ended, and no step,
- * election, rejection or wait for a replica explains that.
+ * Finds the steps at which the load did not reach the primary. The evidence of load is an ack, a
+ * commit that waits for a replica, or a rejection for too few replicas, and each holds only for its
+ * own time. None is required while a step or an election can end the acks.
  */
 final class IdlePrimaryWatch {
   /** Fewer writes can lack an ack by chance. */
@@ -37,6 +48,9 @@ final class IdlePrimaryWatch {
 
   /** How often one transaction may incur the delay of a link or a disk. */
   private static final int MAX_DELAYS_PER_WRITE = 10;
+
+  /** The most bytes of earlier writes that a connection sends before it awaits a reply. */
+  private static final long MAX_PIPELINED_BYTES = 64 << 10;
 
   private final TrialContext context;
   private final HarnessFaults harnessFaults;
@@ -53,13 +67,19 @@ final class IdlePrimaryWatch {
   private final Map<String, LoadObservation> baselineByStep = new HashMap<>();
 
   private LoadObservation lastSample = LoadObservation.ZERO;
-  private LoadObservation lastAckSample = LoadObservation.ZERO;
-  private long rejectedCount;
+  private LoadObservation lastLoadSample = LoadObservation.ZERO;
+  private long replicaShortageCount;
   private long maxIdleMillis = LoadRules.MAX_IDLE_MILLIS;
   private List<String> lastPrimaries = List.of();
 
-  /** False from an explanation until the next ack. */
-  private boolean acksExpected;
+  /** The node that the load must reach; null from a step or an election until the next ack. */
+  private @Nullable String watchedPrimary;
+
+  /** Whether the replicas have blocked a write since the last ack of {@code watchedPrimary}. */
+  private boolean blocked;
+
+  /** Increases whenever the replies to earlier queries become obsolete. */
+  private long queryGeneration;
 
   private boolean idle;
 
@@ -80,16 +100,37 @@ final class IdlePrimaryWatch {
   void recordInjection(FaultStep step, LoadObservation marked, List<StepObservation> begunSteps) {
     recordSample(marked, begunSteps);
     injectedSteps.add(step.name());
-    step.findParameters(LinkActions.Delay.class)
-        .map(LinkActions.Delay::delay)
-        .or(() -> step.findParameters(DiskActions.Delay.class).map(DiskActions.Delay::delay))
-        .ifPresent(delay -> delayByStep.put(step.name(), delay));
-    if (acksExpected) {
+    findDelay(step).ifPresent(delay -> delayByStep.put(step.name(), delay));
+    if (watchedPrimary != null && !hasFailoverBegun()) {
       pendingSteps.add(step.name());
-      if (isIdleSince(lastAckSample)) {
+      if (isIdleSince(lastLoadSample)) {
         idleBeforeSteps.add(step.name());
       }
     }
+  }
+
+  /** Returns the longest time for which {@code step} holds one operation, if that is bounded. */
+  private Optional<Duration> findDelay(FaultStep step) {
+    return step.findParameters(LinkActions.Delay.class)
+        .map(LinkActions.Delay::delay)
+        .or(() -> step.findParameters(DiskActions.Delay.class).map(DiskActions.Delay::delay))
+        .or(
+            () ->
+                step.findParameters(ProcessActions.PeriodicPause.class)
+                    .map(ProcessActions.PeriodicPause::delay))
+        // A setting that ends the acks leaves the later steps without load.
+        .or(
+            () ->
+                step.findParameters(ServerActions.ChangeSetting.class).map(unused -> Duration.ZERO))
+        .or(() -> step.findParameters(LinkActions.Limit.class).map(this::computeTransmissionTime));
+  }
+
+  private Duration computeTransmissionTime(LinkActions.Limit limit) {
+    LoadSettings load = context.plan().settings().load();
+    long commitBytes =
+        (long) load.computeMaxPayloadBytes()
+            * Objects.requireNonNullElse(load.writesPerCommit(), 1);
+    return Duration.ofSeconds(MAX_PIPELINED_BYTES + commitBytes).dividedBy(limit.bandwidth());
   }
 
   void recordSample(LoadObservation sample, List<StepObservation> begunSteps) {
@@ -97,32 +138,75 @@ final class IdlePrimaryWatch {
       return;
     }
     LoadInterval interval = new LoadInterval(lastSample, sample);
-    long earlierRejectedCount = rejectedCount;
+    long earlierShortageCount = replicaShortageCount;
     lastSample = sample;
-    rejectedCount = context.workers().getHistory().countRejected();
+    replicaShortageCount = context.workers().getHistory().countReplicaShortages();
     List<StepObservation> steps =
         begunSteps.stream().filter(step -> injectedSteps.contains(step.name())).toList();
-    List<String> primaries = listPrimaries(steps);
-    if (!primaries.equals(lastPrimaries)) {
-      lastPrimaries = primaries;
-      stopExpectingAcks();
+    String primary = updatePrimary(steps).orElse(null);
+    if (primary == null || mayWithholdAcks(steps, primary)) {
+      stopWatching();
+      return;
     }
-    if (primaries.size() == 1) {
-      maxIdleMillis = computeMaxIdleMillis(steps, primaries.get(0));
-    }
-    if (primaries.size() != 1
-        || context.monitor().isElectionUnderWay()
-        || mayWithholdAcks(steps, primaries.get(0))) {
-      stopExpectingAcks();
-    } else if (rejectedCount > earlierRejectedCount
+    maxIdleMillis = computeMaxIdleMillis(steps, primary);
+    List<String> destinations = listDestinations(steps, primary);
+    if (destinations.stream().anyMatch(node -> mayWithholdAcks(steps, node))) {
+      stopWatching();
+    } else if (destinations.stream().anyMatch(node -> hasDiskFault(steps, node))) {
+      stopWatching();
+      recordAcks(primary);
+    } else if (replicaShortageCount > earlierShortageCount
         && steps.stream().anyMatch(StepObservation::mayCauseElection)) {
-      recordExplanation();
-    } else if (interval.countAcks(primaries.get(0)) > 0) {
-      recordAcks();
-    } else if (acksExpected) {
-      checkCommits(primaries.get(0));
+      recordBlockedLoad(primary, steps);
+    } else if (interval.countAcks(primary) > 0) {
+      recordAcks(primary);
+    } else if (destinations.stream().anyMatch(node -> interval.countAcks(node) > 0)) {
+      recordBlockedLoad(primary, steps);
+    } else if (watchedPrimary != null) {
+      checkCommits(primary, destinations, steps);
     }
     steps.stream().filter(step -> pendingSteps.contains(step.name())).forEach(this::checkStep);
+  }
+
+  /**
+   * Returns the node that the load must reach. A blocked primary stays that node during a failover,
+   * because it can fall back to async later. Only the built-in manager leaves it its clients.
+   */
+  private Optional<String> updatePrimary(List<StepObservation> steps) {
+    List<String> earlierPrimaries = lastPrimaries;
+    lastPrimaries = listPrimaries(steps);
+    if (blocked
+        && context.getFailoverSettings().hasBuiltinManager()
+        && lastPrimaries.containsAll(earlierPrimaries)
+        && topology.listProcesses(ProcessKind.DATABASE).stream()
+            .noneMatch(node -> affectsControllerLink(steps, node))) {
+      return Optional.ofNullable(watchedPrimary);
+    }
+    if (!lastPrimaries.equals(earlierPrimaries)) {
+      stopWatching();
+    }
+    return hasFailoverBegun() ? Optional.empty() : Optional.of(lastPrimaries.get(0));
+  }
+
+  private boolean hasFailoverBegun() {
+    return lastPrimaries.size() != 1 || context.monitor().isElectionUnderWay();
+  }
+
+  /** Returns {@code primary} and each successor to which all of its clients may have moved. */
+  private List<String> listDestinations(List<StepObservation> steps, String primary) {
+    List<StepObservation> partitions =
+        steps.stream()
+            .filter(
+                step -> step.hasImpact(Impact.LINK_OUTAGE) && step.lastsBeyond(lastSample.millis()))
+            .toList();
+    List<String> workers = new ClientAccess(topology, primary).listUnaffectedWorkers(partitions);
+    return lastPrimaries.stream()
+        .filter(
+            node ->
+                new ClientAccess(topology, node)
+                    .listUnaffectedWorkers(partitions)
+                    .containsAll(workers))
+        .toList();
   }
 
   /** A primary that stops replying keeps its role, unless a step explains the missing status. */
@@ -130,14 +214,19 @@ final class IdlePrimaryWatch {
     List<NodeStatus> statuses = context.monitor().listStatuses();
     List<String> primaries =
         statuses.stream().filter(NodeStatus::primary).map(NodeStatus::node).toList();
-    if (!primaries.isEmpty() || !acksExpected) {
+    String primary = watchedPrimary;
+    if (!primaries.isEmpty() || primary == null || mayBeDemoting()) {
       return primaries;
     }
-    String primary = lastPrimaries.get(0);
     return statuses.stream().anyMatch(status -> status.node().equals(primary))
             || affectsControllerLink(steps, primary)
         ? primaries
         : lastPrimaries;
+  }
+
+  /** Another failover tool can stop a partitioned primary before the election. */
+  private boolean mayBeDemoting() {
+    return blocked && !context.getFailoverSettings().hasBuiltinManager();
   }
 
   private boolean affectsControllerLink(List<StepObservation> steps, String primary) {
@@ -163,76 +252,147 @@ final class IdlePrimaryWatch {
   }
 
   private boolean lastedUntilLastAck(StepObservation step) {
-    return step.lastsBeyond(lastAckSample.millis() - ROLE_DELAY_MILLIS);
+    return step.lastsBeyond(lastLoadSample.millis() - ROLE_DELAY_MILLIS);
+  }
+
+  private boolean isRecent(StepObservation step) {
+    return step.lastsBeyond(lastSample.millis() - ROLE_DELAY_MILLIS);
+  }
+
+  private Stream<StepObservation> streamUnboundedSteps(List<StepObservation> steps) {
+    return steps.stream()
+        .filter(step -> !delayByStep.containsKey(step.name()))
+        .filter(step -> step.resolveProperties().evidence() != Evidence.LAG)
+        .filter(step -> isRecent(step) || mayTakeEffectLater(step));
+  }
+
+  /** {@link ExternalWindows} covers the time until such an effect. */
+  private boolean mayTakeEffectLater(StepObservation step) {
+    return step.resolveProperties().external()
+        && context
+            .monitor()
+            .getHistory()
+            .listPromotions(step.startMillis(), Long.MAX_VALUE)
+            .isEmpty();
   }
 
   private boolean mayWithholdAcks(List<StepObservation> steps, String primary) {
     List<StepObservation> recent =
-        steps.stream()
-            .filter(step -> !delayByStep.containsKey(step.name()))
-            .filter(step -> step.lastsBeyond(lastSample.millis() - ROLE_DELAY_MILLIS))
-            .toList();
-    // External steps have their own windows.
-    return steps.stream().anyMatch(step -> step.resolveProperties().external())
-        || new ClientAccess(topology, primary).listUnaffectedWorkers(recent).isEmpty()
+        streamUnboundedSteps(steps).filter(step -> !isDiskStep(step)).toList();
+    return new ClientAccess(topology, primary).listUnaffectedWorkers(recent).isEmpty()
         || recent.stream()
             .anyMatch(
-                step -> InjectionWatch.mayDelayStatus(step, primary) || disturbsOtherProcess(step));
+                step ->
+                    InjectionWatch.mayDelayStatus(step, primary)
+                        || (step.resolveProperties().external()
+                            && step.resolveProperties().evidence() == Evidence.PROMOTIONS)
+                        || disturbsOtherProcess(step));
   }
 
+  /** Unlike other steps on {@code node}, a disk fault explains nothing after its end. */
+  private boolean hasDiskFault(List<StepObservation> steps, String node) {
+    return streamUnboundedSteps(steps)
+        .anyMatch(step -> isDiskStep(step) && step.targets().contains(node));
+  }
+
+  private static boolean isDiskStep(StepObservation step) {
+    return step.resolveProperties().evidence() == Evidence.DISK_OPERATIONS;
+  }
+
+  /** No write depends on the built-in manager. */
   private boolean disturbsOtherProcess(StepObservation step) {
+    boolean builtinManager = context.getFailoverSettings().hasBuiltinManager();
     return !step.resolveProperties().affectsLinks()
         && step.mayCauseElection()
         && step.targets().stream()
+            .filter(target -> !builtinManager || !topology.hasKind(target, ProcessKind.MONITOR))
             .anyMatch(target -> !topology.hasKind(target, ProcessKind.DATABASE));
   }
 
-  private void recordAcks() {
-    acksExpected = true;
-    idle = false;
-    lastAckSample = lastSample;
+  private void recordAcks(String primary) {
+    recordLoad(primary);
+    blocked = false;
+    queryGeneration++;
     idleAfterSteps.removeAll(baselineByStep.keySet());
     pendingSteps.removeAll(baselineByStep.keySet());
     baselineByStep.clear();
   }
 
-  private void recordExplanation() {
+  /** Each lasting step needs further evidence, because only the writes after a wait can be lost. */
+  private void recordBlockedLoad(String primary, List<StepObservation> steps) {
+    List<String> lastingSteps =
+        steps.stream()
+            .filter(step -> step.lastsBeyond(lastSample.millis()))
+            .map(StepObservation::name)
+            .toList();
+    if (blocked) {
+      pendingSteps.retainAll(lastingSteps);
+    }
+    recordLoad(primary);
+    blocked = true;
     idleAfterSteps.removeAll(pendingSteps);
-    stopExpectingAcks();
+    lastingSteps.stream().filter(step -> !idleAfterSteps.contains(step)).forEach(pendingSteps::add);
+    baselineByStep.clear();
   }
 
-  private void stopExpectingAcks() {
-    acksExpected = false;
+  private void recordLoad(String primary) {
+    watchedPrimary = primary;
+    idle = false;
+    lastLoadSample = lastSample;
+  }
+
+  private void stopWatching() {
+    watchedPrimary = null;
+    blocked = false;
+    queryGeneration++;
     pendingSteps.clear();
     baselineByStep.clear();
   }
 
-  private void checkCommits(String primary) {
+  private boolean isWaitExpected() {
     TrialSettings settings = context.plan().settings();
-    boolean waitExpected =
-        settings.replication().mode() != ReplicationMode.ASYNC || settings.load().waitForFsync();
+    return settings.replication().mode() != ReplicationMode.ASYNC || settings.load().waitForFsync();
+  }
+
+  private void checkCommits(String primary, List<String> nodes, List<StepObservation> steps) {
     // The query is still needed: a node's own server files can make it synchronous.
-    idle |= !waitExpected;
-    LoadObservation ackSample = lastAckSample;
-    context
-        .timers()
-        .awaitReply(
-            context.cluster().findUnconfirmedCommit(primary), UnconfirmedCommitWatch.QUERY_TIMEOUT)
-        .handle(
-            (commit, failure) ->
-                failure == null
-                    ? commit.isPresent()
-                    : waitExpected
-                        && Failures.unwrapFailure(failure) instanceof UnsupportedOperationException)
+    idle |= !blocked && !isWaitExpected();
+    long generation = queryGeneration;
+    Futures.collectResults(nodes.stream().map(this::queryCommitWait).toList())
         .thenAccept(
-            mayWait -> {
-              if (!ackSample.equals(lastAckSample)) {
+            waits -> {
+              if (generation != queryGeneration) {
                 return;
               }
-              idle = !mayWait;
-              if (mayWait) {
-                recordExplanation();
+              if (waits.contains(true)) {
+                recordBlockedLoad(primary, steps);
+                return;
               }
+              if (blocked && !idle) {
+                // The wait may have lasted until this query.
+                lastLoadSample = lastSample;
+                baselineByStep.replaceAll((step, baseline) -> lastSample);
+              }
+              idle = true;
+            });
+  }
+
+  /** Returns whether a commit on {@code node} may be waiting for a replica. */
+  private CompletableFuture<Boolean> queryCommitWait(String node) {
+    return context
+        .timers()
+        .awaitReply(
+            context.cluster().findUnconfirmedCommit(node), UnconfirmedCommitWatch.QUERY_TIMEOUT)
+        .handle(
+            (commit, failure) -> {
+              if (failure == null) {
+                return commit.isPresent();
+              }
+              if (mayBeDemoting()) {
+                stopWatching();
+              }
+              return isWaitExpected()
+                  && Failures.unwrapFailure(failure) instanceof UnsupportedOperationException;
             });
   }
 

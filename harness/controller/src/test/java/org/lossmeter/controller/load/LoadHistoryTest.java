@@ -48,6 +48,7 @@ class LoadHistoryTest {
         RateSchedule.UNCHANGED,
         null,
         repliesStalled,
+        0,
         0);
   }
 

@@ -202,6 +202,11 @@ final class ClientConnection implements WriteListener {
   }
 
   @Override
+  public void onReplicaShortage() {
+    recorder.recordReplicaShortage();
+  }
+
+  @Override
   public void onClosed() {
     closed = true;
     long nowMicros = clockMicros.getAsLong();

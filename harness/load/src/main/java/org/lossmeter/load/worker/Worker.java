@@ -336,7 +336,8 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
         generator.getSchedule(),
         pool.findSetupFailure(),
         pool.areRepliesStalled(),
-        pool.getLimitRefusalCount());
+        pool.getLimitRefusalCount(),
+        recorder.getReplicaShortageCount());
   }
 
   private long readClockMicros() {

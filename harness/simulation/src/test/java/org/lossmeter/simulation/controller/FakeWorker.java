@@ -34,6 +34,9 @@ final class FakeWorker implements WorkerApi {
   /** Whether the status reports the writes beyond {@link #capacity} as rejected. */
   boolean excessRejected;
 
+  /** Whether too few replicas are the cause of those rejections. */
+  boolean replicaShortage;
+
   boolean repliesStalled;
   long limitRefusalCount;
   long lastStartMillis;
@@ -105,7 +108,8 @@ final class FakeWorker implements WorkerApi {
                 schedule,
                 setupFailure,
                 repliesStalled,
-                limitRefusalCount));
+                limitRefusalCount,
+                excessRejected && replicaShortage ? skipped : 0));
   }
 
   @Override

@@ -47,9 +47,40 @@ class IdlePrimaryTest {
     FakeTrial trial = createPartition("semi-sync");
     trial.cluster.unconfirmedCommit = OptionalLong.of(1);
     trial.runAt(14_000, () -> trial.cluster.unconfirmedCommit = OptionalLong.empty());
-    boolean idle = isIdleAtFault(trial);
+    assertThat(isIdleAtFault(trial)).isTrue();
+  }
 
-    KnownIssue.expectFailure("client-stall-behind-waiting-commit", () -> assertThat(idle).isTrue());
+  /** database-2 is promoted at 13 s, and database-1 stays writable beyond its fallback at 15 s. */
+  @ParameterizedTest
+  @CsvSource({"14000, false", "15300, false", "18000, true"})
+  void recordsAnIdlePrimaryWhoseFallbackFollowsThePromotion(long resumeMillis, boolean expected) {
+    FakeTrial trial = createPartition("semi-sync");
+    trial.cluster.unconfirmedCommit = OptionalLong.of(1);
+    trial.runAt(12_500, () -> trial.cluster.setReplica("database-2", 2, null));
+    trial.runAt(13_000, () -> trial.cluster.setPrimary("database-2", 2, "first"));
+    trial.runAt(15_000, () -> trial.cluster.unconfirmedCommit = OptionalLong.empty());
+    trial.runAt(resumeMillis, () -> trial.worker.capacity = 1_000);
+
+    assertThat(isIdleAtFault(trial)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'action: external, hook: lag, expect: lag, target: primary', true",
+    "'action: external, hook: kill, target: replica-1', true",
+    "'action: external, hook: kill, target: primary', false",
+    "'action: external, hook: switchover, expect: promotion, target: replica-1', false",
+    "'action: signal, signal: stop, target: failover-manager', true",
+    "'action: disk-stall, target: primary, duration: 1s', true"
+  })
+  void earlierStepExplainsOnlyTheIdleTimeThatItCanCause(String step, boolean expected) {
+    FakeTrial trial =
+        new FakeTrial(
+            "replication.mode=async",
+            "fault.steps=[{%s}, {action: wait, duration: 5s}, %s]".formatted(step, FakeTrial.KILL));
+    trial.runAt(10_500, () -> trial.worker.capacity = 0);
+
+    assertThat(isIdleAtFault(trial)).isEqualTo(expected);
   }
 
   @ParameterizedTest
@@ -59,6 +90,10 @@ class IdlePrimaryTest {
     "'link-delay, peers: clients, delay: 1ms', true",
     "'link-delay, peers: clients, delay: 500ms', false",
     "'link-delay, delay: 1ms', true",
+    "'link-limit, peers: clients, bandwidth: 10000000', true",
+    "'link-limit, peers: clients, bandwidth: 10000', false",
+    "'periodic-pause, interval: 1s, delay: 10ms', true",
+    "'periodic-pause, interval: 1s, delay: 500ms', false",
     "'link-delay, peers: replicas, delay: 1s', true"
   })
   void delayExplainsOnlyAProportionalIdleTime(String action, boolean expected) {
@@ -81,12 +116,20 @@ class IdlePrimaryTest {
     assertThat(isIdleAtFault(trial)).isTrue();
   }
 
-  /** The primary is out of memory. Its counters equal those of one that lacks its replicas. */
-  @Test
-  void recordsUnrelatedRejectionsDuringAPartition() {
+  @ParameterizedTest
+  @CsvSource({"true, false", "false, true"})
+  void onlyARejectionForTooFewReplicasShowsLoad(boolean replicaShortage, boolean expected) {
     FakeTrial trial = createIdleTrial("link-stall, peers: replicas");
     trial.worker.excessRejected = true;
-    boolean idle = isIdleAtFault(trial);
+    trial.worker.replicaShortage = replicaShortage;
+
+    assertThat(isIdleAtFault(trial)).isEqualTo(expected);
+  }
+
+  /** The primary hangs at 12 s. A server whose buffers last for 2 s gives the same observations. */
+  @Test
+  void recordsAnUnrelatedHangDuringADiskStall() {
+    boolean idle = isIdleAtFault(createIdleTrial("disk-stall"));
 
     KnownIssue.expectFailure("step-masks-idle-primary", () -> assertThat(idle).isTrue());
   }

@@ -249,6 +249,7 @@ final class SimulatedWorker implements WorkerApi {
         schedule,
         null,
         false,
+        0,
         0);
   }
 }
