@@ -31,6 +31,7 @@ public final class LoadHistory {
 
   private final Map<String, WorkerStatus> statusByWorker = new TreeMap<>();
   private final Map<String, WorkerStatus> statusByStream = new TreeMap<>();
+  private final Map<String, WorkerStatus> firstStatusByStream = new TreeMap<>();
   private List<LoadSample> samples = new ArrayList<>();
   private long sampleIntervalMillis = 100;
 
@@ -42,6 +43,7 @@ public final class LoadHistory {
   void recordStatus(String worker, WorkerStatus status) {
     statusByWorker.put(worker, status);
     statusByStream.put(formatStream(worker, status), status);
+    firstStatusByStream.putIfAbsent(formatStream(worker, status), status);
   }
 
   /**
@@ -132,6 +134,13 @@ public final class LoadHistory {
 
   public long countLimitRefusals() {
     return sumCounter(statusByStream, WorkerStatus::limitRefusalCount);
+  }
+
+  /** Returns the acks of {@code node} since each worker's first reply to this controller. */
+  public long countObservedAcks(String node) {
+    ToLongFunction<WorkerStatus> counter =
+        status -> status.acknowledgedByNode().getOrDefault(node, 0L);
+    return sumCounter(statusByStream, counter) - sumCounter(firstStatusByStream, counter);
   }
 
   public int countKnownWorkers() {

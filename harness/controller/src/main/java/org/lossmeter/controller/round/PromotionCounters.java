@@ -2,10 +2,12 @@ package org.lossmeter.controller.round;
 
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.controller.TrialContext;
+import org.lossmeter.controller.load.LoadHistory;
 import org.lossmeter.controller.log.LogKey;
 import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.RoleObservation;
@@ -19,6 +21,7 @@ final class PromotionCounters {
   private final long faultMillis;
   private long promotionMillis = -1;
   private @Nullable CompletableFuture<LoadObservation> counters;
+  private boolean recovered;
   private boolean stopped;
 
   PromotionCounters(TrialContext context, String keyPrefix, long faultMillis) {
@@ -53,44 +56,40 @@ final class PromotionCounters {
     if (counters == null || millis != promotionMillis) {
       promotionMillis = millis;
       LogKey<LoadObservation> key = new LogKey<>(keyPrefix + millis, LoadObservation.class);
+      Optional<LoadObservation> saved = context.log().findRecovered(key);
+      recovered = saved.isPresent();
       counters =
-          context
-              .log()
-              .findRecovered(key)
-              .map(this::limitToKnownAcks)
+          saved
+              .map(earlier -> context.workers().observeLoad().thenApply(unused -> earlier))
               .orElseGet(() -> context.log().computeOnce(key, context.workers()::observeLoad));
     }
-    return counters;
+    return recovered ? counters.thenApply(this::limitToKnownAcks) : counters;
   }
 
   /**
-   * Lowers the ack counts of an earlier controller's {@code recovered} counters to the current
-   * ones, which lack the dead workers. Only a status of every worker makes each later increase a
-   * new ack.
+   * Lowers the ack counts that an earlier controller {@code saved} to those of this one's first
+   * statuses, which lack the dead workers. The earlier acks of a worker that is still silent would
+   * later pass for new ones, so that needs a status of every worker, or a new ack.
    */
-  private CompletableFuture<LoadObservation> limitToKnownAcks(LoadObservation recovered) {
-    return context
-        .workers()
-        .observeLoad()
-        .thenApply(
-            unused ->
-                context.workers().getHistory().countKnownWorkers()
-                        < context.plan().settings().load().workers()
-                    ? recovered
-                    : limitAcks(recovered, context.workers().getKnownCounters()));
-  }
-
-  private static LoadObservation limitAcks(LoadObservation recovered, LoadObservation limits) {
-    Map<String, Long> acknowledgedByNode = new TreeMap<>(recovered.acknowledgedByNode());
+  private LoadObservation limitToKnownAcks(LoadObservation saved) {
+    LoadHistory history = context.workers().getHistory();
+    boolean complete = history.countKnownWorkers() >= context.plan().settings().load().workers();
+    LoadObservation known = context.workers().getKnownCounters();
+    Map<String, Long> acknowledgedByNode = new TreeMap<>(saved.acknowledgedByNode());
     acknowledgedByNode.replaceAll(
-        (node, count) -> Math.min(count, limits.countAcknowledgedBy(node)));
+        (node, count) -> {
+          long newAckCount = history.countObservedAcks(node);
+          return complete || newAckCount > 0
+              ? Math.min(count, known.countAcknowledgedBy(node) - newAckCount)
+              : count;
+        });
     return new LoadObservation(
-        recovered.millis(),
-        recovered.scheduled(),
-        recovered.sent(),
-        recovered.skipped(),
-        recovered.stalled(),
-        recovered.ledgerStallMillis(),
+        saved.millis(),
+        saved.scheduled(),
+        saved.sent(),
+        saved.skipped(),
+        saved.stalled(),
+        saved.ledgerStallMillis(),
         acknowledgedByNode);
   }
 

@@ -9,7 +9,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.common.Json;
-import org.lossmeter.common.KnownIssue;
 import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.observation.NodeRole;
 import org.lossmeter.recording.observation.RoleIndex;
@@ -60,10 +59,17 @@ class TakeoverTest {
     trial.runAt(15_003, () -> trial.worker.stopped = true);
     trial.runAt(19_000, () -> trial.worker.capacity = 100);
     trial.runAt(25_000, () -> trial.worker.stopped = false);
-    long ackCount = trial.runRound().countAcksAfterPromotion("database-1");
+    assertThat(trial.runRound().countAcksAfterPromotion("database-1")).isPositive();
+  }
 
-    KnownIssue.expectFailure(
-        "takeover-with-silent-worker", () -> assertThat(ackCount).isPositive());
+  @Test
+  void earlierAcksOfASilentWorkerAreNotNew() {
+    FakeTrial trial = createTakeoverAfterWorkerDeath();
+    trial.runAt(15_003, () -> trial.worker.stopped = true);
+    trial.runAt(19_000, () -> trial.worker.capacity = 0);
+    trial.runAt(25_000, () -> trial.worker.stopped = false);
+
+    assertThat(trial.runRound().countAcksAfterPromotion("database-1")).isNotPositive();
   }
 
   private static FakeTrial createTakeoverAfterWorkerDeath() {
