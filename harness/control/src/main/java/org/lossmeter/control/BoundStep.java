@@ -7,20 +7,38 @@ import org.lossmeter.settings.Action;
 import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.Role;
 
-/** A fault step whose targets and peers are process names. {@code id} is unique in the attempt. */
-public record BoundStep(String id, FaultStep step, List<String> targets, List<String> peers) {
-  /**
-   * Returns when the agent ends the effect, or null if only the controller does. A stopped
-   * controller sees no promotion, so its {@code duration_from} counts from {@code
-   * failoverDeadline}.
-   */
+/**
+ * A fault step whose targets and peers are process names. {@code id} is unique in the attempt.
+ *
+ * @param durationStart the promotion from which the agent counts the step's duration; null unless
+ *     {@link #stopsControllerUntilPromotion}
+ */
+public record BoundStep(
+    String id,
+    FaultStep step,
+    List<String> targets,
+    List<String> peers,
+    @Nullable PromotionCondition durationStart) {
+  public BoundStep(String id, FaultStep step, List<String> targets, List<String> peers) {
+    this(id, step, targets, peers, null);
+  }
+
+  public BoundStep withDurationStart(PromotionCondition promotion) {
+    return new BoundStep(id, step, targets, peers, promotion);
+  }
+
+  public boolean stopsControllerUntilPromotion() {
+    return step.durationFrom() != null
+        && step.action() == Action.SIGNAL
+        && targets.contains(Role.CONTROLLER.getLabel());
+  }
+
+  /** Returns when the agent ends the effect at the latest, or null if only the controller does. */
   public @Nullable Duration findAgentTimeout(Duration failoverDeadline) {
     Duration duration = step.duration();
     if (duration == null || step.durationFrom() == null) {
       return duration;
     }
-    return step.action() == Action.SIGNAL && targets.contains(Role.CONTROLLER.getLabel())
-        ? failoverDeadline.plus(duration)
-        : null;
+    return stopsControllerUntilPromotion() ? failoverDeadline.plus(duration) : null;
   }
 }

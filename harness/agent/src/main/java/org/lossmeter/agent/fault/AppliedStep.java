@@ -27,6 +27,10 @@ final class AppliedStep {
     }
   }
 
+  synchronized boolean isReverted() {
+    return reverted;
+  }
+
   synchronized void revertEffects() throws IOException {
     if (!reverted) {
       reverted = true;

@@ -21,6 +21,7 @@ import org.lossmeter.agent.process.ManagedProcess;
 import org.lossmeter.common.EventKinds;
 import org.lossmeter.common.Polling;
 import org.lossmeter.control.BoundStep;
+import org.lossmeter.control.PromotionCondition;
 import org.lossmeter.network.LinkRule;
 import org.lossmeter.process.BlockingTasks;
 import org.lossmeter.recording.observation.StepEffect;
@@ -78,6 +79,28 @@ public final class FaultApplier {
             "reverting step " + bound.id(), duration, applied::revertEffects);
       }
     }
+    revertAfterPromotion(bound, applied);
+  }
+
+  private void revertAfterPromotion(BoundStep bound, AppliedStep applied) {
+    PromotionCondition promotion = bound.durationStart();
+    Duration duration = bound.step().duration();
+    if (promotion == null || duration == null) {
+      return;
+    }
+    List<Incarnation> stopped =
+        bound.targets().stream()
+            .map(processes::get)
+            .filter(Objects::nonNull)
+            .flatMap(target -> target.findRunning().stream())
+            .toList();
+    new PromotionTimer(
+            serverCommands,
+            promotion,
+            duration,
+            () -> !applied.isReverted() && stopped.stream().anyMatch(Incarnation::isAlive),
+            applied::revertEffects)
+        .startPolling();
   }
 
   /** Reverts every step whose ID starts with {@code idPrefix}, even if some of them fail. */

@@ -3,14 +3,17 @@ package org.lossmeter.controller.cluster;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.NodeStatus;
+import org.lossmeter.control.PromotionCondition;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.async.LoadClock;
 import org.lossmeter.controller.async.Timers;
@@ -171,6 +174,26 @@ public final class RoleMonitor {
   /** See {@link RoleHistory#findElectedPrimary}. */
   public Optional<RoleObservation> findElectedPrimary(long afterMillis) {
     return getHistory().findElectedPrimary(afterMillis, nodesReportTerms);
+  }
+
+  /** Describes the next result of {@link #findElectedPrimary} to a process without the history. */
+  public PromotionCondition describeNextPromotion() {
+    List<RoleObservation> promotions = getHistory().listPromotions(Long.MIN_VALUE, Long.MAX_VALUE);
+    if (nodesReportTerms) {
+      return new PromotionCondition(
+          nodes.stream().map(node -> node.name).toList(),
+          promotions.stream().mapToLong(RoleObservation::term).max().orElse(0) + 1);
+    }
+    Map<String, NodeRole> roleByNode = new TreeMap<>();
+    listObservations().stream()
+        .filter(
+            observed -> observed.role() == NodeRole.PRIMARY || observed.role() == NodeRole.REPLICA)
+        .forEach(observed -> roleByNode.put(observed.node(), observed.role()));
+    roleByNode.values().removeIf(NodeRole.PRIMARY::equals);
+    promotions.stream()
+        .reduce((first, second) -> second)
+        .ifPresent(last -> roleByNode.remove(last.node()));
+    return new PromotionCondition(List.copyOf(roleByNode.keySet()), 0);
   }
 
   /** Completes once the history holds the result of a new request to the node {@code name}. */

@@ -131,8 +131,12 @@ final class StepOperations implements StepDriver {
   @Override
   public CompletableFuture<Void> applyOnAgents() {
     finalPart = null;
+    BoundStep request =
+        bound.stopsControllerUntilPromotion()
+            ? bound.withDurationStart(context.monitor().describeNextPromotion())
+            : bound;
     return injector
-        .sendStep(bound)
+        .sendStep(request)
         .whenComplete(
             (unused, failure) ->
                 agentFailed =

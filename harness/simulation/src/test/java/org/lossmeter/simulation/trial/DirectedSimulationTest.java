@@ -9,7 +9,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.EventKinds;
-import org.lossmeter.common.KnownIssue;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.observation.RoleObservation;
@@ -78,10 +77,8 @@ class DirectedSimulationTest {
     assertThat(result.verdict()).isEqualTo(Verdict.ZERO_LOSS);
     StepObservation stop = result.trial().observations().harnessSteps().get(1);
     long stopMillis = stop.endMillis() - stop.startMillis();
-    // The stop ends within a few seconds of failover.deadline, which is 8 s.
-    assertThat(stopMillis).isBetween(1_500L, 11_000L);
-    KnownIssue.expectFailure(
-        "stopped-controller-misses-promotion", () -> assertThat(stopMillis).isLessThan(8_000));
+    // failover.deadline is 8 s.
+    assertThat(stopMillis).isGreaterThanOrEqualTo(1_500).isLessThan(8_000);
   }
 
   private static List<TrialResult> runTrials(DirectedScenario scenario) {

@@ -13,6 +13,7 @@ import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.control.BoundStep;
 import org.lossmeter.control.Phase;
 import org.lossmeter.control.ProcessStatus;
+import org.lossmeter.control.PromotionCondition;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.port.AgentPort;
 import org.lossmeter.controller.port.ProgressPort;
@@ -99,7 +100,27 @@ final class SimulatedAgent implements AgentPort, ProgressPort {
     if (duration != null) {
       environment.getSimulator().scheduleTask(duration.toNanos(), fault::revertEffects);
     }
+    if (bound.durationStart() != null) {
+      revertAfterPromotion(bound, fault, duration);
+    }
     return Futures.awaitAll(machine.listProcesses().stream().map(fault::applyTo));
+  }
+
+  private void revertAfterPromotion(BoundStep bound, AppliedFault fault, Duration timeout) {
+    Duration interval = PromotionCondition.POLL_INTERVAL;
+    if (environment.cluster().getNodes().stream()
+        .filter(node -> node.getScheduler().getProcess().isAlive() && node.isPrimary())
+        .anyMatch(node -> bound.durationStart().isMetBy(node.getStatus()))) {
+      environment
+          .getSimulator()
+          .scheduleTask(bound.step().duration().toNanos(), fault::revertEffects);
+    } else if (!timeout.isNegative()) {
+      environment
+          .getSimulator()
+          .scheduleTask(
+              interval.toNanos(),
+              () -> revertAfterPromotion(bound, fault, timeout.minus(interval)));
+    }
   }
 
   @Override
