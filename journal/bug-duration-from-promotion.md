@@ -23,3 +23,13 @@ without a promotion (`BoundStep.findAgentTimeout`). Two real trials, with deadli
 agent that polls the roles, which was not built.
 
 **Test.** `DirectedSimulationTest.controllerThatIsStoppedUntilThePromotionContinues`. It was not run without the fix.
+
+## The agent now sees the promotion
+
+**Fix.** The controller sends the step with a `PromotionCondition`: the nodes and the least term of the next promotion. The agent polls those nodes, and continues the
+controller one `duration` after one of them meets it. With a deadline of 30 s and a duration of 1 s, the recorded stop of a real trial on the built-in database was 5.0 s.
+Under Patroni with a `ttl` of 20 s it was 18.1 s. Both were `zero_loss`.
+
+**Cost.** One thread and ten status requests a second per node, during that step only.
+
+**Test.** The same test now requires a stop under 8 s, and was seen to fail without the fix.

@@ -41,3 +41,30 @@ and a `link-limit` to the clients, a long delay or another step on the primary e
 **Found by** a developer (a model). If only the primary's server files made it synchronous, the trial's mode was async, so the watch never asked whether a commit waited. A `one-way-partition` of
 PostgreSQL was `insufficient_acks` in 4 of 4 runs. The primary is now asked in every mode, which costs an async one a query per sample without acks; 2 of 2 runs were conclusive.
 The async row with a waiting commit of `IdlePrimaryTest.recordsAnIdlePrimaryBeforeALaterStep` was seen to fail without the fix.
+
+## Third fix: evidence holds only for its own time
+
+**Found by** a developer (a model), from the two remainders and a lead about external steps. On the built-in database, a proxy stalled the clients 1 s into a `split-brain` or a
+`replica-disconnect` with a fallback after 8 s. An async Redis ran out of memory during the stall of one replica's link. All three were `zero_loss`.
+
+**Cause.** One explanation ended the watch until the next ack, which an idle primary never sends. Any external step ended it for good.
+
+**Fix.** Three observations show that load arrives: an ack, a commit that waits for a replica, and a rejection for too few replicas, which the workers now count apart
+(`WriteListener.onReplicaShortage`). One of them is needed every 500 ms. Under the built-in manager, a primary whose commits waited is followed beyond the promotion, and a successor's evidence
+counts only if all of its clients can reach that successor. All three cases are now `insufficient_acks`, and a Redis with `min-replicas-to-write` stays `zero_loss`.
+
+| Step | Now explains |
+|---|---|
+| `link-limit`, `periodic-pause` | Ten times the transmission of 64 KiB and one commit, or ten pauses |
+| A disk fault | Its own time and 1.5 s |
+| `change-setting`, a step on the built-in manager, a hook that expects lag or a replica's change | Nothing |
+
+**Cost.** Four queries a second while commits wait. A round without loss is inconclusive if the primary stays idle for over 500 ms after a fallback, until the next step.
+
+**What remains.** Both remainders have the observations of a legitimate run, and were shown only in virtual time.
+
+- `step-masks-idle-primary`: a disk fault, a long delay or a hook on the primary can end its acks at any moment, and so hides another cause.
+- `client-stall-behind-waiting-commit`: another failover tool may cut the clients off from the old primary, so a stall after its promotion is not noticed.
+
+**Tests.** Nine cases of `IdlePrimaryTest` were seen to fail without the fix, among them both former expected failures. `recordsAnUnrelatedHangDuringADiskStall` and
+`recordsAnIdlePrimaryAfterAnExternalToolsPromotion` are the new ones.

@@ -9,5 +9,7 @@ acks made up the difference, or else got `no_failover`.
 
 **Test.** `TakeoverTest.acksOfADeadWorkerDoNotHideThoseAfterThePromotion`, which fails without the fix.
 
-**What remains** (`takeover-with-silent-worker`). If a worker does not reply, the old counts stay, because its earlier acks would otherwise
-pass for new ones. The expected failure is `silentWorkerAtATakeoverDoesNotHideTheAcksAfterThePromotion`.
+**Second fix.** If a worker did not reply, the old counts stayed, because its earlier acks would otherwise
+pass for new ones. The successor now keeps each worker's first status, and lowers the counts as soon as any worker reports a further ack.
+That costs one stored status per worker. `silentWorkerAtATakeoverDoesNotHideTheAcksAfterThePromotion` was seen to fail without it, and
+`earlierAcksOfASilentWorkerAreNotNew` checks the opposite error. It was not tried on the real programs.

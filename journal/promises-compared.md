@@ -5,7 +5,7 @@ A developer (a model) compared the passages of the manual that read narrower tha
 | Promise of 0.2.0 | Today's addition | Decision |
 |---|---|---|
 | Remote trials continue when the coordinator is killed | On an existing cluster, only while the agents reach each other | **Weaker.** [A fix was reverted](bug-lease-stops-unattended-attempt.md): `unattended-lease-expires` |
-| Steps run with `duration_from` | Refused on a stop of the controller | **Was weaker.** [Accepted again](bug-duration-from-promotion.md), and the text is restored. Remainder: `stopped-controller-misses-promotion` |
+| Steps run with `duration_from` | Refused on a stop of the controller | **Was weaker.** [Accepted again](bug-duration-from-promotion.md), and the text is restored. The agent now sees the promotion |
 | `cleanup_hook` runs after every attempt | Deferred after a reboot or long pause | **Was weaker.** It now [runs once the agents and the cluster are idle](bug-cleanup-awaits-next-run.md). Running it at once [gave a wrong verdict](bug-stale-cleanup-hook.md). Remainder: `cleanup-awaits-next-run` |
 | Only the marked presets accept a recovery | Varied `flapping-link` is marked under Patroni | The rule holds, but **the marked set grew**. Kept, because Patroni [rightly promotes no standby](bug-varied-presets-under-patroni.md) there, and recoveries alone give no "yes" |
 | A killed harness process restarts, and the controller always does | The same refusal | Not weaker: a stop is no kill |

@@ -54,14 +54,27 @@ class IdlePrimaryTest {
   @ParameterizedTest
   @CsvSource({"14000, false", "15300, false", "18000, true"})
   void recordsAnIdlePrimaryWhoseFallbackFollowsThePromotion(long resumeMillis, boolean expected) {
-    FakeTrial trial = createPartition("semi-sync");
+    FakeTrial trial = createLateFallback("builtin");
+    trial.runAt(resumeMillis, () -> trial.worker.capacity = 1_000);
+
+    assertThat(isIdleAtFault(trial)).isEqualTo(expected);
+  }
+
+  /** A tool that fences the old primary in the network gives the same observations. */
+  @Test
+  void recordsAnIdlePrimaryAfterAnExternalToolsPromotion() {
+    boolean idle = isIdleAtFault(createLateFallback("external"));
+
+    KnownIssue.expectFailure("client-stall-behind-waiting-commit", () -> assertThat(idle).isTrue());
+  }
+
+  private static FakeTrial createLateFallback(String manager) {
+    FakeTrial trial = createPartition("semi-sync", manager);
     trial.cluster.unconfirmedCommit = OptionalLong.of(1);
     trial.runAt(12_500, () -> trial.cluster.setReplica("database-2", 2, null));
     trial.runAt(13_000, () -> trial.cluster.setPrimary("database-2", 2, "first"));
     trial.runAt(15_000, () -> trial.cluster.unconfirmedCommit = OptionalLong.empty());
-    trial.runAt(resumeMillis, () -> trial.worker.capacity = 1_000);
-
-    assertThat(isIdleAtFault(trial)).isEqualTo(expected);
+    return trial;
   }
 
   @ParameterizedTest
@@ -146,8 +159,13 @@ class IdlePrimaryTest {
   }
 
   private static FakeTrial createPartition(String mode) {
+    return createPartition(mode, "builtin");
+  }
+
+  private static FakeTrial createPartition(String mode, String manager) {
     FakeTrial trial =
         new FakeTrial(
+            "failover.manager=" + manager,
             "replication.mode=" + mode,
             "fault.steps=[{name: fault, action: link-stall, target: primary, peers: replicas, duration: 10s}]");
     trial.runAt(9_900, () -> trial.worker.capacity = 0);
