@@ -45,3 +45,28 @@ The manual recommends the first, so it must stay conclusive. On Redis, heartbeat
 **Tests.** `ExternalWindowTest.contactWithTheReplicasShowsThatThePartitionCameLater` and `AttachedClusterTest.idlePrimaryThatStillHasItsReplicasIsNotPartitioned`.
 `ExternalWindowTest.idleTimeBeforeAPartitionShowsWithAnOverstatedDetectionTimeout` and `commitThatWaitsUntilTheElectionShowsThePartition` were seen to fail
 without the second fix, and each adapter tests its query. `idleTimeShowsBeforeAPartitionThatFollowsTheHook` is the expected failure for what remains.
+
+## Third fix: a heartbeat that writes no data
+
+The first option above assumed a write to a table. PostgreSQL logs a commit record for `SELECT txid_current()`, which needs no table and awaits no standby. Redis and Valkey send
+`REPLCONF GETACK` for a `WAIT`. Neither needs a further privilege.
+
+**Fix.** While acks are missing during an external step, the controller calls `ClusterObserver.sendHeartbeat` every 100 ms. A heartbeat that every replica receives shows that there is no partition yet.
+One that no replica receives until the election dates the partition. An existing PostgreSQL now reports its received position, so that stalled replay does not pass for a partition.
+
+In these trials on existing clusters, a hook revoked the load's write privilege before the partition:
+
+| Case | Idle time before the fix | With it |
+|---|---|---|
+| PostgreSQL, partition 5 s after the hook | 51 ms, which passes; 1,120 and 3,333 ms in two further runs | 4,486 ms, `insufficient_acks` |
+| PostgreSQL, hook exits 4 s after the partition | 3,979 ms, `insufficient_acks` | 223 and 316 ms, `zero_loss` |
+| Async Redis, the same | 4,094 ms, `insufficient_acks` | 248 and 305 ms, `zero_loss` |
+
+A first version waited for a sample without any ack. With a slower hook on an overloaded machine it measured up to 1,051 ms, so the heartbeat now follows the first shortfall.
+
+**Cost.** Up to ten empty commits or `WAIT` commands a second. By reading, a hook that cuts a PostgreSQL primary off from the load and the tool, but from no replica, is now `insufficient_acks`, as on Redis.
+
+**What remains.** Both known issues, on MySQL and MariaDB: the account can advance the binary log only by a transaction, which takes a GTID and waits for semi-sync. By reading, a Redis
+under `CLIENT PAUSE WRITE` defers `GETACK`, so only its replicas' heartbeats reveal a later partition.
+
+**Tests.** Three cases of `ExternalWindowTest.heartbeatsDateThePartitionOfAnIdlePrimary` were seen to fail without the fix. `UnconfirmedCommitCheck.checkHeartbeat` runs on the real servers.

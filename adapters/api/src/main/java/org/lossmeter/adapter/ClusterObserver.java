@@ -58,6 +58,14 @@ public interface ClusterObserver extends AutoCloseable {
   }
 
   /**
+   * Advances the replicated log of {@code primary}, without changing data or waiting for a replica.
+   * {@link NodeStatus#received} must then show whether the replicas receive it.
+   */
+  default void sendHeartbeat(String primary) throws IOException {
+    throw new UnsupportedOperationException("the adapter cannot send a heartbeat from " + primary);
+  }
+
+  /**
    * Ends the node's load connections and waits until it has applied its own log. It writes nothing,
    * so it needs no replica, and it starts no stopped applier.
    */

@@ -9,6 +9,7 @@ import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapter.ConfigurationInspection;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapter.PermanentSetupException;
+import org.lossmeter.adapter.Position;
 import org.lossmeter.adapters.sql.SqlConnector;
 import org.lossmeter.adapters.sql.SqlRow;
 import org.lossmeter.adapters.sql.SqlSessionPool;
@@ -28,10 +29,12 @@ import org.postgresql.util.PSQLState;
 class PostgresqlObserver implements ClusterObserver {
   static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
 
-  private static final String APPLIED_QUERY =
+  private static final String POSITION_QUERY =
       """
-      SELECT CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn()
-        ELSE pg_current_wal_flush_lsn() END - '0/0'
+      SELECT applied - '0/0' AS applied,
+        greatest(applied, CASE WHEN pg_is_in_recovery() THEN pg_last_wal_receive_lsn() END) - '0/0' AS received
+      FROM (SELECT CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn()
+        ELSE pg_current_wal_flush_lsn() END AS applied) AS node
       """;
 
   private static final String STANDBY_QUERY =
@@ -101,13 +104,22 @@ class PostgresqlObserver implements ClusterObserver {
     return pool.runQuery(
         node,
         STATUS_TIMEOUT,
-        session ->
-            NodeStatus.ofRole(
-                    node,
-                    new PostgresqlDialect().queryServerIdentity(session),
-                    new PostgresqlDialect().isPrimary(session),
-                    Long.parseLong(session.queryText(APPLIED_QUERY)))
-                .withLinearLog(LinearLog.WITHOUT_POSITION));
+        session -> {
+          String identity = new PostgresqlDialect().queryServerIdentity(session);
+          boolean primary = new PostgresqlDialect().isPrimary(session);
+          SqlRow row = session.queryRow(POSITION_QUERY);
+          Position received = new Position(0, row.getLong("received"));
+          Position applied = new Position(0, row.getLong("applied"));
+          return new NodeStatus(
+                  node, identity, primary, 0, null, List.of(), received, received, applied)
+              .withLinearLog(LinearLog.WITHOUT_POSITION);
+        });
+  }
+
+  /** A transaction with an ID and no change writes a commit record, and awaits no standby. */
+  @Override
+  public void sendHeartbeat(String primary) throws IOException {
+    pool.runUpdate(primary, STATUS_TIMEOUT, session -> session.queryText("SELECT txid_current()"));
   }
 
   @Override

@@ -113,6 +113,14 @@ class PostgresqlReplicationTest {
   }
 
   @Test
+  void heartbeatAdvancesTheLogWithoutAStandby() throws IOException {
+    startCluster();
+    try (PostgresqlObserver observer = new PostgresqlObserver(cluster.getContext())) {
+      UnconfirmedCommitCheck.checkHeartbeat(cluster, observer);
+    }
+  }
+
+  @Test
   void findsAnUnconfirmedCommit() throws IOException {
     startCluster();
     UnconfirmedCommitCheck.checkUnconfirmedCommit(cluster);

@@ -94,6 +94,13 @@ class RedisObserver implements ClusterObserver {
         info.findReplicaSilenceMillis(plan.getProcesses(Role.DATABASE).size() - 1));
   }
 
+  /** A {@code WAIT} for more replicas than exist sends them {@code REPLCONF GETACK}. */
+  @Override
+  public void sendHeartbeat(String primary) throws IOException {
+    connector.queryInOneRoundTrip(
+        primary, List.of(List.of("WAIT", Integer.toString(Integer.MAX_VALUE), "1")));
+  }
+
   @Override
   public OptionalLong findUnconfirmedCommit(String primary) throws IOException {
     return unconfirmedWrites.findWrite(primary);

@@ -77,6 +77,15 @@ class RedisReplicationTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"redis", "valkey"})
+  void shouldAdvanceTheOffsetWithAHeartbeat(String type) throws IOException {
+    cluster.startCluster(directory, type);
+    try (RedisObserver observer = new RedisObserver(cluster.getContext())) {
+      UnconfirmedCommitCheck.checkHeartbeat(cluster, observer);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"redis", "valkey"})
   void shouldFindAnUnconfirmedCommit(String type) throws IOException {
     cluster.startCluster(directory, type);
     UnconfirmedCommitCheck.checkUnconfirmedCommit(cluster);

@@ -9,10 +9,35 @@ import static org.lossmeter.adapters.testkit.ServerCluster.NODE_3;
 import java.io.IOException;
 import java.util.OptionalLong;
 import org.lossmeter.adapter.ClusterAdmin;
+import org.lossmeter.adapter.ClusterObserver;
+import org.lossmeter.adapter.Position;
 
-/** Checks {@link org.lossmeter.adapter.ClusterObserver#findUnconfirmedCommit}. */
+/** Checks {@link org.lossmeter.adapter.ClusterObserver#findUnconfirmedCommit} and the heartbeat. */
 public final class UnconfirmedCommitCheck {
   private UnconfirmedCommitCheck() {}
+
+  /** {@code observer} observes {@code cluster}, which must be newly started. */
+  public static void checkHeartbeat(ServerCluster cluster, ClusterObserver observer)
+      throws IOException {
+    Position start = observer.getStatus(NODE_1).received();
+
+    observer.sendHeartbeat(NODE_1);
+
+    await()
+        .atMost(ServerCluster.TIMEOUT)
+        .until(() -> observer.getStatus(NODE_2).received().compareTo(start) > 0);
+    cluster.killNode(NODE_2);
+    cluster.killNode(NODE_3);
+    Position partitioned = observer.getStatus(NODE_1).received();
+
+    observer.sendHeartbeat(NODE_1);
+    observer.sendHeartbeat(NODE_1);
+
+    await()
+        .atMost(ServerCluster.TIMEOUT)
+        .until(() -> observer.getStatus(NODE_1).received().compareTo(partitioned) > 0);
+    assertThat(observer.findUnconfirmedCommit(NODE_1)).isEmpty();
+  }
 
   /** {@code cluster} must be newly started, with commits that wait for a replica. */
   public static void checkUnconfirmedCommit(ServerCluster cluster) throws IOException {

@@ -21,6 +21,8 @@ public interface ClusterPort {
 
   CompletableFuture<OptionalLong> findUnconfirmedCommit(String primary);
 
+  CompletableFuture<Void> sendHeartbeat(String primary);
+
   /** Fails if the failover tool is unreachable. */
   CompletableFuture<Boolean> isElectionUnderWay();
 

@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.controller.TrialContext;
+import org.lossmeter.recording.observation.LoadInterval;
 import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.rules.trial.LoadRules;
@@ -40,6 +41,9 @@ final class ExternalEffectWatch {
   /** The last sample after which every node was seen in its initial state. */
   private long unchangedMillis;
 
+  private boolean heartbeatEnabled;
+  private boolean heartbeatPending;
+  private boolean heartbeatSent;
   private @Nullable Change change;
   private @Nullable Long lastSampleMillis;
 
@@ -61,7 +65,10 @@ final class ExternalEffectWatch {
     recordStall(markerMillis);
   }
 
-  void startSampling() {
+  /** {@code mayPartition} is whether the step can partition the primary at an unknown time. */
+  void startSampling(boolean mayPartition) {
+    // The built-in manager's detection timeout is known, so its election dates the partition.
+    heartbeatEnabled = mayPartition && !context.getFailoverSettings().hasBuiltinManager();
     context.timers().repeatInBackground(SAMPLE_INTERVAL, this::takeSample);
   }
 
@@ -71,6 +78,13 @@ final class ExternalEffectWatch {
 
   private CompletableFuture<Boolean> probeAndRecord(LoadObservation sample) {
     recordStall(sample.millis());
+    LoadInterval interval = new LoadInterval(samples.lastEntry().getValue(), sample);
+    if (change == null
+        && lastSampleMillis == null
+        && LoadRules.hasAckShortfall(
+            interval.countIncrease(LoadObservation::countAcknowledged), interval)) {
+      sendHeartbeat();
+    }
     return context.monitor().probeReachableNodes().thenApply(unused -> recordSample(sample));
   }
 
@@ -111,13 +125,22 @@ final class ExternalEffectWatch {
     return Collections.disjoint(change.nodes(), step.targets())
         ? estimatePartitionMillis(confirmationMillis)
         // The tool may have fenced a target that the step had partitioned.
-        : unconfirmedCommits.findWaitStartMillis(unchangedMillis);
+        : findIsolationMillis();
+  }
+
+  /** Returns since when the replicas were seen to confirm or receive nothing until the change. */
+  private long findIsolationMillis() {
+    long waitStartMillis = unconfirmedCommits.findWaitStartMillis(unchangedMillis);
+    // An adapter without a heartbeat may report the applied position as the received one.
+    return heartbeatSent && initialStates.size() == context.plan().settings().database().nodes()
+        ? Math.min(waitStartMillis, contact.getUndeliveredMillis())
+        : waitStartMillis;
   }
 
   private long estimatePartitionMillis(long confirmationMillis) {
     FailoverSettings failover = context.getFailoverSettings();
     // Replicas can go on receiving the log while their confirmations are dropped.
-    long unconfirmedMillis = unconfirmedCommits.findWaitStartMillis(unchangedMillis);
+    long unconfirmedMillis = findIsolationMillis();
     // The ack of an earlier commit can arrive after the partition has begun.
     long lastAckMillis = Math.min(findLastAckMillis(), unconfirmedMillis);
     long inferredMillis =
@@ -132,7 +155,8 @@ final class ExternalEffectWatch {
       return inferredMillis;
     }
     // Another tool can react sooner than failover.detection_timeout states, so an observation must
-    // show the partition: a waiting commit, or a confirmation of the step that no acks followed.
+    // show the partition: a waiting commit, an undelivered heartbeat, or a confirmation of the step
+    // that no acks followed.
     long observedMillis =
         lastAckMillis - confirmationMillis <= LoadRules.MAX_IDLE_MILLIS
             ? Math.min(confirmationMillis, unconfirmedMillis)
@@ -172,6 +196,26 @@ final class ExternalEffectWatch {
       change = new Change(context.clock().getMillis(), changedNodes);
     }
     return false;
+  }
+
+  /** Without traffic, the positions of an idle primary equal those of a partitioned one. */
+  private void sendHeartbeat() {
+    List<NodeStatus> primaries =
+        context.monitor().listStatuses().stream().filter(NodeStatus::primary).toList();
+    if (!heartbeatEnabled || heartbeatPending || primaries.size() != 1) {
+      return;
+    }
+    heartbeatPending = true;
+    context
+        .timers()
+        .awaitReply(
+            context.cluster().sendHeartbeat(primaries.get(0).node()),
+            UnconfirmedCommitWatch.QUERY_TIMEOUT)
+        .whenComplete(
+            (unused, failure) -> {
+              heartbeatPending = false;
+              heartbeatSent |= failure == null;
+            });
   }
 
   private Map<String, NodeState> getNodeStates() {

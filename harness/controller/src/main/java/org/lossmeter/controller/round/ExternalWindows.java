@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.fact.ActionProperties.Evidence;
 import org.lossmeter.controller.TrialContext;
 import org.lossmeter.recording.observation.LoadInterval;
 import org.lossmeter.recording.observation.LoadObservation;
@@ -41,7 +42,8 @@ final class ExternalWindows {
       watchByExternalStep.put(step.name(), watch);
     }
     lastWatch = watch;
-    watch.startSampling();
+    watch.startSampling(
+        step.describeAction().external() && step.describeAction().evidence() != Evidence.LAG);
   }
 
   /** Ends the sampling. No window starts before the marker of the first injection. */

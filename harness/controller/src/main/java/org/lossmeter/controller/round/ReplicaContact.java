@@ -20,8 +20,19 @@ final class ReplicaContact {
   private @Nullable Position replicated;
   private long lastMillis;
 
+  /** The highest position of any replica. */
+  private @Nullable Position maxReceived;
+
+  /** The first sample at which the primary was ahead of that position. */
+  private long undeliveredMillis = Long.MAX_VALUE;
+
   long getLastMillis() {
     return lastMillis;
+  }
+
+  /** Returns since when no replica has received the primary's log, or else the maximum value. */
+  long getUndeliveredMillis() {
+    return undeliveredMillis;
   }
 
   /** {@code statuses} were requested after {@code millis}. */
@@ -34,6 +45,7 @@ final class ReplicaContact {
     }
     Position written = primaries.get(0).received();
     millisByPosition.put(written, millis);
+    recordReceipt(millis, written, Collections.max(positions));
     // A heartbeat shows only the direction to the primary, so it does not count after a write that
     // no replica has received.
     Long silenceMillis = primaries.get(0).replicaSilenceMillis();
@@ -48,5 +60,15 @@ final class ReplicaContact {
       lastMillis = Math.max(lastMillis, earlier.getValue());
     }
     replicated = Collections.min(positions);
+  }
+
+  private void recordReceipt(long millis, Position written, Position received) {
+    if (!received.equals(maxReceived)) {
+      maxReceived = received;
+      undeliveredMillis = Long.MAX_VALUE;
+    }
+    if (written.compareTo(received) > 0) {
+      undeliveredMillis = Math.min(undeliveredMillis, millis);
+    }
   }
 }

@@ -63,6 +63,11 @@ final class RemoteCluster implements ClusterPort {
   }
 
   @Override
+  public CompletableFuture<Void> sendHeartbeat(String primary) {
+    return BlockingTasks.runAsync(() -> observer.sendHeartbeat(primary));
+  }
+
+  @Override
   public CompletableFuture<OptionalLong> findUnconfirmedCommit(String primary) {
     return BlockingTasks.callAsync(() -> observer.findUnconfirmedCommit(primary));
   }

@@ -2,6 +2,7 @@ package org.lossmeter.simulation.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -85,9 +86,32 @@ class ExternalWindowTest {
         .isLessThanOrEqualTo(LoadRules.MAX_IDLE_MILLIS);
   }
 
+  /** The hook blocks the load at 20 s, so no commit waits for a replica. */
+  @ParameterizedTest
+  @CsvSource({
+    "20100, 20000, false, false",
+    "20100, 25000, false, true",
+    "25000, 20000, false, false",
+    "25000, 25000, false, true",
+    "25000, 20000, true, false",
+    "20100, 25000, true, true"
+  })
+  void heartbeatsDateThePartitionOfAnIdlePrimary(
+      long hookEndMillis, long partitionMillis, boolean fenced, boolean expectedIdle) {
+    FakeTrial trial = createExternalToolTrial(hookEndMillis);
+    trial.cluster.heartbeatReceivers = List.of("database-2", "database-3");
+    trial.runAt(partitionMillis, () -> trial.cluster.heartbeatReceivers = List.of());
+    if (fenced) {
+      trial.runAt(27_000, () -> trial.cluster.removeNode("database-1"));
+    }
+
+    assertThat(measureIdleMillis(trial) > LoadRules.MAX_IDLE_MILLIS).isEqualTo(expectedIdle);
+  }
+
   /**
    * The hook blocks the load and returns, and its background job partitions the primary at 25 s.
-   * The observations equal those of {@link #endOfTheHookShowsAPartitionAtTheLastAck}.
+   * Without a heartbeat, the observations equal those of {@link
+   * #endOfTheHookShowsAPartitionAtTheLastAck}.
    */
   @Test
   void idleTimeShowsBeforeAPartitionThatFollowsTheHook() {
@@ -98,7 +122,7 @@ class ExternalWindowTest {
         () -> assertThat(idleMillis).isGreaterThan(LoadRules.MAX_IDLE_MILLIS));
   }
 
-  /** The hook cuts off the load and then the replicas at 20 s, so no commit waits. */
+  /** The hook cuts off the load and then the replicas at 20 s. There is no heartbeat. */
   @Test
   void slowHookDoesNotPostponeAPartitionWithoutAWaitingCommit() {
     long idleMillis = measureIdleMillis(createExternalToolTrial(25_000));

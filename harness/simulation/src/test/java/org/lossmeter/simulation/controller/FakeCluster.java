@@ -39,6 +39,10 @@ final class FakeCluster implements ClusterPort {
   long offset;
 
   @Nullable Long replicaSilenceMillis;
+
+  /** The replicas that a heartbeat in term 1 reaches; null if the database has no heartbeat. */
+  @Nullable List<String> heartbeatReceivers;
+
   private final Map<String, NodeStatus> statuses = new TreeMap<>();
 
   FakeCluster() {
@@ -105,6 +109,17 @@ final class FakeCluster implements ClusterPort {
   @Override
   public CompletableFuture<Boolean> isElectionUnderWay() {
     return CompletableFuture.completedFuture(electing);
+  }
+
+  @Override
+  public CompletableFuture<Void> sendHeartbeat(String primary) {
+    if (heartbeatReceivers == null) {
+      return CompletableFuture.failedFuture(new UnsupportedOperationException());
+    }
+    offset++;
+    setPrimary(primary, 1, "first");
+    heartbeatReceivers.forEach(replica -> setReplica(replica, 1, primary));
+    return Futures.createCompleted();
   }
 
   @Override

@@ -84,6 +84,11 @@ final class SimulatedClusterPort implements ClusterPort {
   }
 
   @Override
+  public CompletableFuture<Void> sendHeartbeat(String primary) {
+    return CompletableFuture.failedFuture(new UnsupportedOperationException());
+  }
+
+  @Override
   public CompletableFuture<OptionalLong> findUnconfirmedCommit(String primary) {
     return CompletableFuture.failedFuture(new UnsupportedOperationException());
   }
