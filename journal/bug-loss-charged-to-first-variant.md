@@ -10,3 +10,18 @@ second got "yes".
 **Fix.** If its whole campaign observed none, it rules out a yes for every variant with the same settings and build.
 
 **Test.** `AnswerRulesTest.lossOfACampaignThatObservedNoServersCountsAgainstEveryVariant`.
+
+## With another fault
+
+**Found by** an independent tester (a model) of the operator's tools.
+
+**Symptom.** A killed night lost 260 writes under a new fault. The pooled report gave "yes" to the `redis.conf` that it ran.
+
+**Cause.** "The same settings" included the fault's, although a profile's variants are compared without them.
+
+**Fix.** The rule applies to all variants of the profile's plan. A lost write on unobserved servers counts against each even if its
+campaign observed others, because they may have changed.
+
+**Cost.** A pool that includes such a loss gives no "yes" to repaired servers with the same settings. Omit that night from the report.
+
+**Test.** `AnswerRulesTest.unobservedAttemptOfAnotherFaultCountsAgainstEveryVariant`, which failed without the fix.

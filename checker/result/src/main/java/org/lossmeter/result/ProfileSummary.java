@@ -8,11 +8,13 @@ import org.jspecify.annotations.Nullable;
  * all settings other than the fault and the seed.
  *
  * @param variant a number from 1 if several summaries have this {@code name}, else null
+ * @param planIndex equal for the variants that differ only in what their attempts observed
  * @param servers null if no attempt observed them
  */
 public record ProfileSummary(
     String name,
     @Nullable Integer variant,
+    int planIndex,
     Expectation expectation,
     String buildVersion,
     @Nullable ServerSummary servers,
@@ -24,6 +26,7 @@ public record ProfileSummary(
   /** Takes the profile's name, variant, expectation and build from its {@code rows}. */
   public static ProfileSummary of(
       List<CampaignRow> rows,
+      int planIndex,
       @Nullable ServerSummary servers,
       List<TrialSummary> trials,
       CampaignTotals totals,
@@ -32,6 +35,7 @@ public record ProfileSummary(
     return new ProfileSummary(
         row.profile(),
         row.variant(),
+        planIndex,
         row.expectation(),
         row.buildVersion(),
         servers,

@@ -3,10 +3,10 @@ package org.lossmeter.rules.campaign;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.result.Answer;
+import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.ObservedSetup;
 import org.lossmeter.result.ProfileFinding;
 import org.lossmeter.result.ProfileFinding.Kind;
@@ -131,6 +131,10 @@ public record AnswerRules(
 
   /** If the servers changed, an uncounted attempt may have had either variant. */
   private static boolean mayShareFault(ProfileSummary profile, ProfileSummary other) {
+    if (other.planIndex() == profile.planIndex()
+        && other.listAttempts().stream().anyMatch(AnswerRules::hasLossOnUnknownServers)) {
+      return true;
+    }
     return other.name().equals(profile.name())
         && listRelatedTrials(profile, other)
             .flatMap(trial -> trial.attempts().stream())
@@ -141,15 +145,23 @@ public record AnswerRules(
                             || !AttemptRules.isReplaceable(attempt)));
   }
 
+  private static boolean hasLossOnUnknownServers(AttemptSummary attempt) {
+    return attempt.counts() == null
+        && attempt.evidence().servers() == null
+        && AttemptRules.hasMissingAck(attempt);
+  }
+
   /**
    * Returns the trials of {@code other} that may have run on the servers of {@code profile}: all if
-   * they share a campaign, and otherwise those with its settings and build whose campaign observed
-   * no servers.
+   * they share a campaign, and otherwise those of its plan whose campaign observed no servers.
    */
   private static Stream<TrialSummary> listRelatedTrials(
       ProfileSummary profile, ProfileSummary other) {
     if (sharesCampaign(profile, other)) {
       return other.trials().stream();
+    }
+    if (other.planIndex() != profile.planIndex()) {
+      return Stream.empty();
     }
     Set<String> observedCampaignIds =
         TrialSummary.listCampaignIds(
@@ -159,13 +171,7 @@ public record AnswerRules(
                         trial.attempts().stream()
                             .anyMatch(attempt -> attempt.evidence().servers() != null))
                 .toList());
-    Set<String> settingsDigests =
-        profile.trials().stream().map(TrialSummary::settingsDigest).collect(Collectors.toSet());
     return other.trials().stream()
-        .filter(trial -> !observedCampaignIds.contains(trial.campaignId()))
-        .filter(
-            trial ->
-                settingsDigests.contains(trial.settingsDigest())
-                    && trial.buildVersion().equals(profile.buildVersion()));
+        .filter(trial -> !observedCampaignIds.contains(trial.campaignId()));
   }
 }

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Lists;
@@ -38,7 +39,10 @@ public final class Pooling {
 
   /** {@code planned} also holds the trials that ran in the plan's other environments. */
   private record Variant(
-      Environment environment, List<TrialSummary> trials, List<TrialSummary> planned) {}
+      Environment environment,
+      List<TrialSummary> trials,
+      List<TrialSummary> planned,
+      int planIndex) {}
 
   private Pooling() {}
 
@@ -66,14 +70,18 @@ public final class Pooling {
    */
   public static List<ProfileSummary> groupProfiles(
       List<TrialSummary> trials, Function<String, String> sharedSettings) {
-    List<Variant> variants =
+    List<List<TrialSummary>> plans =
         Lists.groupBy(
                 trials,
                 trial -> List.of(trial.profile(), trial.expectation(), trial.buildVersion()))
             .values()
             .stream()
             .flatMap(profile -> splitByPlan(profile, sharedSettings))
-            .flatMap(Pooling::splitByEnvironment)
+            .toList();
+    List<Variant> variants =
+        IntStream.range(0, plans.size())
+            .boxed()
+            .flatMap(planIndex -> splitByEnvironment(plans.get(planIndex), planIndex))
             .toList();
     List<ProfileSummary> profiles = new ArrayList<>();
     for (List<Variant> sameName :
@@ -108,7 +116,7 @@ public final class Pooling {
   }
 
   /** An attempt that observed nothing takes the environment of its trial, or else its campaign. */
-  private static Stream<Variant> splitByEnvironment(List<TrialSummary> planned) {
+  private static Stream<Variant> splitByEnvironment(List<TrialSummary> planned, int planIndex) {
     Map<Environment, List<TrialSummary>> groups = new LinkedHashMap<>();
     Environment planDefault =
         findEnvironment(planned)
@@ -122,7 +130,7 @@ public final class Pooling {
       }
     }
     return groups.entrySet().stream()
-        .map(group -> new Variant(group.getKey(), group.getValue(), planned));
+        .map(group -> new Variant(group.getKey(), group.getValue(), planned, planIndex));
   }
 
   private static Optional<Environment> findEnvironment(List<TrialSummary> trials) {
@@ -164,6 +172,11 @@ public final class Pooling {
     groups.forEach((key, group) -> rows.add(RowRules.createRow(key, group)));
     ServerSummary servers = variant.environment().servers();
     return ProfileSummary.of(
-        rows, servers, trials, RowRules.sumTrials(trials), CampaignRules.checkProfile(trials));
+        rows,
+        variant.planIndex(),
+        servers,
+        trials,
+        RowRules.sumTrials(trials),
+        CampaignRules.checkProfile(trials));
   }
 }

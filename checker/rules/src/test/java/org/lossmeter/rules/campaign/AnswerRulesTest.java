@@ -19,6 +19,7 @@ import org.lossmeter.result.Answer;
 import org.lossmeter.result.CalibrationOutcome.Status;
 import org.lossmeter.result.Expectation;
 import org.lossmeter.result.ProfileSummary;
+import org.lossmeter.result.TrialSummary;
 import org.lossmeter.result.Verdict;
 import org.lossmeter.rules.campaign.CampaignModel.Attempt;
 
@@ -145,6 +146,49 @@ class AnswerRulesTest {
     assertThat(variants)
         .extracting(new AnswerRules(variants, 0.03)::decideAnswer)
         .containsExactly(NO, NOT_YET);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,loss", "true,loss", "false,unresolved", "false,pending"})
+  void unobservedAttemptOfAnotherFaultCountsAgainstEveryVariant(
+      boolean observedEarlier, String event) {
+    campaign.campaignId = "night-2";
+    campaign.addTrial(PoolingTest::upgradeServers);
+    campaign.campaignId = "night-3";
+    campaign.fault = "pause";
+    if (observedEarlier) {
+      campaign.addCleanTrial();
+    }
+    campaign.addTrial(
+        attempt -> {
+          if (event.equals("loss")) {
+            attempt.loseWrites();
+          } else if (event.equals("unresolved")) {
+            attempt.leaveRoundUnresolved();
+          }
+          attempt.stopByHarness();
+        });
+    TrialSummary last = campaign.trials.remove(campaign.trials.size() - 1);
+    campaign.trials.add(last.withPending(event.equals("pending")));
+    List<ProfileSummary> variants = campaign.listProfiles();
+
+    assertThat(new AnswerRules(variants, 0.03).decideAnswer(variants.get(1))).isEqualTo(NOT_YET);
+  }
+
+  @Test
+  void unobservedLossUnderOtherSettingsDoesNotChangeTheAnswer() {
+    campaign.campaignId = "night-2";
+    campaign.fault = "pause";
+    campaign.addTrial(
+        attempt -> {
+          attempt.loseWrites();
+          attempt.stopByHarness();
+        });
+    List<ProfileSummary> variants = Pooling.groupProfiles(campaign.trials, digest -> digest);
+
+    assertThat(variants)
+        .extracting(new AnswerRules(variants, 0.03)::decideAnswer)
+        .containsExactly(YES, NO);
   }
 
   @Test

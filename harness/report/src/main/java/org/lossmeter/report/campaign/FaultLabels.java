@@ -41,6 +41,7 @@ public record FaultLabels(Map<String, JsonNode> settingsByDigest) {
                     profile.rows().stream()
                         .map(row -> row.withFaultLabel(labelsByDigest.get(row.settingsDigest())))
                         .toList(),
+                    profile.planIndex(),
                     profile.servers(),
                     profile.trials(),
                     profile.totals(),
