@@ -93,7 +93,7 @@ final class ReportCommand implements Callable<Integer> {
       Verification verification =
           running
               ? Verification.verifyRunningCampaign(directory, snapshot.published())
-              : Verification.verifyWithCache(directory, snapshot.published());
+              : Verification.verifyWithCache(directory, snapshot.published(), snapshot.result());
       List<String> problems = new ArrayList<>(verification.problems());
       problems.addAll(snapshot.problems());
       if (!problems.isEmpty()) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Sha256;
@@ -46,16 +47,17 @@ public record Verification(int recordingCount, List<String> problems, List<Strin
    */
   public static Verification verifyCampaign(Path campaignDirectory, CampaignResult campaign)
       throws IOException {
-    return checkCampaign(campaignDirectory, campaign, /* useCache= */ false, /* running= */ false);
+    return checkCampaign(
+        campaignDirectory, campaign, /* useCache= */ false, /* counted= */ campaign);
   }
 
   /**
    * Like {@link #verifyCampaign}, but only hashes an attempt whose files match its {@link
-   * SummaryCache}.
+   * SummaryCache}, and permits the recordings that only {@code counted} lists.
    */
-  public static Verification verifyWithCache(Path campaignDirectory, CampaignResult campaign)
-      throws IOException {
-    return checkCampaign(campaignDirectory, campaign, /* useCache= */ true, /* running= */ false);
+  public static Verification verifyWithCache(
+      Path campaignDirectory, CampaignResult campaign, CampaignResult counted) throws IOException {
+    return checkCampaign(campaignDirectory, campaign, /* useCache= */ true, counted);
   }
 
   /**
@@ -64,18 +66,20 @@ public record Verification(int recordingCount, List<String> problems, List<Strin
    */
   public static Verification verifyRunningCampaign(Path campaignDirectory, CampaignResult campaign)
       throws IOException {
-    return checkCampaign(campaignDirectory, campaign, /* useCache= */ true, /* running= */ true);
+    return checkCampaign(campaignDirectory, campaign, /* useCache= */ true, /* counted= */ null);
   }
 
+  /** Each recording must be listed in {@code counted}, unless that is null. */
   private static Verification checkCampaign(
-      Path campaignDirectory, CampaignResult campaign, boolean useCache, boolean running)
+      Path campaignDirectory,
+      CampaignResult campaign,
+      boolean useCache,
+      @Nullable CampaignResult counted)
       throws IOException {
     List<String> problems = new ArrayList<>();
     List<String> corrections = new ArrayList<>();
-    Set<Path> listedDirectories = new HashSet<>();
     Set<String> attemptIds = new HashSet<>();
     for (AttemptSummary attempt : TrialSummary.listAttempts(campaign.trials())) {
-      listedDirectories.add(campaignDirectory.resolve(attempt.directory()).normalize());
       if (attempt.attemptId() != null && !attemptIds.add(attempt.attemptId())) {
         problems.add(attempt.directory() + ": attempt " + attempt.attemptId() + " is listed twice");
       }
@@ -97,12 +101,21 @@ public record Verification(int recordingCount, List<String> problems, List<Strin
           "campaign.json: the verdict, rows or totals differ from those that its attempts give");
     }
     corrections.addAll(CampaignFiles.listCorrections(campaignDirectory, campaign));
-    if (!running) {
+    if (counted != null) {
       problems.addAll(
           findUnlistedRecordings(
-              campaignDirectory.resolve(TRIALS_DIRECTORY), MAX_ATTEMPT_DEPTH, listedDirectories));
+              campaignDirectory.resolve(TRIALS_DIRECTORY),
+              MAX_ATTEMPT_DEPTH,
+              listDirectories(campaignDirectory, counted)));
     }
-    return new Verification(listedDirectories.size(), problems, corrections);
+    return new Verification(
+        listDirectories(campaignDirectory, campaign).size(), problems, corrections);
+  }
+
+  private static Set<Path> listDirectories(Path campaignDirectory, CampaignResult campaign) {
+    return TrialSummary.listAttempts(campaign.trials()).stream()
+        .map(attempt -> campaignDirectory.resolve(attempt.directory()).normalize())
+        .collect(Collectors.toSet());
   }
 
   private static List<Verification> verifyAttempts(

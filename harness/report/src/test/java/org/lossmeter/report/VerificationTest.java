@@ -106,7 +106,8 @@ class VerificationTest {
   private void assertProblem(String expected) throws IOException {
     CampaignResult published = CampaignFiles.read(campaign.directory);
     Verification verification = Verification.verifyCampaign(campaign.directory, published);
-    assertThat(Verification.verifyWithCache(campaign.directory, published)).isEqualTo(verification);
+    assertThat(Verification.verifyWithCache(campaign.directory, published, published))
+        .isEqualTo(verification);
     assertThat(verification.problems()).singleElement().asString().contains(expected);
   }
 

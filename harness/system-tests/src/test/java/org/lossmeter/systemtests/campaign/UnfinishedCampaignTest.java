@@ -92,7 +92,13 @@ class UnfinishedCampaignTest extends SimulatedCampaignFixture {
     assertThat(fixture.readStatus("out"))
         .contains("Profile safe: no", "lost 7 acknowledged writes");
     assertThat(fixture.runCommand(4, "verify", "out")).contains("not listed in campaign.json");
-    assertThat(fixture.runCommand(4, "report", "out")).contains("not listed in campaign.json");
+    assertThat(readPooledLoss("out")).isEqualTo(7);
+    Path stray =
+        Files.createSymbolicLink(
+            directory.resolve("archive/stray"), fixture.findFirstAttempt("out").toRealPath());
+    assertThat(fixture.runCommand(4, "report", "out"))
+        .contains("stray", "not listed in campaign.json");
+    Files.delete(stray);
     OutputLock liveCoordinator = OutputLock.acquire(directory.resolve("out"));
     try (liveCoordinator) {
       assertThat(readPooledLoss("out")).isEqualTo(7);

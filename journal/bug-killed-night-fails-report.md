@@ -1,0 +1,13 @@
+# `report` refused a night that was killed before it had listed a recording
+
+**Found by** an independent tester (a model) of the operator's tools.
+
+**Symptom.** After a `kill -9` between a recording and the next rewrite of `campaign.json`, `report` exited with 4, also for a pool.
+
+**Cause.** It accepted an unlisted recording only from a live coordinator, although it had counted it.
+
+**Fix.** It accepts each recording that it has counted, whose trial is then pending. Any other is still refused, and `verify` still fails.
+
+**Cost.** None.
+
+**Test.** `UnfinishedCampaignTest.recordingThatCampaignJsonOmitsIsCountedOrRefused`, which failed without the fix.
