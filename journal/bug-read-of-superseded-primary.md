@@ -7,8 +7,14 @@ latest primary, so it lacked acks that it never had to have.
 
 **Cause.** Tenures are ordered by their observation, and an intermediate read was compared with every ack up to its cut.
 
-**Fix.** The controller reads no elected node once any node has shown a primary in a higher term.
+**Fix.** The controller reads no elected node once any node has shown a primary in a higher term. From format 6, acks that an
+intermediate read lacks raise only the upper bound if no poll had seen their node writable in that round, because it may be the successor.
 
-**Cost.** If that node served clients, its round gets `unread_primary`.
+**Cost.** If that node served clients, its round gets `unread_primary`. An unobserved predecessor's lost acks that return with a failback
+now raise only the upper bound too.
 
-**Tests.** `IntermediateReadsTest.recordsNoReadOfAnElectionThatIsObservedAfterItsSuccessor`, seen to fail.
+**Open** as `read-beside-unobserved-reelection`. If the unobserved successor is the round's former primary, its acks look like those of a
+deposed primary that still serves, which are lost. The ledger has no term per ack, and a published finding is never withdrawn. No fix was tried.
+
+**Tests.** `IntermediateReadsTest.recordsNoReadOfAnElectionThatIsObservedAfterItsSuccessor`, seen to fail, and
+`PrimaryRulesTest.acksOfAnUnobservedSuccessorRaiseOnlyTheUpperBound`, whose format 5 case shows the former count.

@@ -93,6 +93,9 @@ public enum ReasonDetail {
   UNDECIDED_RESTART(
       Reason.UNREAD_PRIMARY,
       "%s restarted as a primary without some acks, and may have served clients"),
+  UNORDERED_ACKS(
+      Reason.UNREAD_PRIMARY,
+      "%s lacked acks of an unobserved primary, which may have been its predecessor or its successor"),
   CONCURRENT_PRIMARY(
       Reason.UNREAD_PRIMARY,
       "%s restarted as a primary while its successor was promoted, and may have lacked its acks"),

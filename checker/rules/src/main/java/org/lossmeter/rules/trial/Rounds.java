@@ -31,6 +31,7 @@ import org.lossmeter.result.Reasons;
  */
 public final class Rounds {
   private static final int FIRST_FORMAT_WITH_OLDER_ROWS = 3;
+  private static final int FIRST_FORMAT_WITH_UNORDERED_ACKS = 6;
 
   /**
    * A read that returned each write of {@code covered} that the primary had.
@@ -38,6 +39,7 @@ public final class Rounds {
    * @param settled false for the read of an intermediate primary
    * @param olderRowsVerified whether it accounts for each row that the previous round verified
    * @param undecided the acks that a primary lacked which may have served no client; not covered
+   * @param unordered the acks that it lacked from a node that may be its successor; not covered
    */
   record Read(
       int round,
@@ -46,6 +48,7 @@ public final class Rounds {
       boolean olderRowsVerified,
       IdentitySet covered,
       IdentitySet undecided,
+      IdentitySet unordered,
       ReadRows rows) {
     IdentitySet findAbsent() {
       return covered.subtract(rows.state().valid());
@@ -231,7 +234,12 @@ public final class Rounds {
         undecided = covered.subtract(rows.state().valid()).intersect(acks);
         covered = covered.subtract(undecided);
       }
-      reads.add(new Read(number, read, settled, verified, covered, undecided, rows));
+      IdentitySet unordered = new IdentitySet();
+      if (!settled && recording.trial().formatVersion() >= FIRST_FORMAT_WITH_UNORDERED_ACKS) {
+        unordered = selectAcksOfUnobservedPrimaries(covered.subtract(rows.state().valid()), read);
+        covered = covered.subtract(unordered);
+      }
+      reads.add(new Read(number, read, settled, verified, covered, undecided, unordered, rows));
     }
     if (settled) {
       OptionalLong rowCount =
@@ -241,6 +249,30 @@ public final class Rounds {
       baselineByRead.put(name, new Baseline(cut, rowCount));
     }
     return cut;
+  }
+
+  /**
+   * Returns those of {@code writes} that followed the last settled read, and whose node no poll saw
+   * writable from then until the end of {@code read}. Later polls are ignored, so that a running
+   * round's findings stay valid.
+   */
+  private IdentitySet selectAcksOfUnobservedPrimaries(IdentitySet writes, ReadObservation read) {
+    Optional<ReadObservation> previous =
+        reads.stream()
+            .filter(Read::settled)
+            .map(Read::observation)
+            .reduce((first, second) -> second);
+    long fromMillis = previous.map(ReadObservation::startMillis).orElse(0L);
+    IdentitySet previousCut =
+        previous.map(ReadObservation::name).flatMap(this::findCut).orElseGet(IdentitySet::new);
+    return IdentitySet.unionAll(
+            history.listNodes().stream()
+                .filter(
+                    node ->
+                        history.findWritableEnd(node, fromMillis, read.endMillis() + 1).isEmpty())
+                .map(node -> writes.intersect(recording.outcomes().getAcks(node)))
+                .toList())
+        .subtract(previousCut);
   }
 
   Optional<IdentitySet> findCut(String readName) {

@@ -2,6 +2,7 @@ package org.lossmeter.rules.trial;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.result.ReasonDetail;
@@ -15,6 +16,10 @@ import org.lossmeter.result.WriteClass;
  * found absent raises only the bounds of earlier rounds.
  */
 final class UnverifiedAcks {
+  /** A later read of the round can count the acks behind these as lost. */
+  private static final Set<ReasonDetail> PROVISIONAL_DEFICIENCIES =
+      Set.of(ReasonDetail.UNDECIDED_RESTART, ReasonDetail.UNORDERED_ACKS);
+
   private record Entry(int round, PrimaryRules.Unverified primary, IdentitySet writes) {
     long countWrites() {
       return Math.min(writes.getCardinality(), primary.maxLackedCount());
@@ -38,9 +43,11 @@ final class UnverifiedAcks {
       IdentitySet counted = IdentitySet.unionAll(countedByRound.subList(0, number));
       IdentitySet undecided = new IdentitySet();
       for (Rounds.Read read : rounds.reads) {
-        if (read.round() == number && !read.undecided().isEmpty()) {
-          undecided.addRanges(read.undecided());
-          addUndecidedAcks(read, read.undecided().subtract(counted));
+        if (read.round() == number) {
+          undecided.addRanges(read.undecided().union(read.unordered()));
+          addUndecidedAcks(
+              ReasonDetail.UNDECIDED_RESTART, read, read.undecided().subtract(counted));
+          addUndecidedAcks(ReasonDetail.UNORDERED_ACKS, read, read.unordered().subtract(counted));
         }
       }
       PrimaryRules rules =
@@ -60,19 +67,20 @@ final class UnverifiedAcks {
     }
   }
 
-  private void addUndecidedAcks(Rounds.Read read, IdentitySet acks) {
+  private void addUndecidedAcks(ReasonDetail deficiency, Rounds.Read read, IdentitySet acks) {
     if (!acks.isEmpty()) {
       PrimaryRules.Unverified primary =
-          PrimaryRules.Unverified.ofUnobserved(
-              ReasonDetail.UNDECIDED_RESTART, read.observation().node());
+          PrimaryRules.Unverified.ofUnobserved(deficiency, read.observation().node());
       entries.add(new Entry(read.round(), primary, acks));
     }
   }
 
-  /** A published reason is permanent, so a restart gets none until its round has {@code ended}. */
+  /**
+   * A published reason is permanent, so a provisional one waits until its round has {@code ended}.
+   */
   void checkRound(int number, boolean ended, Reasons reasons) {
     listEntries(number).stream()
-        .filter(entry -> ended || entry.primary().deficiency() != ReasonDetail.UNDECIDED_RESTART)
+        .filter(entry -> ended || !PROVISIONAL_DEFICIENCIES.contains(entry.primary().deficiency()))
         .forEach(entry -> reasons.add(entry.primary().deficiency(), entry.primary().node()));
   }
 

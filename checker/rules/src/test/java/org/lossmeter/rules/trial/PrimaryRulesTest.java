@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.EventKinds;
+import org.lossmeter.common.KnownIssue;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Marker;
@@ -755,6 +756,38 @@ class PrimaryRulesTest {
     declareLinearLog();
 
     assertBounds(2, 23, lost);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6, 1", "5, 3"})
+  void acksOfAnUnobservedSuccessorRaiseOnlyTheUpperBound(int formatVersion, long lower) {
+    builder.formatVersion = formatVersion;
+
+    assertThat(reconcileReadBesideSuccessor("database-3", 1)).isEqualTo(new LossBounds(lower, 3));
+  }
+
+  @Test
+  void readLosesNoAcksOfAnUnobservedReelection() {
+    long lostCount = reconcileReadBesideSuccessor(FIRST, -1).lower();
+
+    KnownIssue.expectFailure(
+        "read-beside-unobserved-reelection", () -> assertThat(lostCount).isEqualTo(1));
+  }
+
+  /**
+   * {@code successor} answers no poll, and acknowledges two writes in term 3 before the read of
+   * {@link #SECOND}. That read also lacks one ack of term 1, which returns with the successor.
+   */
+  private LossBounds reconcileReadBesideSuccessor(String successor, int offset) {
+    IdentitySet absent = builder.sendWrites(1, ACKNOWLEDGED);
+    builder.injectFault();
+    observeRole(4_100, "database-3", NodeRole.UNREACHABLE);
+    observeRole(4_100, FIRST, NodeRole.UNREACHABLE);
+    builder.outcomes.add(1, 22, 23, ACKNOWLEDGED, successor);
+    absent.add(1, 22, 23);
+    builder.readIntermediatePrimary(builder.createRows(absent), true);
+    promoteAndServe(offset);
+    return builder.reconcile().lossBounds();
   }
 
   /** Returns the two acks of the restart of {@link #FIRST} at 4,200 ms. */
