@@ -32,7 +32,16 @@ final class MemoryBudget {
 
   private final long unreservedKeyCount;
 
-  private MemoryBudget(long bytes, LoadSettings load) {
+  /** The unplanned write that pays {@code growthBytes}; 0 if none does. */
+  private final long growthWriteNumber;
+
+  private final long growthBytes;
+
+  private MemoryBudget(long bytes, LoadSettings load, KeyTableGrowth growth) {
+    long freeKeyCount = growth.freeKeyCount() - countPlannedKeys(load);
+    growthWriteNumber =
+        load.keys() >= growth.freeKeyCount() ? Math.max(1, freeKeyCount / load.workers()) : 0;
+    growthBytes = growth.bytes() / load.workers();
     remainingBytes = new AtomicLong(bytes);
     unplannedWriteCount = new AtomicLong(-load.computeWriteCount() / load.workers());
     unreservedKeyCount = load.keys() - load.computeWriteCount();
@@ -66,10 +75,16 @@ final class MemoryBudget {
       throws IOException {
     LoadSettings load = plan.settings().load();
     List<Long> availableBytes = new ArrayList<>();
+    KeyTableGrowth growth = new KeyTableGrowth(Long.MAX_VALUE, 0);
     List<IOException> failures = new ArrayList<>();
     for (ProcessPlan node : plan.getProcesses(Role.DATABASE)) {
       try {
-        availableBytes.add(computeAvailableBytes(connector.queryInfo(node.name()), load));
+        ServerInfo info = connector.queryInfo(node.name());
+        availableBytes.add(computeAvailableBytes(info, load));
+        KeyTableGrowth nodeGrowth = KeyTableGrowth.predictGrowth(info);
+        if (!isReserved(nodeGrowth, load)) {
+          growth = growth.combineWith(nodeGrowth);
+        }
       } catch (IOException e) {
         failures.add(e);
       }
@@ -77,7 +92,7 @@ final class MemoryBudget {
     if (availableBytes.isEmpty()) {
       throw failures.get(0);
     }
-    return new MemoryBudget(Collections.min(availableBytes) / load.workers(), load);
+    return new MemoryBudget(Collections.min(availableBytes) / load.workers(), load, growth);
   }
 
   boolean isExhausted() {
@@ -88,7 +103,8 @@ final class MemoryBudget {
   void recordWrite(int valueLength) {
     long count = unplannedWriteCount.incrementAndGet();
     int keyBytes = count > 0 && count <= unreservedKeyCount ? KEY_BYTES : 0;
-    remainingBytes.addAndGet(-keyBytes - (long) estimateStoredBytes(valueLength));
+    long tableBytes = count > 0 && count == growthWriteNumber ? growthBytes : 0;
+    remainingBytes.addAndGet(-keyBytes - tableBytes - (long) estimateStoredBytes(valueLength));
   }
 
   /**
@@ -108,10 +124,20 @@ final class MemoryBudget {
 
   /** Keys, client buffers and the replication backlog also count towards {@code maxmemory}. */
   private static long computeReservedBytes(ServerInfo info, LoadSettings load) {
-    return Math.min(load.keys(), load.computeWriteCount()) * KEY_BYTES
+    KeyTableGrowth growth = KeyTableGrowth.predictGrowth(info);
+    return countPlannedKeys(load) * KEY_BYTES
+        + (isReserved(growth, load) ? growth.bytes() : 0)
         + (long) load.clients() / load.clientsPerConnection() * CONNECTION_BYTES
         + (long) estimateStoredBytes(RedisRowReader.MAX_BUFFERED_BYTES)
         + Math.max(0, info.getNumber("repl_backlog_size") - info.getNumber("repl_backlog_histlen"));
+  }
+
+  private static boolean isReserved(KeyTableGrowth growth, LoadSettings load) {
+    return countPlannedKeys(load) >= growth.freeKeyCount();
+  }
+
+  private static long countPlannedKeys(LoadSettings load) {
+    return Math.min(load.keys(), load.computeWriteCount());
   }
 
   private static String getLimitName(ServerInfo info) {

@@ -138,6 +138,48 @@ class RedisAttachTest {
         .isLessThan((20 << 20) - RedisRowReader.MAX_BUFFERED_BYTES);
   }
 
+  @Test
+  void shouldRefuseALoadWhoseKeysDoubleALargeKeyTable() throws IOException {
+    fillKeyTable(20_000);
+    cluster.attachCluster(login, SMALL_LOAD);
+
+    cluster.assertAttachRefused(
+        "database-1 has maxmemory=",
+        login,
+        "load.clients=4",
+        "load.rate=2100",
+        "load.duration=10s",
+        "load.payload_bytes=0");
+  }
+
+  @Test
+  void shouldStopWritesBeyondThePlanBeforeTheyDoubleALargeKeyTable() throws IOException {
+    fillKeyTable(20_000);
+    MemoryBudget budget =
+        MemoryBudget.queryWorkerShare(
+            cluster.createAttachedContext(login, SMALL_LOAD).plan(), connector);
+
+    int writeCount = 0;
+    for (; !budget.isExhausted(); writeCount++) {
+      budget.recordWrite(24);
+    }
+
+    assertThat(writeCount).isBetween(1000, 20_000);
+  }
+
+  /** Leaves 10 MiB beside the read's buffers, of which the next table needs 8 MiB. */
+  private void fillKeyTable(int freeSlotCount) throws IOException {
+    String script =
+        "for i = 1, %d do redis.call('set', i, 1) end".formatted((1 << 19) - freeSlotCount);
+    connector.runQuery(
+        NODE_1,
+        TIMEOUT,
+        jedis -> jedis.eval("redis.set_repl(redis.REPL_NONE) " + script + " return 1"));
+    long limitBytes = connector.queryInfo(NODE_1).getNumber("used_memory") + (22 << 20);
+    connector.runQuery(
+        NODE_1, TIMEOUT, jedis -> jedis.configSet("maxmemory", Long.toString(limitBytes)));
+  }
+
   /** The larger values just exceed one of the allocator's size classes. */
   @ParameterizedTest
   @ValueSource(ints = {24, 1024, 4096, 8192})
