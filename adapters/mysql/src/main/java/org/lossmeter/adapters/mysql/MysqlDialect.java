@@ -31,6 +31,18 @@ record MysqlDialect(Flavor flavor, AttemptPlan plan) implements SqlDialect {
   }
 
   @Override
+  public String getTableOptions() {
+    return NodeSchema.TABLE_OPTIONS;
+  }
+
+  /** The binary log omits both options, so a replica applies a statement with its global values. */
+  @Override
+  public void prepareUserSetup(SqlSession session) throws SQLException {
+    session.executeStatement(
+        "SET SESSION default_storage_engine = DEFAULT, sql_safe_updates = (@@GLOBAL.sql_safe_updates AND @@SESSION.binlog_format <> 'ROW')");
+  }
+
+  @Override
   public boolean isPrimary(SqlSession session) throws SQLException {
     if (plan.settings().database().cluster() != null) {
       return NodeControl.isWritable(session);

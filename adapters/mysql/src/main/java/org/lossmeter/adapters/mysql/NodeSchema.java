@@ -22,6 +22,9 @@ final class NodeSchema {
   /** The probe table is partitioned by a checksum byte, so that it can be read in parallel. */
   static final int PARTITION_COUNT = 8;
 
+  /** Without it, a replica uses its own {@code default_storage_engine}. */
+  static final String TABLE_OPTIONS = "ENGINE = InnoDB";
+
   /** Both servers log this statement although it changes nothing. */
   static final String EMPTY_COMMIT = "DROP TABLE IF EXISTS replication_check";
 
@@ -102,7 +105,7 @@ final class NodeSchema {
         .formatted(
             DATABASE,
             formatProbeTable(plan, false, ""),
-            AccountTable.forAttempt(plan.attemptId()).formatCreateTable(),
+            AccountTable.forAttempt(plan.attemptId()).formatCreateTable(TABLE_OPTIONS),
             flavor.getControlEngine());
   }
 

@@ -18,9 +18,9 @@ public record AccountTable(String name) {
     return new AccountTable(ProbeTable.forAttempt(attemptId).name() + "_accounts");
   }
 
-  public String formatCreateTable() {
-    return "CREATE TABLE IF NOT EXISTS %s (account INT PRIMARY KEY, balance BIGINT NOT NULL, transfer_count BIGINT NOT NULL)"
-        .formatted(name);
+  public String formatCreateTable(String tableOptions) {
+    return "CREATE TABLE IF NOT EXISTS %s (account INT PRIMARY KEY, balance BIGINT NOT NULL, transfer_count BIGINT NOT NULL) %s"
+        .formatted(name, tableOptions);
   }
 
   /** Returns the committed rows of {@code node}, by account. */
@@ -37,13 +37,19 @@ public record AccountTable(String name) {
   /** Replaces all rows with the sums of {@code transfers}, in one transaction. */
   public void storeBalances(SqlSession session, IdentitySet transfers, int accountCount)
       throws SQLException {
+    session.executeStatement("START TRANSACTION");
+    session.executeStatement("DELETE FROM " + name);
+    insertBalances(session, transfers, accountCount);
+    session.executeStatement("COMMIT AND NO CHAIN");
+  }
+
+  private void insertBalances(SqlSession session, IdentitySet transfers, int accountCount)
+      throws SQLException {
     Map<Integer, AccountBalance> sums = AccountBalance.sumTransfers(transfers, accountCount);
     List<AccountBalance> balances =
         IntStream.range(0, accountCount)
             .mapToObj(account -> sums.getOrDefault(account, new AccountBalance(account, 0, 0)))
             .toList();
-    session.executeStatement("START TRANSACTION");
-    session.executeStatement("DELETE FROM " + name);
     for (int start = 0; start < balances.size(); start += ROWS_PER_INSERT) {
       session.executeStatement(
           balances.subList(start, Math.min(balances.size(), start + ROWS_PER_INSERT)).stream()
@@ -52,15 +58,20 @@ public record AccountTable(String name) {
                       "(" + row.account() + "," + row.balance() + "," + row.transferCount() + ")")
               .collect(Collectors.joining(",", "INSERT INTO " + name + " VALUES ", "")));
     }
-    session.executeStatement("COMMIT AND NO CHAIN");
   }
 
-  /** Creates the table and its accounts, unless they exist. */
-  void createAccounts(SqlSession session, int accountCount) throws SQLException {
-    session.executeStatement(formatCreateTable());
-    if (session.queryRows("SELECT 1 FROM " + name + " LIMIT 1").isEmpty()) {
-      storeBalances(session, new IdentitySet(), accountCount);
+  /**
+   * Creates the table and its accounts, unless they exist. It sends no DELETE, which would stop a
+   * replica that has {@code sql_safe_updates}. The locking read awaits an earlier call's commit.
+   */
+  void createAccounts(SqlSession session, int accountCount, String tableOptions)
+      throws SQLException {
+    session.executeStatement(formatCreateTable(tableOptions));
+    session.executeStatement("START TRANSACTION");
+    if (session.queryRows("SELECT 1 FROM " + name + " LIMIT 1 FOR UPDATE").isEmpty()) {
+      insertBalances(session, new IdentitySet(), accountCount);
     }
+    session.executeStatement("COMMIT AND NO CHAIN");
   }
 
   String formatUpdate(AccountBalance change) {

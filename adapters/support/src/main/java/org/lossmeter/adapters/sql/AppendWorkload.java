@@ -14,7 +14,7 @@ final class AppendWorkload extends Workload {
   public void storeDerivedState(SqlSession session, IdentitySet probes) {}
 
   @Override
-  void createTables(SqlSession session) {}
+  void createTables(SqlSession session, String tableOptions) {}
 
   @Override
   List<String> formatUpdates(List<WriteQueue.Write> writes) {

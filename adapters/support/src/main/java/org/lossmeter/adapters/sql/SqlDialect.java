@@ -24,6 +24,14 @@ public interface SqlDialect {
   /** Returns the text that precedes a binary literal's hex digits. A single quote ends it. */
   String getBinaryLiteralPrefix();
 
+  /** Returns the end of a CREATE TABLE that makes the table transactional on every node. */
+  default String getTableOptions() {
+    return "";
+  }
+
+  /** Makes an administrative session run the user's statements as a replica will run them. */
+  default void prepareUserSetup(SqlSession session) throws SQLException {}
+
   /** Returns whether the node says that it is a primary. Called once per load connection. */
   boolean isPrimary(SqlSession session) throws SQLException;
 

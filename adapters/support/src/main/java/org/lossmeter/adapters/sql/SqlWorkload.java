@@ -38,6 +38,7 @@ public final class SqlWorkload {
 
   private final LoadSettings load;
   private final UserSql userSql;
+  private final SqlDialect dialect;
   private final Workload workload;
   private final String insertPrefix;
   private final String literalPrefix;
@@ -46,6 +47,7 @@ public final class SqlWorkload {
   SqlWorkload(String attemptId, LoadSettings load, UserSql userSql, SqlDialect dialect) {
     this.load = load;
     this.userSql = userSql;
+    this.dialect = dialect;
     callsProcedure = userSql.transaction().stream().anyMatch(PROCEDURE_CALL.asPredicate());
     workload = Workload.of(attemptId, load);
     insertPrefix =
@@ -86,7 +88,8 @@ public final class SqlWorkload {
           primary,
           SETUP_TIMEOUT,
           session -> {
-            workload.createTables(session);
+            workload.createTables(session, dialect.getTableOptions());
+            dialect.prepareUserSetup(session);
             runUserStatements(session, "setup", userSql.setup());
           });
       loadPool.runUpdate(

@@ -29,8 +29,8 @@ final class TransferWorkload extends Workload {
   }
 
   @Override
-  void createTables(SqlSession session) throws SQLException {
-    accounts.createAccounts(session, accountCount);
+  void createTables(SqlSession session, String tableOptions) throws SQLException {
+    accounts.createAccounts(session, accountCount, tableOptions);
   }
 
   @Override

@@ -26,7 +26,7 @@ public abstract sealed class Workload permits AppendWorkload, TransferWorkload {
       throws SQLException;
 
   /** Creates the initial derived state, unless it exists. */
-  abstract void createTables(SqlSession session) throws SQLException;
+  abstract void createTables(SqlSession session, String tableOptions) throws SQLException;
 
   /** Returns the statements that commit with {@code writes}. Each must change exactly one row. */
   abstract List<String> formatUpdates(List<WriteQueue.Write> writes);
