@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.shyiko.mysql.binlog.io.ByteArrayInputStream;
 import io.airlift.compress.zstd.ZstdInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -30,6 +31,9 @@ import org.lossmeter.recording.RowSink;
  */
 final class BinlogDecoder {
   static final int HEADER_BYTES = 19;
+
+  /** Far above the size of a commit's probe rows, or of the statement that inserts them. */
+  private static final int MAX_PROBE_EVENT_BYTES = 16 << 20;
 
   private static final int TYPE_OFFSET = 4;
   private static final int LENGTH_OFFSET = 9;
@@ -71,6 +75,33 @@ final class BinlogDecoder {
 
   static int readEventLength(byte[] header) {
     return wrapBytes(header).getInt(LENGTH_OFFSET);
+  }
+
+  /**
+   * Returns the next event, or no bytes at the end of {@code input}. Of an event that is too large
+   * to hold probe rows, it returns only the header.
+   *
+   * @param keepsPayloads whether a compressed transaction of any size can hold probe rows
+   */
+  static byte[] readEvent(InputStream input, boolean keepsPayloads) throws IOException {
+    byte[] header = input.readNBytes(HEADER_BYTES);
+    if (header.length == 0) {
+      return header;
+    }
+    if (header.length < HEADER_BYTES || readEventLength(header) < HEADER_BYTES) {
+      throw new IOException("a binary log event is shorter than its header");
+    }
+    int bodyBytes = readEventLength(header) - HEADER_BYTES;
+    if (bodyBytes > MAX_PROBE_EVENT_BYTES
+        && !(keepsPayloads && header[TYPE_OFFSET] == MYSQL_TRANSACTION_PAYLOAD)) {
+      input.skipNBytes(bodyBytes);
+      return header;
+    }
+    byte[] event = Arrays.copyOf(header, HEADER_BYTES + bodyBytes);
+    if (input.readNBytes(event, HEADER_BYTES, bodyBytes) < bodyBytes) {
+      throw new EOFException("a binary log event is shorter than " + event.length + " bytes");
+    }
+    return event;
   }
 
   /** Returns whether the server generated or repeated {@code event} for the stream. */
@@ -126,22 +157,25 @@ final class BinlogDecoder {
     if (isGenerated(event)) {
       return;
     }
+    int eventBytes = readEventLength(event);
     // From version 11.4 on, MariaDB leaves the position of an event inside a transaction at 0.
-    if (endPosition != 0 && endPosition != nextOffset + event.length) {
+    if (endPosition != 0 && endPosition != nextOffset + eventBytes) {
       throw new IOException(
           "expected an event at offset %s, but it starts at %s"
-              .formatted(nextOffset, endPosition - event.length));
+              .formatted(nextOffset, endPosition - eventBytes));
     }
-    decodeBody(
-        event[TYPE_OFFSET],
-        Arrays.copyOfRange(event, HEADER_BYTES, event.length - checksumBytes),
-        sink);
-    nextOffset += event.length;
+    decodeBody(event, checksumBytes, sink);
+    nextOffset += eventBytes;
   }
 
-  private void decodeBody(byte typeCode, byte[] bytes, RowSink sink) throws IOException {
-    ByteArrayInputStream body = new ByteArrayInputStream(bytes);
-    int type = Byte.toUnsignedInt(typeCode);
+  private void decodeBody(byte[] event, int trailerBytes, RowSink sink) throws IOException {
+    if (event.length < readEventLength(event)) {
+      return;
+    }
+    ByteArrayInputStream body =
+        new ByteArrayInputStream(
+            Arrays.copyOfRange(event, HEADER_BYTES, event.length - trailerBytes));
+    int type = Byte.toUnsignedInt(event[TYPE_OFFSET]);
     switch (type) {
       case QUERY, MARIADB_COMPRESSED_QUERY -> decodeQuery(type, body, sink);
       case XID -> commitRows(sink);
@@ -204,11 +238,10 @@ final class BinlogDecoder {
       body.read(body.readPackedInteger()); // a header field
     }
     try (InputStream events = new ZstdInputStream(readRest(body))) {
-      for (byte[] header = events.readNBytes(HEADER_BYTES);
-          header.length > 0;
-          header = events.readNBytes(HEADER_BYTES)) {
-        decodeBody(
-            header[TYPE_OFFSET], events.readNBytes(readEventLength(header) - HEADER_BYTES), sink);
+      for (byte[] event = readEvent(events, false);
+          event.length > 0;
+          event = readEvent(events, false)) {
+        decodeBody(event, 0, sink);
       }
     }
   }
@@ -216,7 +249,7 @@ final class BinlogDecoder {
   private static byte[] inflateRest(ByteArrayInputStream body) throws IOException {
     body.read(body.readInteger(1) & 0x07); // uncompressed length
     try (InputStream content = new InflaterInputStream(readRest(body))) {
-      return content.readAllBytes();
+      return content.readNBytes(MAX_PROBE_EVENT_BYTES);
     }
   }
 

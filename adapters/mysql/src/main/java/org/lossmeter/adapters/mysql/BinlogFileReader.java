@@ -1,19 +1,16 @@
 package org.lossmeter.adapters.mysql;
 
 import com.github.shyiko.mysql.binlog.BinaryLogClient;
-import com.github.shyiko.mysql.binlog.event.ByteArrayEventData;
 import com.github.shyiko.mysql.binlog.event.Event;
-import com.github.shyiko.mysql.binlog.event.EventHeaderV4;
-import com.github.shyiko.mysql.binlog.event.EventType;
 import com.github.shyiko.mysql.binlog.event.deserialization.EventDeserializer;
 import com.github.shyiko.mysql.binlog.io.ByteArrayInputStream;
 import com.github.shyiko.mysql.binlog.network.SSLMode;
 import com.github.shyiko.mysql.binlog.network.ServerException;
 import com.github.shyiko.mysql.binlog.network.protocol.command.QueryCommand;
+import java.io.EOFException;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -34,11 +31,10 @@ import org.lossmeter.recording.RowSink;
 import org.lossmeter.settings.AttemptPlan;
 
 /**
- * Reads one binary log file once, over the replication protocol. The client library skips events
- * that it cannot decode and returns normally after a disconnect, so the read succeeds only if the
+ * Reads one binary log file once, over the replication protocol. The read succeeds only if the
  * events cover the file without a gap. Not thread-safe.
  */
-final class BinlogFileReader extends BinaryLogClient.AbstractLifecycleListener {
+final class BinlogFileReader {
   /** A strong reference keeps the level, which suppresses a message per connection. */
   private static final Logger LIBRARY_LOGGER = Logger.getLogger(LogClient.class.getName());
 
@@ -138,18 +134,18 @@ final class BinlogFileReader extends BinaryLogClient.AbstractLifecycleListener {
   private boolean tryStreamEvents(String node, Predicate<byte[]> consumer) throws IOException {
     try (Socket socket = new Socket()) {
       socket.setSoTimeout(READ_TIMEOUT_MILLIS);
-      BinaryLogClient client = createClient(plan.getProcess(node).address());
+      LogClient client = createClient(plan.getProcess(node).address());
       client.setSocketFactory(() -> socket);
       if (tls != null) {
         ClientTls requiredTls = tls;
         client.setSSLMode(SSLMode.REQUIRED);
         client.setSslSocketFactory(plain -> Uncheck.get(() -> requiredTls.wrapSocket(node, plain)));
       }
-      client.registerLifecycleListener(this);
-      client.registerEventListener(
-          event -> {
-            if (!socket.isClosed()
-                && !consumer.test(event.<ByteArrayEventData>getData().getData())) {
+      client.registerLifecycleListener(
+          new BinaryLogClient.AbstractLifecycleListener() {
+            @Override
+            public void onConnect(BinaryLogClient connected) {
+              readStream(client.getStream(), consumer);
               CloseHelper.quietClose(socket);
             }
           });
@@ -163,19 +159,18 @@ final class BinlogFileReader extends BinaryLogClient.AbstractLifecycleListener {
     }
   }
 
-  @Override
-  public void onCommunicationFailure(BinaryLogClient client, Exception cause) {
-    failure = Objects.requireNonNullElse(failure, cause);
+  /** The user's statements commit with the probe rows, and can have any size. */
+  private void readStream(BinlogStream stream, Predicate<byte[]> consumer) {
+    try {
+      stream.readEvents(plan.settings().load().sql() != null, consumer);
+    } catch (IOException e) {
+      failure = Objects.requireNonNullElse(failure, e);
+    }
   }
 
-  @Override
-  public void onEventDeserializationFailure(BinaryLogClient client, Exception cause) {
-    onCommunicationFailure(client, cause);
-  }
-
-  private BinaryLogClient createClient(Endpoint address) {
-    BinaryLogClient client = new LogClient(address, login);
-    client.setEventDeserializer(new RawEventDeserializer());
+  private LogClient createClient(Endpoint address) {
+    LogClient client = new LogClient(address, login);
+    client.setEventDeserializer(new EndOfStreamDeserializer());
     client.setBlocking(false);
     client.setKeepAlive(false);
     client.setConnectTimeout(READ_TIMEOUT_MILLIS);
@@ -209,6 +204,10 @@ final class BinlogFileReader extends BinaryLogClient.AbstractLifecycleListener {
       super(address.host(), address.port(), login.user(), login.password());
     }
 
+    BinlogStream getStream() {
+      return new BinlogStream(channel.getInputStream());
+    }
+
     @Override
     protected void setupConnection() throws IOException {
       channel.write(
@@ -219,18 +218,11 @@ final class BinlogFileReader extends BinaryLogClient.AbstractLifecycleListener {
     }
   }
 
-  /** Leaves each event to {@link BinlogDecoder}. The library lacks MariaDB's compressed types. */
-  private static final class RawEventDeserializer extends EventDeserializer {
+  /** Ends the library's own read, which follows that of {@link BinlogStream}. */
+  private static final class EndOfStreamDeserializer extends EventDeserializer {
     @Override
     public Event nextEvent(ByteArrayInputStream input) throws IOException {
-      byte[] headerBytes = input.read(BinlogDecoder.HEADER_BYTES);
-      byte[] bytes = Arrays.copyOf(headerBytes, BinlogDecoder.readEventLength(headerBytes));
-      input.fill(bytes, headerBytes.length, bytes.length - headerBytes.length);
-      EventHeaderV4 header = new EventHeaderV4();
-      header.setEventType(EventType.UNKNOWN);
-      ByteArrayEventData data = new ByteArrayEventData();
-      data.setData(bytes);
-      return new Event(header, data);
+      throw new EOFException();
     }
   }
 }

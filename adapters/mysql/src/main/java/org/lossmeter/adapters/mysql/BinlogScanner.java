@@ -77,7 +77,7 @@ final class BinlogScanner {
       fileName = startedFile.get();
       fileSizes.put(fileName, (long) BinlogFileReader.FIRST_EVENT_OFFSET);
     } else if (!BinlogDecoder.isGenerated(event)) {
-      fileSizes.merge(fileName, (long) event.length, Long::sum);
+      fileSizes.merge(fileName, (long) BinlogDecoder.readEventLength(event), Long::sum);
     }
     return true;
   }
