@@ -1,8 +1,11 @@
 package org.lossmeter.adapters.mysql;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.github.shyiko.mysql.binlog.network.protocol.PacketChannel;
+import com.github.shyiko.mysql.binlog.network.protocol.command.ByteArrayCommand;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetAddress;
@@ -18,6 +21,7 @@ import java.sql.SQLException;
 import java.sql.SQLTimeoutException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.lossmeter.adapter.AdapterContext;
@@ -131,7 +135,46 @@ class MysqlConnectorTest {
     return connectionCount;
   }
 
+  @Test
+  void logReaderAnswersAnEd25519Challenge(@TempDir Path directory) throws Exception {
+    try (ServerSocket node = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      BinlogFileReader reader =
+          new BinlogFileReader(
+              createContext(directory, node.getLocalPort()), "binlog.000001", 4, 5);
+      FutureTask<?> read = new FutureTask<>(() -> reader.streamEvents("database-1", event -> true));
+      new Thread(read).start();
+      node.setSoTimeout(60_000);
+      try (Socket socket = node.accept()) {
+        PacketChannel channel = new PacketChannel(socket);
+        // The protocol and server versions, the connection ID, a scramble and the capabilities.
+        writePacket(
+            channel,
+            "\n10.11.0-MariaDB\0"
+                + "\1\0\0\0"
+                + "12345678\0"
+                + "\0\202"
+                + "\0".repeat(16)
+                + "123456789012\0");
+        assertThat(channel.read()).isNotEmpty();
+        writePacket(channel, "\376client_ed25519\0" + "n".repeat(32));
+
+        byte[] reply = socket.getInputStream().readNBytes(1);
+
+        KnownIssue.expectFailure("eddsa-account-refused", () -> assertThat(reply).isNotEmpty());
+        assertThatThrownBy(read::get).hasMessageContaining("client_ed25519");
+      }
+    }
+  }
+
+  private static void writePacket(PacketChannel channel, String body) throws IOException {
+    channel.write(new ByteArrayCommand(body.getBytes(ISO_8859_1)));
+  }
+
   private static MysqlConnector createConnector(Path directory, int port) throws IOException {
+    return MysqlConnector.forReads(createContext(directory, port));
+  }
+
+  private static AdapterContext createContext(Path directory, int port) throws IOException {
     Files.writeString(directory.resolve("password"), "example");
     Path local =
         Files.writeString(
@@ -150,6 +193,6 @@ class MysqlConnectorTest {
                 2),
             LocalConfiguration.load(local));
     context.dialer().close();
-    return MysqlConnector.forReads(context);
+    return context;
   }
 }
