@@ -28,7 +28,11 @@ different settings keep separate bounds.
 
 **Rejected.** Comparing the campaigns' whole sets of settings: a night with fewer faults would ignore an earlier night's loss.
 
-**Test.** `PoolingTest.faultThatChangesOtherSettingsSplitsNoProfile`, which failed without the fix.
+**A regression.** `verify` then failed for such a campaign of 0.2.0, because it compared the published variants with the merged
+profile. That check now uses the earlier split.
+
+**Tests.** `PoolingTest.faultThatChangesOtherSettingsSplitsNoProfile`, which failed without the fix, and
+`CampaignMigrationTest.mergesTheVariantsOfAProfileThatTheFaultNoneHadSplit`, whose campaign failed `verify` before.
 
 ## Stored campaigns stayed split
 

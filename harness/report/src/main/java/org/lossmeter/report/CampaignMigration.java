@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Json;
 import org.lossmeter.common.Numbers;
 import org.lossmeter.recording.LossBounds;
+import org.lossmeter.report.campaign.RecordedSettings;
 import org.lossmeter.report.view.Phrases;
 import org.lossmeter.report.view.ProfileView;
 import org.lossmeter.result.Answer;
@@ -92,6 +93,7 @@ final class CampaignMigration {
         computeResult(
             published.trials().stream()
                 .map(trial -> format1 ? retainConclusive(trial) : trial)
+                .map(this::separateBySettings)
                 .toList());
     boolean zeroLoss = published.verdict() == Verdict.ZERO_LOSS;
     return (published.verdict() == Verdict.LOSS) == (expected.verdict() == Verdict.LOSS)
@@ -321,6 +323,17 @@ final class CampaignMigration {
         attempt.path("counts"),
         attempt.path("loss_bounds"),
         evidence.path("round_loss"));
+  }
+
+  /**
+   * Earlier formats split a campaign's profile by its settings, as separate campaigns still are.
+   */
+  private TrialSummary separateBySettings(TrialSummary trial) {
+    JsonNode settings = published.settings().get(trial.settingsDigest());
+    return settings == null
+        ? trial
+        : trial.withCampaignId(
+            trial.campaignId() + "/" + RecordedSettings.computeDigestWithoutFault(settings));
   }
 
   private static TrialSummary retainConclusive(TrialSummary trial) {

@@ -62,6 +62,21 @@ class CampaignMigrationTest {
   }
 
   @Test
+  void mergesTheVariantsOfAProfileThatTheFaultNoneHadSplit() throws IOException {
+    Path fixture = Path.of("src/test/resources/format-3-split-profile");
+    CampaignResult migrated = CampaignFiles.read(fixture);
+    Verification verification = Verification.verifyCampaign(fixture, migrated);
+
+    assertThat(migrated.profiles())
+        .extracting(ProfileAnswer::answer)
+        .containsExactly(Answer.NO, Answer.NOT_YET);
+    assertThat(verification.problems()).isEmpty();
+    assertThat(verification.corrections())
+        .anyMatch(
+            text -> text.endsWith("async is no (published: not_yet, and in another variant no)"));
+  }
+
+  @Test
   void labelsFormatAndAnswersNoForLogOnlyAcks() throws IOException {
     CampaignPool pool = new CampaignPool(directory);
     pool.addCampaign(
