@@ -66,3 +66,7 @@ connection with a write in flight. That takes no further session.
 admitted and its next write is due, so it relies on the other workers.
 
 **Test.** `ThrottledReconnectTest` failed without the fix.
+
+**Rerun.** At 20 writes/s, a hook demoted the primary as soon as no waiting commit had a client. Before the fix, that happened after 33 s, and no ack
+was observed, although a later refusal made that trial `under_load`. After it, no such instant came in 42 s, and the demotion then gave `loss` (4 writes).
+Without a demotion, a trial at 50 writes/s stayed `zero_loss`.

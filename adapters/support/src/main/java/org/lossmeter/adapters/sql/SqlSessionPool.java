@@ -32,6 +32,7 @@ public final class SqlSessionPool implements AutoCloseable {
   private final SqlConnector connector;
   private final Predicate<SQLException> permanentVendorError;
   private final Map<String, Connection> idleConnections = new ConcurrentHashMap<>();
+  private volatile boolean closed;
 
   public SqlSessionPool(SqlConnector connector) {
     this(connector, error -> false);
@@ -60,6 +61,9 @@ public final class SqlSessionPool implements AutoCloseable {
       connection.setNetworkTimeout(Runnable::run, Math.toIntExact(timeout.toMillis()));
       T result = query.runQuery(new SqlSession(connection));
       pooled = idleConnections.putIfAbsent(node, connection) == null;
+      if (closed) {
+        closeIdleConnections();
+      }
       return result;
     } catch (SQLException e) {
       String message = node + ": " + e.getMessage();
@@ -88,6 +92,7 @@ public final class SqlSessionPool implements AutoCloseable {
 
   @Override
   public void close() {
+    closed = true;
     closeIdleConnections();
   }
 
