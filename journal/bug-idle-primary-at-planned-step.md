@@ -47,6 +47,9 @@ The async row with a waiting commit of `IdlePrimaryTest.recordsAnIdlePrimaryBefo
 **Found by** a developer (a model), from the two remainders and a lead about external steps. On the built-in database, a proxy stalled the clients 1 s into a `split-brain` or a
 `replica-disconnect` with a fallback after 8 s. An async Redis ran out of memory during the stall of one replica's link. All three were `zero_loss`.
 
+The lead was confirmed on an async Redis. A hook stopped a replica, which then restarted, and the primary's writes were paused 400 ms before its partition. That was `zero_loss`, and is
+now `insufficient_acks`. Without the pause, 1,624 writes were lost.
+
 **Cause.** One explanation ended the watch until the next ack, which an idle primary never sends. Any external step ended it for good.
 
 **Fix.** Three observations show that load arrives: an ack, a commit that waits for a replica, and a rejection for too few replicas, which the workers now count apart
@@ -60,6 +63,8 @@ counts only if all of its clients can reach that successor. All three cases are 
 | `change-setting`, a step on the built-in manager, a hook that expects lag or a replica's change | Nothing |
 
 **Cost.** Four queries a second while commits wait. A round without loss is inconclusive if the primary stays idle for over 500 ms after a fallback, until the next step.
+On 3,000 simulated trials, the counts of each verdict were the same with and without the fix. No idle step was recorded in 156 rounds of the presets on the built-in database, or in 64 on
+MySQL, MariaDB, PostgreSQL, Patroni, Redis and Sentinel. On that overloaded machine, 15 of the built-in rounds were inconclusive because steps were late or the agent paused.
 
 **What remains.** Both remainders have the observations of a legitimate run, and were shown only in virtual time.
 
