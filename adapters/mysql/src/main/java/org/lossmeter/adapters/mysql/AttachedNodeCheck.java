@@ -50,6 +50,7 @@ record AttachedNodeCheck(
     NodeSchema.hasTable(session, ProbeTable.forAttempt(plan.attemptId()).name());
     checkConnectionLimits();
     checkSizeLimits();
+    checkReadOnly();
     if (flavor instanceof MariadbFlavor
         && session
             .queryRows(
@@ -110,6 +111,25 @@ record AttachedNodeCheck(
         - Long.parseLong(
             session.queryText(
                 "SELECT COUNT(*) FROM information_schema.processlist WHERE user = SUBSTRING_INDEX(USER(), '@', 1)"));
+  }
+
+  /** A read-only server refuses this statement to every account whose writes it refuses. */
+  private void checkReadOnly() throws SQLException, PermanentSetupException {
+    if (!variables.isEnabled("read_only")) {
+      return;
+    }
+    try {
+      session.executeStatement("START TRANSACTION READ WRITE");
+    } catch (SQLException e) {
+      if (e.getErrorCode() == MysqlErrors.OPTION_PREVENTS_STATEMENT) {
+        return;
+      }
+      throw e;
+    }
+    session.executeStatement("ROLLBACK AND NO CHAIN NO RELEASE");
+    throw createRefusal(
+        "given lossmeter's account a privilege that overrides read_only",
+        "the load would write to a demoted primary and break its replication; use an account without SUPER, CONNECTION_ADMIN and READ_ONLY ADMIN");
   }
 
   private void checkSizeLimits() throws PermanentSetupException {

@@ -18,8 +18,6 @@ import org.mariadb.jdbc.util.constants.ServerStatus;
  */
 record MysqlDialect(Flavor flavor, AttemptPlan plan) implements SqlDialect {
   /** Raised by {@code read_only}, at the latest before the commit is logged. */
-  private static final int ER_OPTION_PREVENTS_STATEMENT = 1290;
-
   private static final int ER_DUP_ENTRY = 1062;
 
   /** A load session keeps max_join_size, and MariaDB's status tables have no index. */
@@ -120,7 +118,7 @@ record MysqlDialect(Flavor flavor, AttemptPlan plan) implements SqlDialect {
 
   @Override
   public boolean isRejection(SQLException error) {
-    return error.getErrorCode() == ER_OPTION_PREVENTS_STATEMENT;
+    return error.getErrorCode() == MysqlErrors.OPTION_PREVENTS_STATEMENT;
   }
 
   @Override

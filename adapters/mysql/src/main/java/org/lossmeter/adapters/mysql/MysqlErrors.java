@@ -9,6 +9,7 @@ final class MysqlErrors {
   static final int TABLE_ACCESS_DENIED = 1142;
   static final int NO_SUCH_TABLE = 1146;
   static final int MISSING_PRIVILEGE = 1227;
+  static final int OPTION_PREVENTS_STATEMENT = 1290;
 
   private static final Set<Integer> PERMANENT_CODES =
       Set.of(

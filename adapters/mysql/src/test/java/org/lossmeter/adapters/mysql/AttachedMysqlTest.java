@@ -44,6 +44,7 @@ class AttachedMysqlTest {
   private static final String ACKNOWLEDGED = "ACKNOWLEDGED";
 
   @RegisterExtension final ServerCluster cluster = new ServerCluster();
+  private DatabaseLogin attachedLogin;
   private final EventLoopGroup eventLoops = EventLoops.createGroup(1, "test-attached");
 
   @AfterEach
@@ -96,7 +97,6 @@ class AttachedMysqlTest {
           .until(() -> admin.getStatus(NODE_2).applied().equals(status.applied()));
       assertThat(countOtherLoadSessions(context)).isEqualTo("1");
     }
-    // The attached account may write despite read_only, but the load account may not.
     try (WriteClient client = adapter.createWriteClient(cluster.getContext())) {
       checkReadOnlyNodeRejects(client);
     }
@@ -298,8 +298,11 @@ class AttachedMysqlTest {
     }
   }
 
-  private DatabaseLogin getLogin() {
-    return MysqlStatements.getLogin(cluster);
+  private DatabaseLogin getLogin() throws IOException {
+    if (attachedLogin == null) {
+      attachedLogin = MysqlStatements.getLogin(cluster);
+    }
+    return attachedLogin;
   }
 
   private void executeStatements(String node, String... statements) throws IOException {

@@ -36,6 +36,7 @@ class AttachedSetupTest {
   private static final String TABLE = "lossmeter_0123456789abcdef";
 
   @RegisterExtension final ServerCluster cluster = new ServerCluster();
+  private DatabaseLogin attachedLogin;
 
   @ParameterizedTest
   @ValueSource(strings = {"mysql", "mariadb"})
@@ -94,6 +95,25 @@ class AttachedSetupTest {
                 .hasMessageContaining(
                     "database-3: not replicating. The applier stopped with error 1060")
                 .hasMessageNotContaining("hunter2"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"mysql", "mariadb"})
+  void accountThatOverridesReadOnlyIsRefusedBeforeAnyWrite(String type, @TempDir Path directory)
+      throws IOException {
+    cluster.startCluster(directory, type);
+    runWithRetries(() -> cluster.getObserver().confirmReplication(NODE_1));
+    DatabaseLogin administrator = new DatabaseLogin(NodeSchema.ADMIN_USER, getLogin().password());
+
+    cluster.assertAttachRefused("a privilege that overrides read_only", administrator);
+
+    assertThat(hasProbeTable(NODE_1)).isFalse();
+    if (type.equals("mysql")) {
+      executeStatements(NODE_2, "SET GLOBAL super_read_only = ON");
+      executeStatements(NODE_3, "SET GLOBAL super_read_only = ON");
+      cluster.attachCluster(administrator);
+      assertThat(hasProbeTable(NODE_1)).isTrue();
+    }
   }
 
   @Test
@@ -363,8 +383,11 @@ class AttachedSetupTest {
     return cluster.attachCluster(getLogin());
   }
 
-  private DatabaseLogin getLogin() {
-    return MysqlStatements.getLogin(cluster);
+  private DatabaseLogin getLogin() throws IOException {
+    if (attachedLogin == null) {
+      attachedLogin = MysqlStatements.getLogin(cluster);
+    }
+    return attachedLogin;
   }
 
   private void executeStatements(String node, String... statements) throws IOException {

@@ -34,9 +34,7 @@ class MysqlReadTest {
   void readsReturnEveryRowOfTheTableAndOfTheLog(
       String type, String compression, @TempDir Path directory) throws Exception {
     cluster.startCluster(directory, type);
-    DatabaseLogin login =
-        new DatabaseLogin(
-            NodeSchema.ADMIN_USER, NodeSchema.derivePassword(cluster.getContext().plan()));
+    DatabaseLogin login = MysqlStatements.getLogin(cluster);
     storeGlobals(
         "sql_select_limit = 1",
         "sql_safe_updates = 1",

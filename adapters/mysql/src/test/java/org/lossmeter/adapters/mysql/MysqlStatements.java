@@ -17,9 +17,27 @@ import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.sql.SqlSessionPool;
 import org.lossmeter.adapters.testkit.ServerCluster;
 import org.lossmeter.recording.ProbeCodec;
+import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.ProcessPlan;
+import org.lossmeter.settings.Role;
 
 /** Runs a test's own SQL as the administrator, on a new connection. */
 final class MysqlStatements {
+  /** The administrator lacks GRANT OPTION. */
+  private static final String MYSQL_GRANT =
+      """
+      UPDATE mysql.user SET select_priv = 'Y', insert_priv = 'Y', update_priv = 'Y', delete_priv = 'Y',
+        create_priv = 'Y', process_priv = 'Y', repl_slave_priv = 'Y', repl_client_priv = 'Y'
+      WHERE host = '%' AND user = 'attached'
+      """;
+
+  /** The bits are those of the same privileges, and of SLAVE MONITOR. */
+  private static final String MARIADB_GRANT =
+      """
+      UPDATE mysql.global_priv SET priv = JSON_SET(priv, '$.access', 31 | 1 << 8 | 3 << 19 | 1 << 38)
+      WHERE host = '%' AND user = 'attached'
+      """;
+
   private MysqlStatements() {}
 
   static <T> T runQuery(ServerCluster cluster, String node, SqlSessionPool.Query<T> query)
@@ -57,10 +75,23 @@ final class MysqlStatements {
     return runQuery(cluster, node, session -> session.queryText(sql));
   }
 
-  /** Returns the administrator's login, with which a test attaches to {@code cluster}. */
-  static DatabaseLogin getLogin(ServerCluster cluster) {
-    return new DatabaseLogin(
-        NodeSchema.ADMIN_USER, NodeSchema.derivePassword(cluster.getContext().plan()));
+  /**
+   * Returns a login with the documented privileges and PROCESS, and creates it on each node if
+   * necessary.
+   */
+  static DatabaseLogin getLogin(ServerCluster cluster) throws IOException {
+    AttemptPlan plan = cluster.getContext().plan();
+    DatabaseLogin login = new DatabaseLogin("attached", NodeSchema.derivePassword(plan));
+    for (ProcessPlan node : plan.getProcesses(Role.DATABASE)) {
+      executeStatements(
+          cluster,
+          node.name(),
+          "SET sql_log_bin = 0",
+          "CREATE USER IF NOT EXISTS attached IDENTIFIED BY '" + login.password() + "'",
+          plan.settings().database().type().equals("mysql") ? MYSQL_GRANT : MARIADB_GRANT,
+          "FLUSH LOCAL PRIVILEGES");
+    }
+    return login;
   }
 
   /** Repeats {@code action} while it throws an {@link IOException} or fails an assertion. */
