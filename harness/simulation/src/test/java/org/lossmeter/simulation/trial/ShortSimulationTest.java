@@ -2,11 +2,13 @@ package org.lossmeter.simulation.trial;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.common.Json;
+import org.lossmeter.common.KnownIssue;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.result.Answer;
 import org.lossmeter.result.Verdict;
@@ -70,5 +72,13 @@ class ShortSimulationTest {
   @Test
   void boundsCoverOldRowsThatAReturningPrimaryLacked() {
     assertThatNoException().isThrownBy(() -> TrialSimulation.runSeed(5_026_094));
+  }
+
+  @Test
+  void lateAckOfASilentPrimaryLeavesTheCountExactWithoutAQuorum() {
+    Throwable violation = catchThrowable(() -> TrialSimulation.runSeed(6_080_336));
+
+    KnownIssue.expectFailure("late-ack-without-quorum", () -> assertThat(violation).isNull());
+    assertThat(violation).hasMessageContaining("UNDISTURBED_COUNT_IS_EXACT");
   }
 }
