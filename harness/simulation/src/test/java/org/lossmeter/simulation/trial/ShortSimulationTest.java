@@ -81,4 +81,12 @@ class ShortSimulationTest {
     KnownIssue.expectFailure("late-ack-without-quorum", () -> assertThat(violation).isNull());
     assertThat(violation).hasMessageContaining("UNDISTURBED_COUNT_IS_EXACT");
   }
+
+  @Test
+  void lostWorkerEventsKeepTheBoundsOfAnEarlierUnreadRound() {
+    Throwable violation = catchThrowable(() -> CampaignSimulation.runSeed(130_488));
+
+    KnownIssue.expectFailure("lost-events-widen-bounds", () -> assertThat(violation).isNull());
+    assertThat(violation).hasMessageContaining("FINDINGS_AGREE_WITH_RESULT");
+  }
 }
