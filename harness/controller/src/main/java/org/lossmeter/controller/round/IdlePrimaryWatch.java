@@ -75,6 +75,9 @@ final class IdlePrimaryWatch {
   /** The node that the load must reach; null from a step or an election until the next ack. */
   private @Nullable String watchedPrimary;
 
+  /** The primary that has acknowledged writes since the end of the steps that are still recent. */
+  private @Nullable String resumedPrimary;
+
   /** Whether the replicas have blocked a write since the last ack of {@code watchedPrimary}. */
   private boolean blocked;
 
@@ -138,6 +141,7 @@ final class IdlePrimaryWatch {
       return;
     }
     LoadInterval interval = new LoadInterval(lastSample, sample);
+    long intervalStartMillis = lastSample.millis();
     long earlierShortageCount = replicaShortageCount;
     lastSample = sample;
     replicaShortageCount = context.workers().getHistory().countReplicaShortages();
@@ -146,8 +150,20 @@ final class IdlePrimaryWatch {
     String primary = updatePrimary(steps).orElse(null);
     if (primary == null || mayWithholdAcks(steps, primary)) {
       stopWatching();
+      if (primary == null
+          || mayWithholdAcks(listStepsInEffect(steps, intervalStartMillis), primary)) {
+        resumedPrimary = null;
+      } else if (interval.countAcks(primary) > 0) {
+        resumedPrimary = primary;
+        lastLoadSample = sample;
+      }
       return;
     }
+    if (primary.equals(resumedPrimary)) {
+      watchedPrimary = primary;
+      idle = false;
+    }
+    resumedPrimary = null;
     maxIdleMillis = computeMaxIdleMillis(steps, primary);
     List<String> destinations = listDestinations(steps, primary);
     if (destinations.stream().anyMatch(node -> mayWithholdAcks(steps, node))) {
@@ -257,6 +273,12 @@ final class IdlePrimaryWatch {
 
   private boolean isRecent(StepObservation step) {
     return step.lastsBeyond(lastSample.millis() - ROLE_DELAY_MILLIS);
+  }
+
+  private List<StepObservation> listStepsInEffect(List<StepObservation> steps, long millis) {
+    return steps.stream()
+        .filter(step -> step.lastsBeyond(millis) || mayTakeEffectLater(step))
+        .toList();
   }
 
   private Stream<StepObservation> streamUnboundedSteps(List<StepObservation> steps) {

@@ -113,6 +113,24 @@ class IdlePrimaryTest {
     assertThat(isIdleAtFault(createIdleTrial(action))).isEqualTo(expected);
   }
 
+  /** The step ends at 10.3 s, and explains missing acks for another 1.5 s. */
+  @ParameterizedTest
+  @CsvSource({
+    "'signal, signal: stop', 11200, true",
+    "'link-stall, peers: clients', 11200, true",
+    "'signal, signal: stop', 15000, false"
+  })
+  void acksAfterAnEndedStepResumeTheWatch(String action, long lastAckMillis, boolean expected) {
+    FakeTrial trial =
+        new FakeTrial(
+            "replication.mode=async",
+            "fault.steps=[{target: primary, duration: 300ms, action: %s}, {action: wait, duration: 5s}, %s]"
+                .formatted(action, FakeTrial.KILL));
+    trial.runAt(lastAckMillis, () -> trial.worker.capacity = 0);
+
+    assertThat(isIdleAtFault(trial)).isEqualTo(expected);
+  }
+
   @Test
   void recordsAnIdlePrimaryThatIsUnreachable() {
     FakeTrial trial = createIdleTrial("link-delay, peers: replicas, delay: 1s");
