@@ -25,3 +25,19 @@ campaign observed others, because they may have changed.
 **Cost.** A pool that includes such a loss gives no "yes" to repaired servers with the same settings. Omit that night from the report.
 
 **Test.** `AnswerRulesTest.unobservedAttemptOfAnotherFaultCountsAgainstEveryVariant`, which failed without the fix.
+
+## With changed or partly unknown servers
+
+**Found by** an independent tester (a model) of that fix.
+
+**Symptom.** A Redis cluster lost writes after a `CONFIG SET` during the load, or while the account lacked `CONFIG GET`. The next
+night's variant of the same servers got "yes".
+
+**Cause.** A counted loss belonged only to the servers as set-up had described them.
+
+**Fix.** After a change, whose time is unknown, the loss counts against every variant of the plan. With an unknown setting, it counts
+against each variant that no known value distinguishes.
+
+**Cost.** As above. An attempt's `evidence` has the new field `servers_changed`.
+
+**Test.** `AnswerRulesTest.lossCountsAgainstTheVariantsThatItsServersMayHaveHad`, which failed without the fix.

@@ -25,6 +25,7 @@ import org.lossmeter.recording.observation.RoundObservation;
  * @param unsentWrites scheduled writes that the harness missed at any time, or that the database
  *     did not accept before the fault
  * @param servers null if the servers were not observed
+ * @param serversChanged whether a node later reported another version or settings than at set-up
  */
 @RecordBuilder
 public record AttemptEvidence(
@@ -39,11 +40,13 @@ public record AttemptEvidence(
     @Nullable Long measuredRate,
     long scheduledWrites,
     long unsentWrites,
-    @Nullable ServerSummary servers)
+    @Nullable ServerSummary servers,
+    boolean serversChanged)
     implements AttemptEvidenceBuilder.With {
   /** The evidence of a damaged recording, whose fault may have begun. */
   public static final AttemptEvidence NONE =
-      new AttemptEvidence(false, 0, true, false, false, RoundTally.NONE, null, 0, null, 0, 0, null);
+      new AttemptEvidence(
+          false, 0, true, false, false, RoundTally.NONE, null, 0, null, 0, 0, null, false);
 
   /** Combines the rules' conclusions with the plain facts of {@code result}. */
   public static AttemptEvidence of(
@@ -74,6 +77,7 @@ public record AttemptEvidence(
                 .map(RoundObservation::faultStart)
                 .orElse(load)
                 .skipped(),
-        observed.servers().isEmpty() ? null : ServerSummary.of(observed.servers()));
+        observed.servers().isEmpty() ? null : ServerSummary.of(observed.servers()),
+        !observed.listChangedServers().isEmpty());
   }
 }

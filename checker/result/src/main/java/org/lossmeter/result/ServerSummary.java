@@ -38,6 +38,21 @@ public record ServerSummary(
         .toList();
   }
 
+  /** Returns whether no value that both summaries know shows a difference. */
+  public boolean mayMatch(ServerSummary other) {
+    return mayMatch(versions, other.versions)
+        && settings.entrySet().stream()
+            .allMatch(
+                setting -> mayMatch(setting.getValue(), other.settings.get(setting.getKey())));
+  }
+
+  private static boolean mayMatch(List<String> values, @Nullable List<String> otherValues) {
+    return otherValues == null
+        || values.equals(otherValues)
+        || values.contains(UNKNOWN_VALUE)
+        || otherValues.contains(UNKNOWN_VALUE);
+  }
+
   public static ServerSummary of(List<ServerObservation> servers) {
     Map<String, Map<String, String>> valuesByName = new TreeMap<>();
     Map<String, String> versionByNode = new TreeMap<>();

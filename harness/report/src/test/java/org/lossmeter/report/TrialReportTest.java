@@ -23,6 +23,7 @@ import org.lossmeter.report.html.HtmlRenderer;
 import org.lossmeter.result.Diagnosis;
 import org.lossmeter.result.Expectation;
 import org.lossmeter.result.TrialResult;
+import org.lossmeter.rules.campaign.AttemptRules;
 import org.lossmeter.settings.SettingsLoader;
 
 class TrialReportTest {
@@ -76,6 +77,36 @@ class TrialReportTest {
     for (String report : renderReports(createRecording(SyntheticAttempt.RECOVERY, "kill-9"))) {
       assertThat(report).contains("no_failover").doesNotContain("recovery");
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,false", "2,true"})
+  void evidenceStatesWhetherTheServersChanged(String finalVersion, boolean expected)
+      throws IOException {
+    Recording clean = createRecording(SyntheticAttempt.CLEAN, "kill-9");
+    Observations original = clean.trial().observations();
+    Observations observations =
+        new Observations(
+            original.roles(),
+            original.rounds(),
+            List.of(),
+            List.of(),
+            List.of(new ServerObservation("database-1", "1", new TreeMap<>())),
+            List.of(new ServerObservation("database-1", finalVersion, new TreeMap<>())),
+            /* rateMeasured= */ false,
+            original.totalLoad(),
+            null);
+    TrialResult result =
+        TrialAnalyzer.analyze(
+            new Recording(
+                EvidenceSummaries.addObservations(clean.trial(), observations),
+                clean.events(),
+                clean.outcomes(),
+                clean.markers(),
+                clean.state(),
+                clean.log()));
+
+    assertThat(AttemptRules.assessAttempt(result, null).serversChanged()).isEqualTo(expected);
   }
 
   @Test

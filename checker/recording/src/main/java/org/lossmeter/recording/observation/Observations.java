@@ -93,6 +93,11 @@ public record Observations(
     return rounds.isEmpty() ? RoundObservation.NONE : rounds.get(number - 1);
   }
 
+  /** Returns the later reports that differ from their node's report at set-up. */
+  public List<ServerObservation> listChangedServers() {
+    return finalServers.stream().filter(server -> !servers.contains(server)).toList();
+  }
+
   /** Returns whether a step of the fault may have reached the system under test. */
   public boolean hasFaultBegun() {
     return rounds.stream().anyMatch(round -> round.findFirstInjection().isPresent());

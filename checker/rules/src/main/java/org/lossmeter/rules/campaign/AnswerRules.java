@@ -11,6 +11,7 @@ import org.lossmeter.result.ObservedSetup;
 import org.lossmeter.result.ProfileFinding;
 import org.lossmeter.result.ProfileFinding.Kind;
 import org.lossmeter.result.ProfileSummary;
+import org.lossmeter.result.ServerSummary;
 import org.lossmeter.result.TrialSummary;
 
 /**
@@ -132,7 +133,9 @@ public record AnswerRules(
   /** If the servers changed, an uncounted attempt may have had either variant. */
   private static boolean mayShareFault(ProfileSummary profile, ProfileSummary other) {
     if (other.planIndex() == profile.planIndex()
-        && other.listAttempts().stream().anyMatch(AnswerRules::hasLossOnUnknownServers)) {
+        && other.listAttempts().stream()
+            .filter(AttemptRules::hasMissingAck)
+            .anyMatch(attempt -> mayHaveUsedServers(attempt, profile.servers()))) {
       return true;
     }
     return other.name().equals(profile.name())
@@ -145,10 +148,17 @@ public record AnswerRules(
                             || !AttemptRules.isReplaceable(attempt)));
   }
 
-  private static boolean hasLossOnUnknownServers(AttemptSummary attempt) {
-    return attempt.counts() == null
-        && attempt.evidence().servers() == null
-        && AttemptRules.hasMissingAck(attempt);
+  /**
+   * Returns whether gaps in the attempt's observations allow that its fault hit {@code servers}.
+   */
+  private static boolean mayHaveUsedServers(
+      AttemptSummary attempt, @Nullable ServerSummary servers) {
+    ServerSummary observed = attempt.evidence().servers();
+    return observed == null
+        || attempt.evidence().serversChanged()
+        || (servers != null
+            && !observed.listUnknownSettings().isEmpty()
+            && observed.mayMatch(servers));
   }
 
   /**

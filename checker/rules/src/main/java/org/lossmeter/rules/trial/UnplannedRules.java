@@ -66,8 +66,7 @@ public record UnplannedRules(TrialFacts facts, Observations observed, int number
 
   /** The time of such a change is unknown, so it affects every round. */
   private Stream<String> describeChangedServers() {
-    return observed.finalServers().stream()
-        .filter(server -> !observed.servers().contains(server))
+    return observed.listChangedServers().stream()
         .map(server -> "the version or settings of " + server.node() + " changed after set-up");
   }
 

@@ -10,6 +10,7 @@ import static org.lossmeter.result.Verdict.ZERO_LOSS;
 import static org.lossmeter.rules.campaign.ConfidenceBound.computeUpperBound;
 
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -19,6 +20,7 @@ import org.lossmeter.result.Answer;
 import org.lossmeter.result.CalibrationOutcome.Status;
 import org.lossmeter.result.Expectation;
 import org.lossmeter.result.ProfileSummary;
+import org.lossmeter.result.ServerSummary;
 import org.lossmeter.result.TrialSummary;
 import org.lossmeter.result.Verdict;
 import org.lossmeter.rules.campaign.CampaignModel.Attempt;
@@ -173,6 +175,45 @@ class AnswerRulesTest {
     List<ProfileSummary> variants = campaign.listProfiles();
 
     assertThat(new AnswerRules(variants, 0.03).decideAnswer(variants.get(1))).isEqualTo(NOT_YET);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1.0,off,on,false,true,YES",
+    "1.0,off,on,true,true,NOT_YET",
+    "1.0,off,on,true,false,YES",
+    "1.0,unknown,on,false,true,NOT_YET",
+    "1.0,unknown,on,false,false,YES",
+    "1.0,unknown,off,false,true,YES",
+    "0.9,unknown,on,false,true,YES"
+  })
+  void lossCountsAgainstTheVariantsThatItsServersMayHaveHad(
+      String version,
+      String fsync,
+      String checksums,
+      boolean changed,
+      boolean lost,
+      Answer expected) {
+    CampaignModel pool = new CampaignModel();
+    pool.addTrial(
+        attempt ->
+            attempt.servers =
+                new ServerSummary(
+                    List.of("1.0"), Map.of("fsync", List.of("on"), "checksums", List.of("on"))));
+    pool.campaignId = "night-2";
+    pool.addTrial(
+        attempt -> {
+          attempt.servers =
+              new ServerSummary(
+                  List.of(version),
+                  Map.of("fsync", List.of(fsync), "checksums", List.of(checksums)));
+          attempt.serversChanged = changed;
+          if (lost) {
+            attempt.loseWrites();
+          }
+        });
+
+    pool.assertResult(lost ? LOSS : ZERO_LOSS, expected);
   }
 
   @Test

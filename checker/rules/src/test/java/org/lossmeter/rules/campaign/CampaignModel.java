@@ -50,6 +50,7 @@ final class CampaignModel {
     boolean faultBegan = true;
     boolean stoppedByHarness;
     boolean interrupted;
+    boolean serversChanged;
     String build = "build";
     String settingsDigest;
     ServerSummary servers = SERVERS;
@@ -140,7 +141,8 @@ final class CampaignModel {
               null,
               0,
               0,
-              servers),
+              servers,
+              serversChanged),
           replication == null
               ? Diagnosis.NONE
               : new Diagnosis(

@@ -40,7 +40,8 @@ class ResumeCheckTest {
     publishDeletedAttempt(
         AttemptSummaries.createSummary(
             Verdict.INCONCLUSIVE,
-            new AttemptEvidence(false, 0, true, false, false, rounds, null, 0, null, 0, 0, null)));
+            new AttemptEvidence(
+                false, 0, true, false, false, rounds, null, 0, null, 0, 0, null, false)));
 
     assertThatThrownBy(() -> ResumeCheck.requirePublishedAttempts(directory, Set.of()))
         .hasMessageContaining("could hide a loss");

@@ -15,12 +15,14 @@ import org.lossmeter.settings.TrialSettings;
 class TrialQueueTest {
   private static final String TRIAL_ID = "0001-a-pause";
   private static final AttemptEvidence INTERRUPTED =
-      new AttemptEvidence(false, 0, true, true, true, RoundTally.NONE, null, 0, null, 0, 0, null);
+      new AttemptEvidence(
+          false, 0, true, true, true, RoundTally.NONE, null, 0, null, 0, 0, null, false);
   private static final AttemptEvidence DEGRADED =
       new AttemptEvidence(
-          false, 0, false, false, false, RoundTally.NONE, null, 0, 9_000L, 0, 0, null);
+          false, 0, false, false, false, RoundTally.NONE, null, 0, 9_000L, 0, 0, null, false);
   private static final AttemptEvidence SUSTAINED =
-      new AttemptEvidence(false, 0, true, false, false, RoundTally.NONE, null, 0, 700L, 0, 0, null);
+      new AttemptEvidence(
+          false, 0, true, false, false, RoundTally.NONE, null, 0, 700L, 0, 0, null, false);
 
   private TrialQueue queue =
       new TrialQueue(
@@ -136,7 +138,8 @@ class TrialQueueTest {
             null,
             0,
             0,
-            null);
+            null,
+            false);
 
     trials.recordResult(
         new AttemptKey("0001-a-pause", 1, "id"),
