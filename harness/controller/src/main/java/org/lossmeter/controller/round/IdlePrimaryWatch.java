@@ -60,6 +60,9 @@ final class IdlePrimaryWatch {
   private final Set<String> idleBeforeSteps = new HashSet<>();
   private final Set<String> idleAfterSteps = new HashSet<>();
 
+  /** The steps whose idle time began before the election. No successor can explain it. */
+  private final Set<String> idleBeforeElectionSteps = new HashSet<>();
+
   /** The steps after which the primary has yet to show any load. */
   private final Set<String> pendingSteps = new HashSet<>();
 
@@ -177,7 +180,7 @@ final class IdlePrimaryWatch {
     } else if (interval.countAcks(primary) > 0) {
       recordAcks(primary);
     } else if (destinations.stream().anyMatch(node -> interval.countAcks(node) > 0)) {
-      recordBlockedLoad(primary, steps);
+      recordSuccessorLoad(primary, steps);
     } else if (watchedPrimary != null) {
       checkCommits(primary, destinations, steps);
     }
@@ -357,6 +360,13 @@ final class IdlePrimaryWatch {
     baselineByStep.clear();
   }
 
+  private void recordSuccessorLoad(String primary, List<StepObservation> steps) {
+    List<String> unexplainedSteps =
+        idleBeforeElectionSteps.stream().filter(idleAfterSteps::contains).toList();
+    recordBlockedLoad(primary, steps);
+    idleAfterSteps.addAll(unexplainedSteps);
+  }
+
   private void recordLoad(String primary) {
     watchedPrimary = primary;
     idle = false;
@@ -386,8 +396,12 @@ final class IdlePrimaryWatch {
               if (generation != queryGeneration) {
                 return;
               }
-              if (waits.contains(true)) {
+              if (nodes.contains(primary) && waits.get(nodes.indexOf(primary))) {
                 recordBlockedLoad(primary, steps);
+                return;
+              }
+              if (waits.contains(true)) {
+                recordSuccessorLoad(primary, steps);
                 return;
               }
               if (blocked && !idle) {
@@ -423,7 +437,12 @@ final class IdlePrimaryWatch {
       return;
     }
     if (isIdleSince(baselineByStep.computeIfAbsent(step.name(), name -> lastSample))) {
-      idleAfterSteps.add(step.name());
+      boolean added = idleAfterSteps.add(step.name());
+      if (!hasFailoverBegun()) {
+        idleBeforeElectionSteps.add(step.name());
+      } else if (added) {
+        idleBeforeElectionSteps.remove(step.name());
+      }
     }
   }
 

@@ -1,6 +1,7 @@
 package org.lossmeter.simulation.controller;
 
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -36,6 +37,9 @@ final class FakeWorker implements WorkerApi {
 
   /** Whether too few replicas are the cause of those rejections. */
   boolean replicaShortage;
+
+  /** The node that acknowledges the writes; null for the first primary by name. */
+  @Nullable String destination;
 
   boolean repliesStalled;
   long limitRefusalCount;
@@ -171,7 +175,9 @@ final class FakeWorker implements WorkerApi {
     long offeredCount = stopped ? 0 : dueCount;
     long sentCount =
         cluster.findPrimary().isEmpty() ? 0 : Math.min(offeredCount, capacity * TICK_MILLIS / 1000);
-    cluster.findPrimary().ifPresent(node -> acknowledgedByNode.merge(node, sentCount, Long::sum));
+    Optional.ofNullable(destination)
+        .or(cluster::findPrimary)
+        .ifPresent(node -> acknowledgedByNode.merge(node, sentCount, Long::sum));
     cluster
         .findPrimary()
         .filter(node -> sentCount > 0)

@@ -60,6 +60,20 @@ class IdlePrimaryTest {
     assertThat(isIdleAtFault(trial)).isEqualTo(expected);
   }
 
+  /** The fallback at 12 s precedes the promotion at 16 s, after which the load resumes. */
+  @Test
+  void successorsAcksDoNotExcuseIdleTimeBeforeTheElection() {
+    FakeTrial trial = createPartition("semi-sync");
+    trial.cluster.unconfirmedCommit = OptionalLong.of(1);
+    trial.runAt(12_000, () -> trial.cluster.unconfirmedCommit = OptionalLong.empty());
+    trial.runAt(15_500, () -> trial.cluster.setReplica("database-2", 2, null));
+    trial.runAt(16_000, () -> trial.cluster.setPrimary("database-2", 2, "first"));
+    trial.runAt(16_100, () -> trial.worker.destination = "database-2");
+    trial.runAt(16_200, () -> trial.worker.capacity = 1_000);
+
+    assertThat(isIdleAtFault(trial)).isTrue();
+  }
+
   /** A tool that fences the old primary in the network gives the same observations. */
   @Test
   void recordsAnIdlePrimaryAfterAnExternalToolsPromotion() {
