@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.common.Failures;
+import org.lossmeter.control.RestoreLimits;
 import org.lossmeter.controller.TrialContext;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.async.Timers;
@@ -44,6 +45,7 @@ final class ClusterRestore {
   private final ReadObservation read;
   private final String cursor;
   private final Duration timeout;
+  private final long renewalEndMillis;
   private @Nullable CompletableFuture<Void> latestAttempt;
 
   /**
@@ -73,6 +75,7 @@ final class ClusterRestore {
         BASE_TIMEOUT
             .plus(failover.hasBuiltinManager() ? Duration.ZERO : failover.deadline())
             .plusMillis(context.clock().getMillis() / LOAD_TIME_DIVISOR);
+    this.renewalEndMillis = context.clock().getMillis() + RestoreLimits.MAX_EXTENSION.toMillis();
   }
 
   /** Completes once every other node is a replica that has caught up. */
@@ -107,6 +110,7 @@ final class ClusterRestore {
     return restored.exceptionallyCompose(
         failure ->
             Failures.unwrapFailure(failure) instanceof PermanentSetupException
+                    || context.clock().getMillis() > renewalEndMillis
                 ? restored
                 : earlier.thenCompose(sample -> retryIfCatchingUp(sample, restored)));
   }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.lossmeter.control.RestoreLimits;
 import org.lossmeter.settings.Action;
 import org.lossmeter.settings.FailoverSettings;
 import org.lossmeter.settings.FaultStep;
@@ -67,6 +68,7 @@ final class AttemptDeadline {
     Duration phases =
         FIXED_ALLOWANCE
             .plus(settings.load().autoRate() ? RATE_SEARCH_ALLOWANCE : Duration.ZERO)
+            .plus(settings.fault().count() > 1 ? RestoreLimits.MAX_EXTENSION : Duration.ZERO)
             .plus(loadDuration)
             .plus(loadDuration.dividedBy(2))
             .plus(settings.load().computeOutcomeTimeout())

@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.control.RestoreLimits;
 import org.lossmeter.settings.SettingsLoader;
 
 class AttemptDeadlineTest {
@@ -36,6 +37,14 @@ class AttemptDeadlineTest {
     deadline.recordRound(400, Duration.ofHours(90));
 
     assertThat(timeout).isGreaterThan(Duration.ofHours(20)).isEqualTo(deadline.computeTimeout());
+  }
+
+  @Test
+  void coversTheExtensionOfARestore() {
+    assertThat(
+            createDeadline("fault.count=2", "fault.varied=false", "fault.at=5s").computeTimeout())
+        .isGreaterThanOrEqualTo(
+            createDeadline("fault.at=5s").computeTimeout().plus(RestoreLimits.MAX_EXTENSION));
   }
 
   private static AttemptDeadline createDeadline(String... overrides) {

@@ -106,10 +106,26 @@ class RoundsTest {
   @ParameterizedTest
   @CsvSource({"110, 2", "90, 1", "0, 1"})
   void restoreAwaitsOnlyAReplicaWhoseLagShrinks(int applyRate, int expectedRoundCount) {
+    FakeTrial trial = createTrialWithBacklog(3_000, applyRate, 300);
+
+    assertThat(trial.runToRecording().invalidity()).isNull();
+    assertThat(trial.getObservations().rounds()).hasSize(expectedRoundCount);
+  }
+
+  /** The coordinator would abandon the attempt, and with it the counts of the first round. */
+  @Test
+  void restoreOfALongBacklogFailsBeforeTheAttemptsDeadline() {
+    FakeTrial trial = createTrialWithBacklog(12_000, 110, 1_200);
+
+    assertThat(trial.runToRecording().invalidity()).isNull();
+    assertThat(trial.getObservations().rounds()).hasSize(1);
+  }
+
+  private static FakeTrial createTrialWithBacklog(int backlog, int applyRate, int restoreSeconds) {
     FakeTrial trial = createTrial(2);
     trial.cluster.restoreFailure = new IOException("not caught up");
-    for (int second = 0; second < 300; second += 5) {
-      long primaryOffset = 3_000 + 100L * second;
+    for (int second = 0; second < restoreSeconds; second += 5) {
+      long primaryOffset = backlog + 100L * second;
       long replicaOffset = (long) applyRate * second;
       trial.runAt(
           30_000 + 1_000L * second,
@@ -123,10 +139,8 @@ class RoundsTest {
             trial.cluster.offset = replicaOffset;
           });
     }
-    trial.runAt(330_000, () -> trial.cluster.restoreFailure = null);
-
-    assertThat(trial.runToRecording().invalidity()).isNull();
-    assertThat(trial.getObservations().rounds()).hasSize(expectedRoundCount);
+    trial.runAt(30_000 + 1_000L * restoreSeconds, () -> trial.cluster.restoreFailure = null);
+    return trial;
   }
 
   @Test
