@@ -8,6 +8,9 @@
 
 **Fix.** It accepts each recording that it has counted, whose trial is then pending. Any other is still refused, and `verify` still fails.
 
+The same tester then showed that refusal for a returned recording that had replaced an invalid one. `report` now counts it too
+(`attemptThatRanWithoutACoordinatorIsPendingUntilItsAgentsReply`).
+
 **Cost.** None.
 
 **Test.** `UnfinishedCampaignTest.recordingThatCampaignJsonOmitsIsCountedOrRefused`, which failed without the fix.

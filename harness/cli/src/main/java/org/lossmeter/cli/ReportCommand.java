@@ -92,7 +92,8 @@ final class ReportCommand implements Callable<Integer> {
       CampaignSnapshot snapshot = CampaignSnapshot.read(directory);
       Verification verification =
           running
-              ? Verification.verifyRunningCampaign(directory, snapshot.published())
+              ? Verification.verifyRunningCampaign(
+                  directory, snapshot.published(), snapshot.result())
               : Verification.verifyWithCache(directory, snapshot.published(), snapshot.result());
       List<String> problems = new ArrayList<>(verification.problems());
       problems.addAll(snapshot.problems());

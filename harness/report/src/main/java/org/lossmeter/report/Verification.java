@@ -48,7 +48,11 @@ public record Verification(int recordingCount, List<String> problems, List<Strin
   public static Verification verifyCampaign(Path campaignDirectory, CampaignResult campaign)
       throws IOException {
     return checkCampaign(
-        campaignDirectory, campaign, /* useCache= */ false, /* counted= */ campaign);
+        campaignDirectory,
+        campaign,
+        /* useCache= */ false,
+        /* counted= */ campaign,
+        /* running= */ false);
   }
 
   /**
@@ -57,24 +61,26 @@ public record Verification(int recordingCount, List<String> problems, List<Strin
    */
   public static Verification verifyWithCache(
       Path campaignDirectory, CampaignResult campaign, CampaignResult counted) throws IOException {
-    return checkCampaign(campaignDirectory, campaign, /* useCache= */ true, counted);
+    return checkCampaign(
+        campaignDirectory, campaign, /* useCache= */ true, counted, /* running= */ false);
   }
 
   /**
    * Like {@link #verifyWithCache}, but permits the recordings that a live coordinator has yet to
    * list.
    */
-  public static Verification verifyRunningCampaign(Path campaignDirectory, CampaignResult campaign)
-      throws IOException {
-    return checkCampaign(campaignDirectory, campaign, /* useCache= */ true, /* counted= */ null);
+  public static Verification verifyRunningCampaign(
+      Path campaignDirectory, CampaignResult campaign, CampaignResult counted) throws IOException {
+    return checkCampaign(
+        campaignDirectory, campaign, /* useCache= */ true, counted, /* running= */ true);
   }
 
-  /** Each recording must be listed in {@code counted}, unless that is null. */
   private static Verification checkCampaign(
       Path campaignDirectory,
       CampaignResult campaign,
       boolean useCache,
-      @Nullable CampaignResult counted)
+      CampaignResult counted,
+      boolean running)
       throws IOException {
     List<String> problems = new ArrayList<>();
     List<String> corrections = new ArrayList<>();
@@ -84,7 +90,7 @@ public record Verification(int recordingCount, List<String> problems, List<Strin
         problems.add(attempt.directory() + ": attempt " + attempt.attemptId() + " is listed twice");
       }
     }
-    for (Verification attempt : verifyAttempts(campaignDirectory, campaign, useCache)) {
+    for (Verification attempt : verifyAttempts(campaignDirectory, campaign, counted, useCache)) {
       problems.addAll(attempt.problems());
       corrections.addAll(attempt.corrections());
     }
@@ -101,7 +107,7 @@ public record Verification(int recordingCount, List<String> problems, List<Strin
           "campaign.json: the verdict, rows or totals differ from those that its attempts give");
     }
     corrections.addAll(CampaignFiles.listCorrections(campaignDirectory, campaign));
-    if (counted != null) {
+    if (!running) {
       problems.addAll(
           findUnlistedRecordings(
               campaignDirectory.resolve(TRIALS_DIRECTORY),
@@ -118,11 +124,23 @@ public record Verification(int recordingCount, List<String> problems, List<Strin
         .collect(Collectors.toSet());
   }
 
+  /** Skips each invalid entry whose recording was replaced by one that {@code counted} lists. */
   private static List<Verification> verifyAttempts(
-      Path campaignDirectory, CampaignResult campaign, boolean useCache) throws IOException {
+      Path campaignDirectory, CampaignResult campaign, CampaignResult counted, boolean useCache)
+      throws IOException {
+    Set<AttemptSummary> published = new HashSet<>(TrialSummary.listAttempts(campaign.trials()));
+    Set<String> replacedDirectories =
+        TrialSummary.listAttempts(counted.trials()).stream()
+            .filter(attempt -> attempt.recordingDigest() != null && !published.contains(attempt))
+            .map(AttemptSummary::directory)
+            .collect(Collectors.toSet());
     return ParallelAnalysis.mapInputs(
         campaign.trials().stream()
             .flatMap(trial -> trial.attempts().stream().map(attempt -> Map.entry(trial, attempt)))
+            .filter(
+                entry ->
+                    entry.getValue().counts() != null
+                        || !replacedDirectories.contains(entry.getValue().directory()))
             .toList(),
         entry ->
             useCache && matchesCache(campaignDirectory, entry.getKey(), entry.getValue())

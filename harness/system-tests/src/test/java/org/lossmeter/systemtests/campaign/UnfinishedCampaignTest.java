@@ -210,9 +210,15 @@ class UnfinishedCampaignTest extends SimulatedCampaignFixture {
     for (Endpoint agent : first.getPlan().getAgents()) {
       fleet.reconnectAgent(agent);
     }
+    byte[] staleResult = Files.readAllBytes(directory.resolve("out/campaign.json"));
     startNight("out").awaitExit(3);
     assertThat(fixture.readVerdicts("out"))
         .containsExactly(List.of(Verdict.LOSS, Verdict.ZERO_LOSS));
+
+    // The state after a kill between the recording's return and the rewrite of campaign.json.
+    Files.write(directory.resolve("out/campaign.json"), staleResult);
+    assertThat(readPooledLoss("out")).isEqualTo(7);
+    fixture.runCommand(4, "verify", "out");
   }
 
   @Test
