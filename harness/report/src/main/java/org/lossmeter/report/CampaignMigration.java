@@ -325,15 +325,13 @@ final class CampaignMigration {
         evidence.path("round_loss"));
   }
 
-  /**
-   * Earlier formats split a campaign's profile by its settings, as separate campaigns still are.
-   */
+  /** Earlier formats split a campaign's profile by its settings, as separate builds still are. */
   private TrialSummary separateBySettings(TrialSummary trial) {
     JsonNode settings = published.settings().get(trial.settingsDigest());
     return settings == null
         ? trial
-        : trial.withCampaignId(
-            trial.campaignId() + "/" + RecordedSettings.computeDigestWithoutFault(settings));
+        : trial.withBuildVersion(
+            trial.buildVersion() + "/" + RecordedSettings.computeDigestWithoutFault(settings));
   }
 
   private static TrialSummary retainConclusive(TrialSummary trial) {

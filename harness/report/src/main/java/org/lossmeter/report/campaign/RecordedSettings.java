@@ -2,6 +2,7 @@ package org.lossmeter.report.campaign;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,10 +12,12 @@ import java.util.StringJoiner;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.lossmeter.common.Durations;
 import org.lossmeter.common.Json;
 import org.lossmeter.common.Numbers;
 import org.lossmeter.common.Sha256;
 import org.lossmeter.result.CampaignRow;
+import org.lossmeter.settings.FailoverSettings;
 import org.lossmeter.settings.topology.ManagerType;
 
 /** Operations on settings as recorded in JSON, which also work for recordings of other builds. */
@@ -54,7 +57,21 @@ public final class RecordedSettings {
     return removeProperty(settings, "seed");
   }
 
-  /** Returns the digest that all faults of one profile share. */
+  /** Returns the digest that the fault {@code none} shares with the other faults of its profile. */
+  public static String computePlanDigest(JsonNode settings) {
+    JsonNode copy = settings.deepCopy();
+    if (copy.path("failover") instanceof ObjectNode failover
+        && failover.hasNonNull("settle_time")
+        && failover.hasNonNull("detection_timeout")) {
+      Duration settleTime =
+          FailoverSettings.raiseSettleTime(
+              Durations.parse(failover.path("settle_time").asText()),
+              Durations.parse(failover.path("detection_timeout").asText()));
+      failover.put("settle_time", Durations.format(settleTime));
+    }
+    return computeDigestWithoutFault(copy);
+  }
+
   public static String computeDigestWithoutFault(JsonNode settings) {
     return computeDigest(removeProperty(settings, "fault"));
   }

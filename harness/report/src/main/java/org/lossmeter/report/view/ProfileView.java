@@ -48,7 +48,7 @@ public final class ProfileView {
     Map<String, String> sharedSettings = new HashMap<>();
     settingsByDigest.forEach(
         (digest, settings) ->
-            sharedSettings.put(digest, RecordedSettings.computeDigestWithoutFault(settings)));
+            sharedSettings.put(digest, RecordedSettings.computePlanDigest(settings)));
     List<ProfileSummary> profiles =
         new FaultLabels(settingsByDigest)
             .addLabels(

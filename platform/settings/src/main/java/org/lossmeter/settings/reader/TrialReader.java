@@ -290,10 +290,10 @@ public final class TrialReader {
         deadline,
         section
             .findDuration("failover.settle_time", "100ms", "1h")
-            // A shorter time would let the read precede a further failover.
-            .filter(settleTime -> !hasFault || settleTime.compareTo(detection) > 0)
-            .orElse(
-                detection.plus(ObjectUtils.max(Duration.ofSeconds(1), detection.dividedBy(2)))));
+            .map(
+                settleTime ->
+                    hasFault ? FailoverSettings.raiseSettleTime(settleTime, detection) : settleTime)
+            .orElse(FailoverSettings.raiseSettleTime(Duration.ZERO, detection)));
   }
 
   private static LedgerSettings readLedger(Section section) {
