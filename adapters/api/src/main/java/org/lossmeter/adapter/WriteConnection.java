@@ -28,6 +28,14 @@ public interface WriteConnection {
   }
 
   /**
+   * Returns whether the node admitted this connection as its only one per {@code load.timeout}. See
+   * {@link ConnectionThrottleException}.
+   */
+  default boolean hasExclusiveAdmission() {
+    return false;
+  }
+
+  /**
    * Returns whether {@code conditions.timeout_share} has begun to withhold this connection's
    * replies. It stays true after the close.
    */

@@ -41,21 +41,22 @@ final class ConnectionReserve {
    * Throws if the unregistered {@code session} must close. It never does while the server can
    * acknowledge a commit without a replica.
    *
+   * @return whether {@code session} is the only one admitted per {@code load.timeout}
    * @throws ConnectionLimitException if no further commit can be sent, which rules out zero_loss
    */
-  static void admitSession(SqlSession session, ProbeTable table, LoadSettings load)
+  static boolean admitSession(SqlSession session, ProbeTable table, LoadSettings load)
       throws SQLException, IOException {
     if (querySemiSyncStatus(session).findUnconfirmedCommit().isEmpty()) {
-      return;
+      return false;
     }
     int connectionCount = load.clients() / load.clientsPerConnection();
     SqlRow sessions = session.queryRow(SESSION_QUERY, table.name());
     if (sessions.getLong("load_count") < connectionCount) {
-      return;
+      return false;
     }
     long spareCount = countSpareConnections(session, sessions, connectionCount);
     if (spareCount >= connectionCount + THROTTLED_CONNECTION_COUNT) {
-      return;
+      return false;
     }
     String message =
         "abandoned commits that wait for a replica have nearly exhausted max_connections or max_user_connections";
@@ -67,6 +68,7 @@ final class ConnectionReserve {
         && !awaitSpareConnection(session, table, connectionCount)) {
       throw new ConnectionLimitException(message);
     }
+    return true;
   }
 
   /** Also returns false if the waiting commits ended meanwhile, because no client observed how. */

@@ -49,7 +49,7 @@ record MysqlDialect(Flavor flavor, AttemptPlan plan) implements SqlDialect {
   }
 
   @Override
-  public void prepareLoadSession(SqlSession session, TrialSettings settings)
+  public boolean prepareLoadSession(SqlSession session, TrialSettings settings)
       throws SQLException, IOException {
     enableVariable(session, "autocommit");
     enableVariable(session, "sql_log_bin");
@@ -57,8 +57,9 @@ record MysqlDialect(Flavor flavor, AttemptPlan plan) implements SqlDialect {
       throw new PermanentSetupException("a new session is in a transaction; check init_connect");
     }
     ProbeTable table = ProbeTable.forAttempt(plan.attemptId());
-    ConnectionReserve.admitSession(session, table, settings.load());
+    boolean exclusiveAdmission = ConnectionReserve.admitSession(session, table, settings.load());
     LoadSessions.registerSession(session, table);
+    return exclusiveAdmission;
   }
 
   /** Reads the variable first, because setting it may need a privilege. */

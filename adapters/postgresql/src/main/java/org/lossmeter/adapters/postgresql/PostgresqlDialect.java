@@ -90,21 +90,20 @@ final class PostgresqlDialect implements SqlDialect {
   }
 
   @Override
-  public void prepareLoadSession(SqlSession session, TrialSettings settings)
+  public boolean prepareLoadSession(SqlSession session, TrialSettings settings)
       throws SQLException, IOException {
     // At a weaker level, a commit can be acknowledged while the abandoned ones still wait.
-    if (!isWeakerLevel(queryCommitLevel(session), settings.replication())) {
-      checkFreeConnections(session, settings.load());
-    }
+    return !isWeakerLevel(queryCommitLevel(session), settings.replication())
+        && checkFreeConnections(session, settings.load());
   }
 
   /**
    * A commit that waits for a standby keeps its backend after the client has closed, so
    * reconnecting clients would use up {@code max_connections}. All of them may connect at once.
    * Near the limit, one session per {@code load.timeout} is admitted, because only a connected
-   * client observes the acks of a demotion.
+   * client observes the acks of a demotion. Returns whether {@code session} is that one.
    */
-  private static void checkFreeConnections(SqlSession session, LoadSettings load)
+  private static boolean checkFreeConnections(SqlSession session, LoadSettings load)
       throws SQLException, IOException {
     int connectionCount = load.clients() / load.clientsPerConnection();
     if (!session
@@ -112,7 +111,7 @@ final class PostgresqlDialect implements SqlDialect {
             EXHAUSTION_QUERY.formatted(
                 connectionCount, connectionCount + RESERVED_CONNECTION_COUNT))
         .equals("t")) {
-      return;
+      return false;
     }
     String message =
         "abandoned commits that wait for a standby have nearly used up max_connections";
@@ -123,6 +122,7 @@ final class PostgresqlDialect implements SqlDialect {
     if (admission.getLong("free_count") <= MIN_FREE_CONNECTION_COUNT) {
       throw new ConnectionLimitException(message);
     }
+    return true;
   }
 
   /** A pooler or a default of the role must not weaken the server's {@code synchronous_commit}. */

@@ -140,6 +140,7 @@ class PostgresqlDialectTest {
     primary.executeStatement(
         "SET synchronous_commit = local; ALTER ROLE lossmeter SET synchronous_commit = local");
     assertThat(awaitReply(load.sendWrite(NODE_1, "weak"))).isEqualTo("ACKNOWLEDGED");
+    assertThat(load.hasExclusiveAdmission()).isFalse();
   }
 
   @Test
@@ -169,6 +170,7 @@ class PostgresqlDialectTest {
         .atMost(TIMEOUT)
         .ignoreExceptions()
         .until(() -> load.sendWrite(NODE_1, "admitted"), Objects::nonNull);
+    assertThat(load.hasExclusiveAdmission()).isTrue();
     primary.executeStatement(limitSql.formatted(5));
     awaitLimitRefusal();
   }

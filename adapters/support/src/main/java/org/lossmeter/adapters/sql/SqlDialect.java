@@ -38,8 +38,10 @@ public interface SqlDialect {
   /**
    * Sets and confirms the session state that an ack depends on. Called once per load connection to
    * a primary, before its first insert.
+   *
+   * @return whether the session is the only one admitted per {@code load.timeout}
    */
-  void prepareLoadSession(SqlSession session, TrialSettings settings)
+  boolean prepareLoadSession(SqlSession session, TrialSettings settings)
       throws SQLException, IOException;
 
   /** Throws if a load session of the set-up commits less durably than {@code settings} state. */

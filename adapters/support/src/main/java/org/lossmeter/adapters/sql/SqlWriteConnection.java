@@ -57,6 +57,7 @@ final class SqlWriteConnection implements WriteConnection {
   private volatile SqlDialect.@Nullable Canceller canceller;
   private volatile @Nullable String answeringNode;
   private volatile String processIdentity = "";
+  private volatile boolean exclusiveAdmission;
 
   SqlWriteConnection(
       SqlDialect dialect,
@@ -99,6 +100,11 @@ final class SqlWriteConnection implements WriteConnection {
   @Override
   public Optional<String> findAnsweringNode() {
     return Optional.ofNullable(answeringNode);
+  }
+
+  @Override
+  public boolean hasExclusiveAdmission() {
+    return exclusiveAdmission;
   }
 
   @Override
@@ -172,7 +178,7 @@ final class SqlWriteConnection implements WriteConnection {
       }
       String firstNode = locator.locateNode(session);
       answeringNode = firstNode;
-      dialect.prepareLoadSession(session, settings);
+      exclusiveAdmission = dialect.prepareLoadSession(session, settings);
       processIdentity = dialect.queryProcessIdentity(session);
       NodeTracker tracker =
           new NodeTracker(

@@ -311,6 +311,8 @@ class SqlWriteConnectionTest {
             () -> "x'",
             "isPrimary",
             () -> true,
+            "prepareLoadSession",
+            () -> false,
             "queryServerIdentity",
             () -> queryIdentity(servingNode),
             "queryProcessIdentity",

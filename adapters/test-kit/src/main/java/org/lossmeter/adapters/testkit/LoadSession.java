@@ -42,6 +42,10 @@ public final class LoadSession implements AutoCloseable {
     client.endSetup();
   }
 
+  public boolean hasExclusiveAdmission() {
+    return Objects.requireNonNull(connection, "no write was sent").hasExclusiveAdmission();
+  }
+
   public boolean cancelWrite() throws Exception {
     return group.submit(Objects.requireNonNull(connection, "no write was sent")::cancel).get();
   }

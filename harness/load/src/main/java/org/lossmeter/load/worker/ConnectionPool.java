@@ -204,17 +204,34 @@ final class ConnectionPool {
 
   private void probeNode(String node) {
     if (probedNodes.add(node)) {
+      ClientConnection listener = connectionFactory.apply(node);
       openConnection(
           node,
-          connectionFactory.apply(node),
+          listener,
           PROBE_TIMEOUT,
           probe -> {
             probedNodes.remove(node);
-            if (probe != null) {
+            if (probe == null) {
+              return;
+            }
+            if (probe.hasExclusiveAdmission()) {
+              assignProbe(listener, probe);
+            } else {
               probe.close();
               connectMissing(node);
             }
           });
+    }
+  }
+
+  /** Further connections would be refused, after they have briefly filled the node's reserve. */
+  private void assignProbe(ClientConnection connection, WriteConnection probe) {
+    int index = Arrays.asList(connections).indexOf(null);
+    if (index < 0 || draining) {
+      probe.close();
+    } else {
+      connections[index] = connection;
+      connection.handleConnect(probe, findRetryQueue(index));
     }
   }
 
@@ -223,11 +240,15 @@ final class ConnectionPool {
       if (connections[index] == null) {
         ClientConnection connection = connectionFactory.apply(node);
         connections[index] = connection;
-        RetryQueue retries = retryQueues.isEmpty() ? null : retryQueues.get(index);
+        RetryQueue retries = findRetryQueue(index);
         openConnection(
             node, connection, CONNECT_TIMEOUT, opened -> connection.handleConnect(opened, retries));
       }
     }
+  }
+
+  private @Nullable RetryQueue findRetryQueue(int connectionIndex) {
+    return retryQueues.isEmpty() ? null : retryQueues.get(connectionIndex);
   }
 
   private void openConnection(

@@ -31,6 +31,11 @@ final class SimulatedDatabase implements WriteClient {
   final Set<String> silentNodes = new HashSet<>();
   boolean refusing;
   boolean throttlingReconnects;
+  int throttledCount;
+
+  /** How many further connections are admitted despite {@link #throttlingReconnects}. */
+  int remainingAdmissionCount;
+
   boolean setupEnded;
   String primary = "database-1";
   boolean supportsCancel;
@@ -61,6 +66,7 @@ final class SimulatedDatabase implements WriteClient {
   /** Like a socket, it closes asynchronously, so a reply can follow {@link #close}. */
   final class Connection implements WriteConnection {
     private final String node;
+    private final boolean exclusiveAdmission = throttlingReconnects;
     final WriteListener listener;
     private final Deque<Write> queued = new ArrayDeque<>();
     private final Deque<Write> transmitted = new ArrayDeque<>();
@@ -109,6 +115,11 @@ final class SimulatedDatabase implements WriteClient {
     @Override
     public Optional<String> findAnsweringNode() {
       return proxiedNode;
+    }
+
+    @Override
+    public boolean hasExclusiveAdmission() {
+      return exclusiveAdmission;
     }
 
     @Override
@@ -163,7 +174,10 @@ final class SimulatedDatabase implements WriteClient {
     if (!node.equals(primary)) {
       return CompletableFuture.failedFuture(new IOException(node + " is not the primary"));
     }
-    if (throttlingReconnects) {
+    if (throttlingReconnects && remainingAdmissionCount > 0) {
+      remainingAdmissionCount--;
+    } else if (throttlingReconnects) {
+      throttledCount++;
       return CompletableFuture.failedFuture(new ConnectionThrottleException("near the limit"));
     }
     if (refusing) {

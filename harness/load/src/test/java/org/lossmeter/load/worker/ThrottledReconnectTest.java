@@ -35,6 +35,24 @@ class ThrottledReconnectTest {
   }
 
   @Test
+  void admittedProbeCarriesTheLoadAndOpensNoFurtherConnection() {
+    SimulatedDatabase database = simulated.database;
+    database.remainingAdmissionCount = 1;
+    int throttledCount = database.throttledCount;
+
+    while (database.remainingAdmissionCount > 0) {
+      runTicks(1);
+    }
+
+    assertThat(database.throttledCount).isEqualTo(throttledCount);
+    SimulatedDatabase.Connection admitted = database.connections.get(1);
+    runTicks(900);
+    assertThat(database.connections).containsExactly(admitted);
+    database.acknowledgeWrites();
+    assertThat(simulated.getStatus().acknowledged()).isPositive();
+  }
+
+  @Test
   void lastConnectionFollowsAFailover() {
     SimulatedDatabase.Connection last = simulated.database.connections.get(0);
     simulated.database.throttlingReconnects = false;
