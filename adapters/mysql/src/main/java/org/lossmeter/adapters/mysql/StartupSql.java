@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -96,9 +97,9 @@ final class StartupSql {
    * One statement of an option's SQL.
    *
    * @param code without comments, and with each quoted text as {@code ''}
-   * @param options those that have the statement's effect, if any
+   * @param options those that replace the statement, if it is a convertible SET GLOBAL
    */
-  private record Statement(int number, String code, List<ServerOption> options) {}
+  private record Statement(int number, String code, Optional<List<ServerOption>> options) {}
 
   private StartupSql() {}
 
@@ -113,7 +114,7 @@ final class StartupSql {
   static List<ServerOption> listAssignedOptions(List<ServerOption> options) {
     return ServerOption.findLast(options, INIT_FILE).stream()
         .flatMap(option -> parseStatements(option).stream())
-        .flatMap(statement -> statement.options().stream())
+        .flatMap(statement -> statement.options().orElse(List.of()).stream())
         .toList();
   }
 
@@ -158,7 +159,7 @@ final class StartupSql {
               option.getVariableName().equals(INIT_FILE)
                   ? GlobalAssignments.convertStatement(
                       text.strip(), ownLiterals, INIT_FILE + ", statement " + number)
-                  : List.of()));
+                  : Optional.empty()));
     }
     return statements;
   }

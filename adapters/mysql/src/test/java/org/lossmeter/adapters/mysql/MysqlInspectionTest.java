@@ -272,6 +272,32 @@ class MysqlInspectionTest {
   }
 
   @ParameterizedTest
+  @CsvSource({
+    "mysql, default_collation_for_utf8mb4 = 'utf8mb4_general_ci', transaction_isolation, # ignored by the server: loose_sql_safe_updates",
+    "mariadb, profiling = 1, tx_isolation, loose_sql_safe_updates = 1"
+  })
+  void initFileMaySetVariablesWithoutAnOptionOfTheirName(
+      String type, String droppedAssignment, String isolationName, String safeUpdatesLine)
+      throws IOException {
+    String initFile =
+        writeInitFile(
+            """
+            SET GLOBAL %s;
+            SET GLOBAL character_set_client = 'utf8mb4', GLOBAL %s = 'READ-COMMITTED';
+            SET GLOBAL sql_safe_updates = 1, GLOBAL log_bin_trust_function_creators = 1;
+            SET GLOBAL tmp_table_size = 64*1024 * 1024;
+            """
+                .formatted(droppedAssignment, isolationName));
+
+    assertThat(inspectFile(type, initFile).nodes().get("database-1").lines())
+        .containsExactly(
+            "transaction_isolation = READ-COMMITTED",
+            safeUpdatesLine,
+            "log_bin_trust_function_creators = 1",
+            "tmp_table_size = 67108864");
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"GRANT SELECT ON shop.* TO app", "CREATE DATABASE IF NOT EXISTS shop"})
   void loggedInitStatementIsRefusedUnderStrictGtids(String sql) throws IOException {
     String initFile = writeInitFile("SELECT 1;\n" + sql + ";");

@@ -89,6 +89,8 @@ class StartupSqlTest {
         "SET GLOBAL rpl_semi_sync_slave_enabled = 1",
         "SET GLOBAL SLAVE_EXEC_MODE = IDEMPOTENT",
         "SET GLOBAL replicate_ignore_db = 'shop'",
+        "SET GLOBAL rbr_exec_mode = IDEMPOTENT",
+        "SET GLOBAL sql_notes = 0, GLOBAL sql_log_bin = 0",
         "SET GLOBAL read_only = OFF",
         "SET GLOBAL init_connect = 'COMMIT'",
         "SET GLOBAL max_connections = DEFAULT",
