@@ -8,7 +8,7 @@ and that node's replication broke.
 **Cause.** The manual forbids such an account, but set-up did not check it. A session cannot give up the privilege.
 
 **Fix.** Before any write, set-up starts an empty read-write transaction on each read-only node, and refuses the account if that succeeds.
-This also covers roles, and accepts an administrator if the replicas have `super_read_only`.
+This also covers roles. [`super_read_only`](bug-super-read-only-hides-privilege.md) needed a second check.
 
 **Cost.** Such an account is also refused for faults that demote no node.
 

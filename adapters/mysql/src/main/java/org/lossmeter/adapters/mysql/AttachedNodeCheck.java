@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
 import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapters.sql.AccountTable;
 import org.lossmeter.adapters.sql.ProbeTable;
@@ -31,6 +32,10 @@ record AttachedNodeCheck(
   private static final long ADMINISTRATIVE_SESSIONS = 4;
 
   private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(5);
+
+  private static final Pattern OVERRIDING_GRANT =
+      Pattern.compile(
+          "GRANT [\\w ,]*\\b(ALL PRIVILEGES|SUPER|CONNECTION_ADMIN)\\b[\\w ,]* ON \\*\\.\\* ");
 
   /** A client stops adding rows to a commit at 48 KiB. */
   private static final int MAX_BATCH_BYTES = 48 << 10;
@@ -113,23 +118,34 @@ record AttachedNodeCheck(
                 "SELECT COUNT(*) FROM information_schema.processlist WHERE user = SUBSTRING_INDEX(USER(), '@', 1)"));
   }
 
-  /** A read-only server refuses this statement to every account whose writes it refuses. */
   private void checkReadOnly() throws SQLException, PermanentSetupException {
-    if (!variables.isEnabled("read_only")) {
-      return;
+    if (hasOverridingGrant() || (variables.isEnabled("read_only") && canStartWrite())) {
+      throw createRefusal(
+          "given lossmeter's account a privilege that overrides read_only",
+          "the load would write to a demoted primary and break its replication; use an account without SUPER, CONNECTION_ADMIN and READ_ONLY ADMIN");
     }
+  }
+
+  /** With super_read_only, MySQL refuses every account. The grants include the active roles'. */
+  private boolean hasOverridingGrant() throws SQLException {
+    return flavor instanceof MysqlFlavor
+        && session.queryRows("SHOW GRANTS").stream()
+            .flatMap(row -> row.values().values().stream())
+            .anyMatch(grant -> OVERRIDING_GRANT.matcher(grant).lookingAt());
+  }
+
+  /** A read-only server refuses this statement to every account whose writes it refuses. */
+  private boolean canStartWrite() throws SQLException {
     try {
       session.executeStatement("START TRANSACTION READ WRITE");
     } catch (SQLException e) {
       if (e.getErrorCode() == MysqlErrors.OPTION_PREVENTS_STATEMENT) {
-        return;
+        return false;
       }
       throw e;
     }
     session.executeStatement("ROLLBACK AND NO CHAIN NO RELEASE");
-    throw createRefusal(
-        "given lossmeter's account a privilege that overrides read_only",
-        "the load would write to a demoted primary and break its replication; use an account without SUPER, CONNECTION_ADMIN and READ_ONLY ADMIN");
+    return true;
   }
 
   private void checkSizeLimits() throws PermanentSetupException {

@@ -111,7 +111,17 @@ class AttachedSetupTest {
     if (type.equals("mysql")) {
       executeStatements(NODE_2, "SET GLOBAL super_read_only = ON");
       executeStatements(NODE_3, "SET GLOBAL super_read_only = ON");
-      cluster.attachCluster(administrator);
+      cluster.assertAttachRefused("a privilege that overrides read_only", administrator);
+      executeStatements(
+          NODE_1,
+          "CREATE ROLE operator",
+          "GRANT SERVICE_CONNECTION_ADMIN, CONNECTION_ADMIN ON *.* TO operator",
+          "GRANT operator TO " + getLogin().user(),
+          "SET DEFAULT ROLE operator TO " + getLogin().user());
+      cluster.assertAttachRefused("a privilege that overrides read_only", getLogin());
+      assertThat(hasProbeTable(NODE_1)).isFalse();
+      executeStatements(NODE_1, "REVOKE CONNECTION_ADMIN ON *.* FROM operator");
+      runWithRetries(() -> attachCluster());
       assertThat(hasProbeTable(NODE_1)).isTrue();
     }
   }
