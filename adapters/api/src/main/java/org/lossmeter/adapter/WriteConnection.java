@@ -28,10 +28,10 @@ public interface WriteConnection {
   }
 
   /**
-   * Returns whether the node admitted this connection as its only one per {@code load.timeout}. See
-   * {@link ConnectionThrottleException}.
+   * Returns whether the node admitted this connection, but has no room for a simultaneous reconnect
+   * of the other clients. See {@link ConnectionThrottleException}.
    */
-  default boolean hasExclusiveAdmission() {
+  default boolean requiresSequentialReconnect() {
     return false;
   }
 

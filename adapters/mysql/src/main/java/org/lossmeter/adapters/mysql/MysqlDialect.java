@@ -57,9 +57,9 @@ record MysqlDialect(Flavor flavor, AttemptPlan plan) implements SqlDialect {
       throw new PermanentSetupException("a new session is in a transaction; check init_connect");
     }
     ProbeTable table = ProbeTable.forAttempt(plan.attemptId());
-    boolean exclusiveAdmission = ConnectionReserve.admitSession(session, table, settings.load());
+    boolean sequentialReconnect = ConnectionReserve.admitSession(session, table, settings.load());
     LoadSessions.registerSession(session, table);
-    return exclusiveAdmission;
+    return sequentialReconnect;
   }
 
   /** Reads the variable first, because setting it may need a privilege. */

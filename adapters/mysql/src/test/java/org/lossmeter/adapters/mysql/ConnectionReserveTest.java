@@ -90,7 +90,7 @@ class ConnectionReserveTest {
       runWithRetries(
           () -> assertThat(SemiSyncStatus.queryStatus(primary).waitingSessionCount()).isPositive());
       RecordingListener throttled = load.sendWrite(NODE_1, "throttled");
-      assertThat(load.hasExclusiveAdmission()).isTrue();
+      assertThat(load.requiresSequentialReconnect()).isTrue();
 
       for (int index = 0; index < 45; index++) {
         String value = "reconnected" + index;
@@ -108,7 +108,7 @@ class ConnectionReserveTest {
       primary.executeStatement("SET GLOBAL rpl_semi_sync_source_enabled = OFF");
       assertThat(awaitReply(throttled)).isEqualTo("ACKNOWLEDGED");
       assertThat(awaitReply(load.sendWrite(NODE_1, "async"))).isEqualTo("ACKNOWLEDGED");
-      assertThat(load.hasExclusiveAdmission()).isFalse();
+      assertThat(load.requiresSequentialReconnect()).isFalse();
     }
   }
 }

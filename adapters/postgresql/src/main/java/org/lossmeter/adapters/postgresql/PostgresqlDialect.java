@@ -39,12 +39,14 @@ final class PostgresqlDialect implements SqlDialect {
   /** For the read, the status queries and the failover tool. */
   private static final int RESERVED_CONNECTION_COUNT = 20;
 
-  /** The parameters are the load's connection count, and the number that must stay free. */
+  /** The parameter is the age in ms from which a waiting commit counts as stalled. */
   private static final String EXHAUSTION_QUERY =
       """
-      SELECT count(*) FILTER (WHERE wait_event = 'SyncRep' AND application_name = current_setting('application_name')) > %d
-        AND count(*) + %d > current_setting('max_connections')::int
-      FROM pg_stat_activity WHERE backend_type = 'client backend'
+      SELECT count(*) FILTER (WHERE waiting) AS waiting_count,
+        count(*) FILTER (WHERE waiting AND now() - query_start > interval '%d ms') AS stalled_count,
+        current_setting('max_connections')::int - count(*) AS free_count
+      FROM (SELECT query_start, wait_event = 'SyncRep' AND application_name = current_setting('application_name') AS waiting
+        FROM pg_stat_activity WHERE backend_type = 'client backend') AS sessions
       """;
 
   /** The part of the reserve that the throttled sessions leave free. */
@@ -101,17 +103,19 @@ final class PostgresqlDialect implements SqlDialect {
    * A commit that waits for a standby keeps its backend after the client has closed, so
    * reconnecting clients would use up {@code max_connections}. All of them may connect at once.
    * Near the limit, one session per {@code load.timeout} is admitted, because only a connected
-   * client observes the acks of a demotion. Returns whether {@code session} is that one.
+   * client observes the acks of a demotion. Returns whether the clients must reconnect one at a
+   * time.
    */
   private static boolean checkFreeConnections(SqlSession session, LoadSettings load)
       throws SQLException, IOException {
     int connectionCount = load.clients() / load.clientsPerConnection();
-    if (!session
-        .queryText(
-            EXHAUSTION_QUERY.formatted(
-                connectionCount, connectionCount + RESERVED_CONNECTION_COUNT))
-        .equals("t")) {
+    SqlRow sessions = session.queryRow(EXHAUSTION_QUERY.formatted(load.timeout().toMillis() / 2));
+    if (sessions.getLong("free_count") >= connectionCount + RESERVED_CONNECTION_COUNT) {
       return false;
+    }
+    if (sessions.getLong("waiting_count") <= connectionCount) {
+      // The first timeouts precede the throttle.
+      return sessions.getLong("stalled_count") > 0;
     }
     String message =
         "abandoned commits that wait for a standby have nearly used up max_connections";

@@ -140,7 +140,30 @@ class PostgresqlDialectTest {
     primary.executeStatement(
         "SET synchronous_commit = local; ALTER ROLE lossmeter SET synchronous_commit = local");
     assertThat(awaitReply(load.sendWrite(NODE_1, "weak"))).isEqualTo("ACKNOWLEDGED");
-    assertThat(load.hasExclusiveAdmission()).isFalse();
+    assertThat(load.requiresSequentialReconnect()).isFalse();
+  }
+
+  /** No more commits wait than there are clients, so the throttle admits every session. */
+  @Test
+  void firstReconnectIsSequentialWithoutRoomForAllClients() throws Exception {
+    cluster.getAdmin().fence(NODE_2, 2);
+    cluster.getAdmin().fence(NODE_3, 2);
+    primary.executeStatement(
+        """
+        SET synchronous_commit = local; ALTER ROLE lossmeter SET search_path = public, pg_catalog;
+        CREATE FUNCTION public.current_setting(text) RETURNS text RETURN
+          CASE $1 WHEN 'max_connections' THEN '20' ELSE pg_catalog.current_setting($1) END
+        """);
+    load.sendWrite(NODE_1, "abandoned");
+    assertThat(load.requiresSequentialReconnect()).isFalse();
+    String waitingQuery =
+        "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND now() - query_start > interval '%d ms'"
+            .formatted(cluster.getContext().plan().settings().load().timeout().toMillis());
+    await().atMost(TIMEOUT).until(() -> primary.queryText(waitingQuery), "1"::equals);
+
+    load.sendWrite(NODE_1, "reconnected");
+
+    assertThat(load.requiresSequentialReconnect()).isTrue();
   }
 
   @Test
@@ -170,7 +193,7 @@ class PostgresqlDialectTest {
         .atMost(TIMEOUT)
         .ignoreExceptions()
         .until(() -> load.sendWrite(NODE_1, "admitted"), Objects::nonNull);
-    assertThat(load.hasExclusiveAdmission()).isTrue();
+    assertThat(load.requiresSequentialReconnect()).isTrue();
     primary.executeStatement(limitSql.formatted(5));
     awaitLimitRefusal();
   }

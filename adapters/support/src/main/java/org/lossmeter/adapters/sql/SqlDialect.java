@@ -39,7 +39,7 @@ public interface SqlDialect {
    * Sets and confirms the session state that an ack depends on. Called once per load connection to
    * a primary, before its first insert.
    *
-   * @return whether the session is the only one admitted per {@code load.timeout}
+   * @return whether the node has no room for a simultaneous reconnect of the clients
    */
   boolean prepareLoadSession(SqlSession session, TrialSettings settings)
       throws SQLException, IOException;

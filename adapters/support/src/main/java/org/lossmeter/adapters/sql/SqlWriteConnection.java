@@ -57,7 +57,7 @@ final class SqlWriteConnection implements WriteConnection {
   private volatile SqlDialect.@Nullable Canceller canceller;
   private volatile @Nullable String answeringNode;
   private volatile String processIdentity = "";
-  private volatile boolean exclusiveAdmission;
+  private volatile boolean sequentialReconnect;
 
   SqlWriteConnection(
       SqlDialect dialect,
@@ -103,8 +103,8 @@ final class SqlWriteConnection implements WriteConnection {
   }
 
   @Override
-  public boolean hasExclusiveAdmission() {
-    return exclusiveAdmission;
+  public boolean requiresSequentialReconnect() {
+    return sequentialReconnect;
   }
 
   @Override
@@ -178,7 +178,7 @@ final class SqlWriteConnection implements WriteConnection {
       }
       String firstNode = locator.locateNode(session);
       answeringNode = firstNode;
-      exclusiveAdmission = dialect.prepareLoadSession(session, settings);
+      sequentialReconnect = dialect.prepareLoadSession(session, settings);
       processIdentity = dialect.queryProcessIdentity(session);
       NodeTracker tracker =
           new NodeTracker(

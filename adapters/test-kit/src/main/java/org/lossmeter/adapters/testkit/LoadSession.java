@@ -42,8 +42,8 @@ public final class LoadSession implements AutoCloseable {
     client.endSetup();
   }
 
-  public boolean hasExclusiveAdmission() {
-    return Objects.requireNonNull(connection, "no write was sent").hasExclusiveAdmission();
+  public boolean requiresSequentialReconnect() {
+    return Objects.requireNonNull(connection, "no write was sent").requiresSequentialReconnect();
   }
 
   public boolean cancelWrite() throws Exception {

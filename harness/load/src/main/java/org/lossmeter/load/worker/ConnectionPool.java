@@ -214,7 +214,7 @@ final class ConnectionPool {
             if (probe == null) {
               return;
             }
-            if (probe.hasExclusiveAdmission()) {
+            if (probe.requiresSequentialReconnect()) {
               assignProbe(listener, probe);
             } else {
               probe.close();
@@ -224,7 +224,7 @@ final class ConnectionPool {
     }
   }
 
-  /** Further connections would be refused, after they have briefly filled the node's reserve. */
+  /** Simultaneous connections would fill the node's reserve before it could throttle them. */
   private void assignProbe(ClientConnection connection, WriteConnection probe) {
     int index = Arrays.asList(connections).indexOf(null);
     if (index < 0 || draining) {

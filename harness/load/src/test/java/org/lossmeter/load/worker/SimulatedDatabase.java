@@ -66,7 +66,7 @@ final class SimulatedDatabase implements WriteClient {
   /** Like a socket, it closes asynchronously, so a reply can follow {@link #close}. */
   final class Connection implements WriteConnection {
     private final String node;
-    private final boolean exclusiveAdmission = throttlingReconnects;
+    private final boolean sequentialReconnect = throttlingReconnects;
     final WriteListener listener;
     private final Deque<Write> queued = new ArrayDeque<>();
     private final Deque<Write> transmitted = new ArrayDeque<>();
@@ -118,8 +118,8 @@ final class SimulatedDatabase implements WriteClient {
     }
 
     @Override
-    public boolean hasExclusiveAdmission() {
-      return exclusiveAdmission;
+    public boolean requiresSequentialReconnect() {
+      return sequentialReconnect;
     }
 
     @Override
