@@ -15,9 +15,10 @@ reused, because `pg_rewind` takes two timelines with one ID for the same.
 
 The same steps, at 300 writes/s, lost 1,616 acks without the fix and none with it.
 
-**Limit.** A node that is killed between `pg_promote` and the comment has a new timeline and no new term. It has acknowledged nothing, and it
-ranks by its last term. The check before a repoint does not recognize it.
+**Second fix.** A node that is killed between `pg_promote` and the comment has a new timeline and no new term, and a test showed that it was
+connected to the next primary. A node now stores its timeline ID before the promotion, and clears it after the comment. With a later timeline than
+that stored ID, it counts as abandoned.
 
-**Cost.** One local commit per promotion, one query per fence and two per repoint. The write path is unchanged.
+**Cost.** One local commit and two reloads per promotion, and a few queries per fence and repoint. The write path is unchanged.
 
 **Test.** `AbandonedTimelineTest`, which failed without the fix.

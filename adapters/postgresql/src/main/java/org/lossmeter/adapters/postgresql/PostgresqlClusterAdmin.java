@@ -107,8 +107,9 @@ class PostgresqlClusterAdmin extends PostgresqlObserver implements ClusterAdmin 
         node,
         server -> {
           storeReplicaSet(server, node, term, replicas);
+          WalTerms.beginPromotion(server);
           server.finishRecovery();
-          WalTerms.appendTerm(server.session(), term);
+          WalTerms.appendTerm(server, term);
           server.storeParameter(ServerParameters.READ_ONLY, "off");
         });
   }
@@ -120,6 +121,8 @@ class PostgresqlClusterAdmin extends PostgresqlObserver implements ClusterAdmin 
         server -> {
           TermRecord role = server.queryRole().adoptPrimary(term, primary, List.of());
           if (canFollow(server, primary)) {
+            // A promotion that never began must not be blamed for the primary's timeline.
+            WalTerms.endPromotion(server);
             server.storeParameter(
                 PRIMARY_CONNINFO, ServerParameters.formatPrimaryConnection(plan, node, primary));
             if (server.isDelayedStandby()) {

@@ -51,7 +51,8 @@ final class PostgresqlSetup implements ServerSetup {
   private static final String SETUP_SCRIPT =
       """
       CREATE ROLE lossmeter LOGIN REPLICATION PASSWORD '%s' IN ROLE pg_monitor
-      GRANT ALTER SYSTEM ON PARAMETER lossmeter.term_record, default_transaction_read_only, \
+      GRANT ALTER SYSTEM ON PARAMETER lossmeter.term_record, lossmeter.promoted_from, \
+      default_transaction_read_only, \
       primary_conninfo, synchronous_standby_names, recovery_min_apply_delay TO lossmeter
       GRANT EXECUTE ON FUNCTION pg_promote, pg_reload_conf, pg_wal_replay_pause, \
       pg_wal_replay_resume TO lossmeter

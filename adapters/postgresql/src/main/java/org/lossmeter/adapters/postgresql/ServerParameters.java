@@ -19,6 +19,9 @@ final class ServerParameters {
   static final String READ_ONLY = "default_transaction_read_only";
   static final String TERM_RECORD = "lossmeter.term_record";
 
+  /** The timeline ID before a promotion whose term is not in the WAL yet; otherwise empty. */
+  static final String PROMOTED_FROM = "lossmeter.promoted_from";
+
   static final String SENDER_TIMEOUT = "wal_sender_timeout";
 
   static final List<String> LOCAL_COMMIT_LEVELS = List.of("off", "local");
@@ -110,6 +113,7 @@ final class ServerParameters {
     // Other tools expect a promoted standby to be writable.
     parameters.put(READ_ONLY, settings.failover().hasBuiltinManager() ? "on" : "off");
     parameters.put(TERM_RECORD, "");
+    parameters.put(PROMOTED_FROM, "");
     if (settings.database().tls()) {
       parameters.put("ssl", "on");
       parameters.put("ssl_cert_file", "../" + ServerDirectory.CERTIFICATE_FILE);
