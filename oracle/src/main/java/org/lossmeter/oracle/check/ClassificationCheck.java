@@ -39,9 +39,7 @@ final class ClassificationCheck {
             expectNone(
                 Promise.DURABLE_ACKS,
                 identities.subtractSet(
-                    node.equals("unknown-node")
-                        ? wire.acknowledged
-                        : wire.acknowledgedByNode.getOrDefault(node, new IdentitySet())),
+                    wire.acknowledgedByNode.getOrDefault(node, new IdentitySet())),
                 "recorded ack not sent by " + node));
     expectNone(
         Promise.CLASSIFICATION,
