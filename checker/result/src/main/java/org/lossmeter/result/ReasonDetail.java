@@ -96,6 +96,9 @@ public enum ReasonDetail {
   UNORDERED_ACKS(
       Reason.UNREAD_PRIMARY,
       "%s lacked acks of an unobserved primary, which may have been its predecessor or its successor"),
+  LOST_WORKER_EVENTS(
+      Reason.UNREAD_PRIMARY,
+      "%s may have lacked acks, according to worker events that were lost after the round"),
   CONCURRENT_PRIMARY(
       Reason.UNREAD_PRIMARY,
       "%s restarted as a primary while its successor was promoted, and may have lacked its acks"),

@@ -39,8 +39,8 @@ import org.lossmeter.recording.Marker;
  * @param deliveryMillis the time from the marker of each delayed injection until the machines of
  *     the primary and the targets responded, by the step's name. After the first injection, it
  *     includes the part of the pause before the marker
- * @param primariesVerified whether the rules verified every primary when the round ended; the
- *     workers' events behind that may have been lost since
+ * @param primariesVerified whether the rules verified every primary but {@code unverifiedPrimaries}
+ *     when the round ended; the workers' events behind that may have been lost since
  * @param harness null in format 3, and if the fault or its load window is incomplete
  */
 @RecordBuilder
@@ -64,6 +64,8 @@ public record RoundObservation(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         Map<String, Long> deliveryMillis,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean primariesVerified,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<UnverifiedPrimary> unverifiedPrimaries,
     @Nullable HarnessObservation harness)
     implements RoundObservationBuilder.With {
   /** The round of an attempt that ended before its fault was due. */
@@ -73,6 +75,7 @@ public record RoundObservation(
   public RoundObservation {
     steps = List.copyOf(steps);
     restore = List.copyOf(restore);
+    unverifiedPrimaries = List.copyOf(unverifiedPrimaries);
     deliveryMillis = Collections.unmodifiableMap(new TreeMap<>(deliveryMillis));
     stepWindows = Collections.unmodifiableMap(new TreeMap<>(stepWindows));
     droppedMillis =
@@ -107,6 +110,7 @@ public record RoundObservation(
         null,
         Map.of(),
         false,
+        List.of(),
         null);
   }
 

@@ -11,8 +11,6 @@ import org.lossmeter.common.EventKinds;
 import org.lossmeter.recording.FaultEvidence;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Marker;
-import org.lossmeter.recording.Reason;
-import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.observation.Observations;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.RoundObservation;
@@ -82,13 +80,6 @@ public record RoundRules(Rounds rounds, int number, RoundObservation observed) {
 
   private boolean wasDescribed(String node) {
     return rounds.observations.servers().stream().anyMatch(server -> server.node().equals(node));
-  }
-
-  /**
-   * Returns the value of {@link RoundObservation#primariesVerified} that {@code findings} support.
-   */
-  public static boolean hasVerifiedPrimaries(RoundFindings findings) {
-    return findings.finished() && !findings.reasons().contains(Reason.UNREAD_PRIMARY);
   }
 
   public static FaultEvidence assessFault(TrialFacts facts, Observations observed, int number) {

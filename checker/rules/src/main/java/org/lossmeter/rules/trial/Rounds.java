@@ -147,6 +147,10 @@ public final class Rounds {
     return hasLaterWrites ? acks.intersect(roundEnds.get(number - 1)) : acks;
   }
 
+  boolean lacksWorkerEvents(int number) {
+    return eventsEndMillis < observations.getRound(number).findEndMillis();
+  }
+
   List<AckRun> listAckRuns(String node) {
     return ackRunsByNode.computeIfAbsent(
         node,

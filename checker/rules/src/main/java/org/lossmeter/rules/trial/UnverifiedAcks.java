@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Outcome;
+import org.lossmeter.recording.observation.UnverifiedPrimary;
 import org.lossmeter.result.ReasonDetail;
 import org.lossmeter.result.Reasons;
 import org.lossmeter.result.WriteClass;
@@ -64,6 +65,26 @@ final class UnverifiedAcks {
         IdentitySet writes = IdentitySet.unionAll(sentByRound.subList(0, number)).subtract(counted);
         entries.add(new Entry(number, primary, writes.subtract(primary.laterAcks())));
       }
+      if (rounds.lacksWorkerEvents(number)) {
+        addRecordedPrimaries(rounds, number, possibleAcks.subtract(counted));
+      }
+    }
+  }
+
+  /** Adds the primaries that only the lost events of round {@code number} showed as unverified. */
+  private void addRecordedPrimaries(Rounds rounds, int number, IdentitySet candidates) {
+    List<UnverifiedPrimary> missing =
+        new ArrayList<>(rounds.observations.getRound(number).unverifiedPrimaries());
+    listPrimaries(number).forEach(missing::remove);
+    for (UnverifiedPrimary recorded : missing) {
+      PrimaryRules.Unverified primary =
+          new PrimaryRules.Unverified(
+              ReasonDetail.LOST_WORKER_EVENTS,
+              recorded.node(),
+              new IdentitySet(),
+              recorded.writeCount());
+      List<IdentitySet> sentByRound = rounds.splitBySendingRound(candidates);
+      entries.add(new Entry(number, primary, IdentitySet.unionAll(sentByRound.subList(0, number))));
     }
   }
 
@@ -82,6 +103,12 @@ final class UnverifiedAcks {
     listEntries(number).stream()
         .filter(entry -> ended || !PROVISIONAL_DEFICIENCIES.contains(entry.primary().deficiency()))
         .forEach(entry -> reasons.add(entry.primary().deficiency(), entry.primary().node()));
+  }
+
+  List<UnverifiedPrimary> listPrimaries(int number) {
+    return listEntries(number).stream()
+        .map(entry -> new UnverifiedPrimary(entry.primary().node(), entry.countWrites()))
+        .toList();
   }
 
   long countInRound(int number) {

@@ -656,6 +656,7 @@ class EvidenceRulesTest {
             droppedMillis,
             deliveryMillis,
             false,
+            List.of(),
             harness);
     JsonNode settings =
         Json.getMapper()

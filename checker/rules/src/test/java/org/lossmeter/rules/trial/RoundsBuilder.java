@@ -164,7 +164,11 @@ public final class RoundsBuilder {
 
   /** Replaces the observation of the last finished round. */
   public void changeLastRound(UnaryOperator<RoundObservation> change) {
-    rounds.add(change.apply(rounds.remove(rounds.size() - 1)));
+    changeRound(rounds.size(), change);
+  }
+
+  void changeRound(int number, UnaryOperator<RoundObservation> change) {
+    rounds.set(number - 1, change.apply(rounds.get(number - 1)));
   }
 
   public RoundsBuilder addCleanRounds(int count) {
@@ -271,6 +275,7 @@ public final class RoundsBuilder {
             null,
             Map.of(),
             false,
+            List.of(),
             null));
     intermediateReads.clear();
     step = null;

@@ -3,10 +3,8 @@ package org.lossmeter.controller.round;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.lossmeter.common.Event;
@@ -18,7 +16,7 @@ import org.lossmeter.controller.fault.HarnessFaults;
 import org.lossmeter.controller.log.LogSequence;
 import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.observation.RoundObservation;
-import org.lossmeter.rules.trial.RoundRules;
+import org.lossmeter.rules.trial.VerifiedRound;
 
 /**
  * Leaves the findings of the decided reads with the agents, in case the attempt ends without a
@@ -34,8 +32,8 @@ final class FindingsPublisher {
   private final HarnessFaults harnessFaults;
   private final Supplier<List<RoundReport>> rounds;
   private final LogSequence<Integer> revisionLog;
-  private final LogSequence<Integer> verifiedLog;
-  private final Set<Integer> verifiedRounds;
+  private final LogSequence<VerifiedRound> verifiedLog;
+  private final Map<Integer, VerifiedRound> verifiedRounds = new HashMap<>();
   private final Map<Integer, RoundFindings> publishedByRound = new HashMap<>();
   private CompletableFuture<?> lastComputation = Futures.createCompleted();
   private CompletableFuture<?> lastTransfer = Futures.createCompleted();
@@ -60,13 +58,14 @@ final class FindingsPublisher {
     this.rounds = rounds;
     this.revisionLog = new LogSequence<>(context.log(), "findings/", Integer.class);
     this.lastRevision = revisionLog.recoverValues().size();
-    this.verifiedLog = new LogSequence<>(context.log(), "verified/", Integer.class);
-    this.verifiedRounds = new HashSet<>(verifiedLog.recoverValues());
+    this.verifiedLog = new LogSequence<>(context.log(), "verified/", VerifiedRound.class);
+    verifiedLog.recoverValues().forEach(round -> verifiedRounds.put(round.number(), round));
   }
 
   /** See {@link RoundObservation#primariesVerified}. */
-  boolean hasVerifiedPrimaries(int number) {
-    return verifiedRounds.contains(number);
+  RoundObservation markIfVerified(int number, RoundObservation round) {
+    VerifiedRound verified = verifiedRounds.get(number);
+    return verified == null ? round : verified.markRound(round);
   }
 
   /** Returns whether the last revision was computed without some of the events that it needs. */
@@ -124,12 +123,14 @@ final class FindingsPublisher {
    * A revision can move a write to a later round, so the earlier rounds are corrected only after
    * the agents have the last one.
    */
-  private CompletableFuture<?> transferChanges(List<RoundFindings> findings, int revision) {
-    List<RoundFindings> changed = new ArrayList<>();
-    for (RoundFindings round : findings) {
-      if (RoundRules.hasVerifiedPrimaries(round) && verifiedRounds.add(round.number())) {
-        context.timers().superviseTask(verifiedLog.appendValue(round.number()));
+  private CompletableFuture<?> transferChanges(RunningRecording.Findings findings, int revision) {
+    for (VerifiedRound round : findings.verifiedRounds()) {
+      if (verifiedRounds.putIfAbsent(round.number(), round) == null) {
+        context.timers().superviseTask(verifiedLog.appendValue(round));
       }
+    }
+    List<RoundFindings> changed = new ArrayList<>();
+    for (RoundFindings round : findings.rounds()) {
       if (!round.equals(publishedByRound.put(round.number(), round))) {
         changed.add(round.withRevision(revision));
       }

@@ -130,8 +130,7 @@ public final class RoundSequence {
       int number = rounds.size() + 1;
       rounds.add(
           round
-              .withObservation(
-                  round.observation().withPrimariesVerified(findings.hasVerifiedPrimaries(number)))
+              .withObservation(findings.markIfVerified(number, round.observation()))
               .withRestore(restoreLog.listObservations(number)));
     }
     return Stream.concat(rounds.stream(), Stream.ofNullable(unreadRound)).toList();

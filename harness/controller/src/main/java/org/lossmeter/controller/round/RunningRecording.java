@@ -19,6 +19,7 @@ import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.Observations;
 import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.rules.trial.Reconciler;
+import org.lossmeter.rules.trial.VerifiedRound;
 import org.lossmeter.settings.TrialSettings;
 
 /**
@@ -26,15 +27,21 @@ import org.lossmeter.settings.TrialSettings;
  * recording up to the last read under load, so the rules draw the same conclusions from it.
  */
 record RunningRecording(TrialContext context, LedgerEvidence evidence) {
+  /** {@code verifiedRounds} omits those that are marked already. */
+  record Findings(List<RoundFindings> rounds, List<VerifiedRound> verifiedRounds) {}
+
   /** Applies the rules to {@code rounds}, which have at least one read, and to {@code events}. */
-  CompletableFuture<List<RoundFindings>> computeFindings(
+  CompletableFuture<Findings> computeFindings(
       List<RoundReport> rounds, List<StepObservation> harnessSteps, List<Event> events) {
     TrialRecord trial = createRecord(rounds, harnessSteps);
     List<RoundRead> reads = rounds.stream().flatMap(round -> round.reads().stream()).toList();
     return evidence.computeFromReads(
         reads,
-        (writes, rows) ->
-            Reconciler.listRoundFindings(createRecording(trial, events, reads, rows, writes)));
+        (writes, rows) -> {
+          Recording recording = createRecording(trial, events, reads, rows, writes);
+          List<RoundFindings> findings = Reconciler.listRoundFindings(recording);
+          return new Findings(findings, VerifiedRound.listNewRounds(recording, findings));
+        });
   }
 
   /** A write after the last cut may have no outcome yet, so it and its row are omitted. */

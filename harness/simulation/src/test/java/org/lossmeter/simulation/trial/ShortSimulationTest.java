@@ -84,9 +84,6 @@ class ShortSimulationTest {
 
   @Test
   void lostWorkerEventsKeepTheBoundsOfAnEarlierUnreadRound() {
-    Throwable violation = catchThrowable(() -> CampaignSimulation.runSeed(130_488));
-
-    KnownIssue.expectFailure("lost-events-widen-bounds", () -> assertThat(violation).isNull());
-    assertThat(violation).hasMessageContaining("FINDINGS_AGREE_WITH_RESULT");
+    assertThatNoException().isThrownBy(() -> CampaignSimulation.runSeed(130_488));
   }
 }
