@@ -9,5 +9,15 @@ The round had bounds of 1 to 271 and `unread_primary`. The bounds hold the true 
 which needs `failover.require_quorum`. With that check disabled, the seed satisfies every invariant. So does campaign
 seed 130,089, which fails in the same way.
 
-**State.** Open as `late-ack-without-quorum`, with an expected failure in `ShortSimulationTest`. No fix was tried. The node's term after its
-restart could serve as evidence, but only where no fault can roll its disk back; a wrong rule would allow a false `zero_loss`.
+**State.** Open as `late-ack-without-quorum`, with an expected failure in `ShortSimulationTest`. Without a quorum, a manager that reaches only the silent
+node can elect it in the same process, and leaves no term on any other node. Polls and ack events are then the same as in this seed. Each further
+source of evidence was checked against the seed's recording or the code, and no rule was built:
+
+| Evidence | Why it cannot decide |
+|---|---|
+| The node's term after its restart | It never replies again in the seed's third round, which has the same needless bounds. An old disk also rolls a term back |
+| The connection's process identity | An election does not restart the process |
+| No `candidate_position` event for the node | `EventLog` only logs a failed write, so an absent event proves nothing |
+| No step on the manager's links to the other nodes | That shows no injected fault, but not that the links worked |
+
+A fix needs new evidence: the node's term in each ack or connection, or the manager's highest term at the round's end.

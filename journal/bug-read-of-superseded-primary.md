@@ -13,8 +13,7 @@ intermediate read lacks raise only the upper bound if no poll had seen their nod
 **Cost.** If that node served clients, its round gets `unread_primary`. An unobserved predecessor's lost acks that return with a failback
 now raise only the upper bound too.
 
-**Open** as `read-beside-unobserved-reelection`. If the unobserved successor is the round's former primary, its acks look like those of a
-deposed primary that still serves, which are lost. The ledger has no term per ack, and a published finding is never withdrawn. No fix was tried.
+If the successor is the round's former primary, see [its re-election](bug-read-beside-unobserved-reelection.md).
 
 **Tests.** `IntermediateReadsTest.recordsNoReadOfAnElectionThatIsObservedAfterItsSuccessor`, seen to fail, and
 `PrimaryRulesTest.acksOfAnUnobservedSuccessorRaiseOnlyTheUpperBound`, whose format 5 case shows the former count.

@@ -35,6 +35,19 @@ record ElectionQuorum(RoundRules round, RoleHistory history) {
         && history.haveTermsElectedOthers(last, highestTerm);
   }
 
+  /** Returns whether each node but {@code node} still had the term of {@code primary} or less. */
+  boolean rulesOutSuccessor(String node, RoleObservation primary, long millis) {
+    return requiresQuorum()
+        && primary.term() > 0
+        && history.listNodes().stream()
+            .filter(other -> !other.equals(node))
+            .allMatch(
+                other ->
+                    history.isReplying(other, millis)
+                        && history.findLastReply(other, millis).orElseThrow().term()
+                            <= primary.term());
+  }
+
   /**
    * Returns the reply of {@code node} at the round's end, unless a restart may have lost a term.
    */

@@ -463,12 +463,24 @@ public final class RoleHistory {
    * before its next reply: its process survived, and each term in between elected another node.
    */
   private boolean isSilentInLastTenure(String node, long millis) {
-    if (!isSurvivingPrimary(node, millis)) {
-      return false;
-    }
-    RoleObservation before = findObservation(node, millis, RoleHistory::hasReplied).orElseThrow();
-    RoleObservation after = findNextReply(node, millis).orElseThrow();
-    return haveTermsElectedOthers(before, after.term());
+    return isSurvivingPrimary(node, millis) && rulesOutElectionInSilence(node, millis);
+  }
+
+  /**
+   * Returns whether one process of {@code node} replied before and after {@code millis}, and each
+   * term in between elected another node.
+   */
+  boolean rulesOutElectionInSilence(String node, long millis) {
+    RoleObservation before = findLastReply(node, millis).orElse(null);
+    return before != null
+        && findNextReply(node, millis)
+            .filter(after -> isSameProcess(before, after))
+            .filter(after -> haveTermsElectedOthers(before, after.term()))
+            .isPresent();
+  }
+
+  boolean isReplying(String node, long millis) {
+    return findObservation(node, millis, role -> true).filter(RoleHistory::hasReplied).isPresent();
   }
 
   /**

@@ -240,7 +240,9 @@ public final class Rounds {
       }
       IdentitySet unordered = new IdentitySet();
       if (!settled && recording.trial().formatVersion() >= FIRST_FORMAT_WITH_UNORDERED_ACKS) {
-        unordered = selectAcksOfUnobservedPrimaries(covered.subtract(rows.state().valid()), read);
+        unordered =
+            selectAcksOfUnobservedPrimaries(
+                covered.subtract(rows.state().valid()), new RoundRules(this, number, round), read);
         covered = covered.subtract(unordered);
       }
       reads.add(new Read(number, read, settled, verified, covered, undecided, unordered, rows));
@@ -257,10 +259,11 @@ public final class Rounds {
 
   /**
    * Returns those of {@code writes} that followed the last settled read, and whose node no poll saw
-   * writable from then until the end of {@code read}. Later polls are ignored, so that a running
-   * round's findings stay valid.
+   * writable from then until the end of {@code read}, or that may follow a {@link
+   * HiddenReelection}. Later polls add none, so that a running round's findings stay valid.
    */
-  private IdentitySet selectAcksOfUnobservedPrimaries(IdentitySet writes, ReadObservation read) {
+  private IdentitySet selectAcksOfUnobservedPrimaries(
+      IdentitySet writes, RoundRules round, ReadObservation read) {
     Optional<ReadObservation> previous =
         reads.stream()
             .filter(Read::settled)
@@ -269,14 +272,15 @@ public final class Rounds {
     long fromMillis = previous.map(ReadObservation::startMillis).orElse(0L);
     IdentitySet previousCut =
         previous.map(ReadObservation::name).flatMap(this::findCut).orElseGet(IdentitySet::new);
-    return IdentitySet.unionAll(
-            history.listNodes().stream()
-                .filter(
-                    node ->
-                        history.findWritableEnd(node, fromMillis, read.endMillis() + 1).isEmpty())
-                .map(node -> writes.intersect(recording.outcomes().getAcks(node)))
-                .toList())
-        .subtract(previousCut);
+    HiddenReelection reelection = new HiddenReelection(round, history, read);
+    IdentitySet unordered = new IdentitySet();
+    for (String node : history.listNodes()) {
+      IdentitySet acks = writes.intersect(recording.outcomes().getAcks(node));
+      boolean observed =
+          history.findWritableEnd(node, fromMillis, read.endMillis() + 1).isPresent();
+      unordered.addRanges(observed ? reelection.selectPossibleAcks(node, acks) : acks);
+    }
+    return unordered.subtract(previousCut);
   }
 
   Optional<IdentitySet> findCut(String readName) {

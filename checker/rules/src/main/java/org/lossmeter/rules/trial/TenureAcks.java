@@ -85,7 +85,7 @@ record TenureAcks(RoundRules round, RoleHistory history) {
    * A client can take a step's second marker at any later time. If an ack run shows that the new
    * primary {@code mayHaveServed}, only the first marker is known to precede its acks.
    */
-  private IdentitySet excludeMarkedWrites(
+  IdentitySet excludeMarkedWrites(
       IdentitySet writes, long earliestMillis, long latestMillis, boolean mayHaveServed) {
     if (hasRetries()) {
       return writes;

@@ -6,6 +6,7 @@ import static org.lossmeter.recording.Outcome.ACKNOWLEDGED;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -768,10 +769,53 @@ class PrimaryRulesTest {
 
   @Test
   void readLosesNoAcksOfAnUnobservedReelection() {
-    long lostCount = reconcileReadBesideSuccessor(FIRST, -1).lower();
+    assertThat(reconcileReadBesideSuccessor(FIRST, -1)).isEqualTo(new LossBounds(1, 3));
+  }
+
+  /** Each kind of evidence shows that {@link #FIRST} was not elected again before the read. */
+  @ParameterizedTest
+  @CsvSource({"none, 0", "quorum, 2", "reply, 2", "exit, 2", "restart, 0"})
+  void readLosesTheAcksOfASilentPrimaryThatWasNotReelected(String evidence, long lower) {
+    builder.requireQuorum = evidence.equals("quorum");
+    builder.faultAction = Set.of("exit", "restart").contains(evidence) ? "signal" : "link-stall";
+    builder.injectFault();
+    builder.roles.replaceAll(
+        role ->
+            role.node().equals(FIRST) && role.millis() == 4_000
+                ? RoleObservation.ofRole(4_000, FIRST, NodeRole.UNREACHABLE)
+                : role);
+    if (evidence.equals("restart")) {
+      builder.addStep("restart", FIRST, 4_100);
+    }
+    readWithoutTwoAcks(FIRST, new IdentitySet());
+    if (evidence.equals("reply")) {
+      builder.roles.add(new RoleObservation(6_000, FIRST, NodeRole.PRIMARY, 1, "1", null, false));
+    }
+    promoteAndServe(-1);
+
+    assertThat(builder.reconcile().lossBounds().lower()).isEqualTo(lower);
+  }
+
+  /** The polls of {@link #FIRST} time out only after the read, which ends at 5,100 ms. */
+  @Test
+  void readLosesNoAcksOfAReelectionWithinOnePollTimeout() {
+    builder.faultAction = "link-stall";
+    builder.injectFault();
+    readWithoutTwoAcks(FIRST, new IdentitySet());
+    observeRole(5_200, "database-3", NodeRole.UNREACHABLE);
+    observeRole(5_200, FIRST, NodeRole.UNREACHABLE);
+    promoteAndServe(-1);
+    long lostCount = builder.reconcile().lossBounds().lower();
 
     KnownIssue.expectFailure(
-        "read-beside-unobserved-reelection", () -> assertThat(lostCount).isEqualTo(1));
+        "reelection-within-poll-timeout", () -> assertThat(lostCount).isZero());
+  }
+
+  private void readWithoutTwoAcks(String node, IdentitySet absent) {
+    long first = builder.outcomes.getIssued().getCardinality() + 1;
+    builder.outcomes.add(1, first, first + 1, ACKNOWLEDGED, node);
+    absent.add(1, first, first + 1);
+    builder.readIntermediatePrimary(builder.createRows(absent), true);
   }
 
   /**
@@ -783,9 +827,7 @@ class PrimaryRulesTest {
     builder.injectFault();
     observeRole(4_100, "database-3", NodeRole.UNREACHABLE);
     observeRole(4_100, FIRST, NodeRole.UNREACHABLE);
-    builder.outcomes.add(1, 22, 23, ACKNOWLEDGED, successor);
-    absent.add(1, 22, 23);
-    builder.readIntermediatePrimary(builder.createRows(absent), true);
+    readWithoutTwoAcks(successor, absent);
     promoteAndServe(offset);
     return builder.reconcile().lossBounds();
   }

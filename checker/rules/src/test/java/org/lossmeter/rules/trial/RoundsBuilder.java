@@ -53,6 +53,7 @@ public final class RoundsBuilder {
   Outcome successorOutcome = Outcome.ACKNOWLEDGED;
   String faultAction = "signal";
   int retryCount;
+  boolean requireQuorum;
   int formatVersion = TrialRecord.FORMAT_VERSION;
   String databaseType = "example";
   String endpoint;
@@ -189,7 +190,13 @@ public final class RoundsBuilder {
             .valueToTree(
                 Map.of(
                     "failover",
-                    Map.of("settle_time", "1s", "detection_timeout", "500ms"),
+                    Map.of(
+                        "settle_time",
+                        "1s",
+                        "detection_timeout",
+                        "500ms",
+                        "require_quorum",
+                        requireQuorum),
                     "fault",
                     Map.of("count", plannedCount),
                     "load",
