@@ -174,10 +174,14 @@ final class TrialChecker {
    * The truth has one stall end per node, which is another step's if {@code step} never applied.
    */
   private static boolean isEndOfEarlierStall(Observations observed, FaultStep step, long endNanos) {
+    List<StepObservation> runs = listRuns(observed, step).toList();
     return step.action() == Action.APPLY_STALL
-        && listRuns(observed, step).noneMatch(run -> run.status() == StepObservation.Status.APPLIED)
-        && listRuns(observed, step)
-            .anyMatch(run -> endNanos < run.startMillis() * Simulator.MILLISECOND);
+        && !runs.isEmpty()
+        && runs.stream()
+            .allMatch(
+                run ->
+                    run.status() != StepObservation.Status.APPLIED
+                        && endNanos < run.startMillis() * Simulator.MILLISECOND);
   }
 
   private static Stream<StepObservation> listRuns(Observations observed, FaultStep step) {
