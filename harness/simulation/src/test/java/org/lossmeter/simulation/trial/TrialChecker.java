@@ -177,11 +177,11 @@ final class TrialChecker {
     List<StepObservation> runs = listRuns(observed, step).toList();
     return step.action() == Action.APPLY_STALL
         && !runs.isEmpty()
+        && runs.stream().noneMatch(run -> run.status() == StepObservation.Status.APPLIED)
         && runs.stream()
-            .allMatch(
-                run ->
-                    run.status() != StepObservation.Status.APPLIED
-                        && endNanos < run.startMillis() * Simulator.MILLISECOND);
+            .filter(
+                run -> run.targets().stream().anyMatch(node -> mayBeTarget(observed, step, node)))
+            .allMatch(run -> endNanos < run.startMillis() * Simulator.MILLISECOND);
   }
 
   private static Stream<StepObservation> listRuns(Observations observed, FaultStep step) {
