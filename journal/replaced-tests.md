@@ -129,6 +129,20 @@ the bounds of the controller's stop (52059cec), and the survivor's link stall (d
 | c1667eb5, c4f60cc6, b8d4f136, 68fad061, 69b6d45c | Stricter. They only add assertions |
 | `PatroniCasesTest` (77043b2f, bd59d2f9); fcf94e33, 252bdb2c, 3fe52400 | Stricter. The set-up moved into a helper, and the rest only adds assertions |
 | `EFFECT_LASTS_UNTIL_REACTION` (seed 5,021,966) | Narrowly weaker: it skipped an early end in one round if the step failed in the last. The exemption now needs a step that was never applied; that version had no second check |
-
-`PatroniAccessTest` failed once without a response, probably because Patroni closes a refused request without reading its body. It now sends no body, and still
-requires status 401. That change has no independent check.
+| `PatroniAccessTest` (c883fba3) | As strict. It sends no body and still requires exactly 401, which an authorized request cannot get |
+| `isEndOfEarlierStall` (c7da88e7, 611f676a) | Weaker in c7da88e7 for a step's own early end, if that run and a later one were unconfirmed. 611f676a closed that, but failed seed 5,021,966. The reviewer then limited it to the runs on the same node |
+| `RoundLoss.listLackedAcks` (035617e9) | Weaker for the acks of a deposed primary that restarted in its old term: results and findings may call them lost, as C23 requires. Stricter on the upper bounds, which must cover them |
+| `FailureHistory.hitsOnlyLedger` (035617e9) | Weaker for a failed ledger machine to which the controller had moved: it may now excuse the attempt. The manual protects only a machine with nothing but a ledger minority |
+| Oracle's `ClassificationCheck` (ec3074a3, 1ec7a63f) | Weaker, and restored. It accepted `unknown-node` in every trial, although the oracle runs no endpoint |
+| `UnfinishedCampaignTest.recordingThatCampaignJsonOmitsIsCountedOrRefused` (1e6596a1) | Weaker for one input, by intent: `report` must count the 7 lost writes of an intact unlisted recording instead of exiting with 4. A stray recording and `verify` still give 4 |
+| `AttachedSetupTest.conflictOnOneReplicaIsRefusedBeforeAnyWrite` (f84c0e67) | Weaker for 4 clients under a limit of 11, by intent. The refusal is asserted one connection below the new minimum, and `AttachedConnectionLimitTest` runs at that minimum |
+| `RpcTest.failsOnlyTheCallWhoseMessageIsOversized` (5dabcc54) | As strict for requests. A 17 MiB reply must now arrive; this test no longer covers a reply beyond the limit |
+| `ClusterLeaseTest`, `cleanup-awaits-next-run` (f9ea4a65) | Stricter. The clean-up is asserted after a pause, and in `AttachedInventoryTest` after a reboot. The remainder is an expected failure |
+| `PromotionTest.waitsForNodeOutsideReplicaSetThatAnyManagerMayHaveRepointed` (f5671cbb) | Stricter on safety: all four rows must wait. The two that required a promotion without that node were wrong; a new test requires one where it is safe |
+| `AttachedSetupTest.accountThatOverridesReadOnlyIsRefusedBeforeAnyWrite` (30c8af0b) | Stricter. The accepted administrator is now refused, also through a role, and an ordinary account is accepted |
+| `MysqlStatements.getLogin`, `MysqlReadTest` (c438f1a7) | Stricter: the same assertions with fewer privileges. The account still has `PROCESS` and global grants, so it does not prove the documented ones |
+| `ShortSimulationTest` (4e607aeb, 035617e9, ff9786ce) | Stricter. Five expected failures became assertions with the same seeds; 5,354,128 passes through the changed `RoundLoss` |
+| `IdlePrimaryTest`, `TakeoverTest`, `SetupTest`, `DiagnosisTest`, `DirectedSimulationTest`, `PrimaryRulesTest`, `NightlyCampaignTest`: former expected failures | Stricter. They became assertions with the same or narrower limits. `DiagnosisTest`'s input gained the agent's new stop event |
+| `PostgresqlDialectTest.duplicateKeyBehindAnEndpointIsCreditedToTheServerThatReportedIt` (ec3074a3), `NightlyCampaignTest.backdateMarkers` (74352535) | As strict. Only the fixtures changed |
+| `SimulatedAgent` (6efcda7a) | As strict. It copies the agent's `PromotionTimer`, so the simulation does not run that class |
+| The other changed tests and fixtures from c883fba3 to 611f676a | As strict or stricter: added cases, constructor arguments, and fakes whose defaults keep their behaviour |
