@@ -12,4 +12,14 @@ The tester's trial is now `insufficient_acks`.
 
 **Cost.** None for a round whose load continues.
 
-**Test.** `IdlePrimaryTest.acksAfterAnEndedStepResumeTheWatch`. Its two idle cases failed without the fix.
+**Test.** `IdlePrimaryTest.watchResumesAfterAnEndedStep`. Its first two cases failed without the fix.
+
+## The watch still needed an ack to start
+
+**Found by** an independent tester (a model) of that fix, in two forms. Each gave `zero_loss` after 7 s without load, and 199 or 149 lost writes with load.
+In one, the load stopped during the brief pause. In the other, a switchover's successor rejected every write until its kill.
+
+**Fix.** The watch starts as soon as one primary remains and no step explains missing acks. Until that primary shows load, only the step named `fault`
+is judged, because the clients may still be reconnecting at the others. The verdicts and reasons of 2,000 simulated trials are unchanged.
+
+**Tests.** `recordsASuccessorThatNeverAcknowledgesBeforeTheFault` and a further case of `watchResumesAfterAnEndedStep` failed without it.

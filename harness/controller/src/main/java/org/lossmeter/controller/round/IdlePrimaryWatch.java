@@ -17,6 +17,7 @@ import org.lossmeter.common.fact.ActionProperties.Evidence;
 import org.lossmeter.common.fact.ActionProperties.Impact;
 import org.lossmeter.common.fact.ProcessGraph;
 import org.lossmeter.common.fact.ProcessKind;
+import org.lossmeter.common.fact.ReferenceStep;
 import org.lossmeter.controller.TrialContext;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.fault.HarnessFaults;
@@ -75,8 +76,14 @@ final class IdlePrimaryWatch {
   private long maxIdleMillis = LoadRules.MAX_IDLE_MILLIS;
   private List<String> lastPrimaries = List.of();
 
-  /** The node that the load must reach; null from a step or an election until the next ack. */
+  /** The node that the load must reach; null while a step or an election can end the acks. */
   private @Nullable String watchedPrimary;
+
+  /**
+   * Whether {@code watchedPrimary} has shown load since the last step or election. Until then the
+   * clients may be reconnecting, which excuses every step except the round's fault.
+   */
+  private boolean loadSeen;
 
   /** The primary that has acknowledged writes since the end of the steps that are still recent. */
   private @Nullable String resumedPrimary;
@@ -108,8 +115,10 @@ final class IdlePrimaryWatch {
     injectedSteps.add(step.name());
     findDelay(step).ifPresent(delay -> delayByStep.put(step.name(), delay));
     if (watchedPrimary != null && !hasFailoverBegun()) {
-      pendingSteps.add(step.name());
-      if (isIdleSince(lastLoadSample)) {
+      if (loadSeen) {
+        pendingSteps.add(step.name());
+      }
+      if ((loadSeen || step.name().equals(ReferenceStep.NAME)) && isIdleSince(lastLoadSample)) {
         idleBeforeSteps.add(step.name());
       }
     }
@@ -164,6 +173,7 @@ final class IdlePrimaryWatch {
     }
     if (primary.equals(resumedPrimary)) {
       watchedPrimary = primary;
+      loadSeen = true;
       idle = false;
     }
     resumedPrimary = null;
@@ -183,6 +193,9 @@ final class IdlePrimaryWatch {
       recordSuccessorLoad(primary, steps);
     } else if (watchedPrimary != null) {
       checkCommits(primary, destinations, steps);
+    } else {
+      recordLoad(primary);
+      loadSeen = false;
     }
     steps.stream().filter(step -> pendingSteps.contains(step.name())).forEach(this::checkStep);
   }
@@ -369,6 +382,7 @@ final class IdlePrimaryWatch {
 
   private void recordLoad(String primary) {
     watchedPrimary = primary;
+    loadSeen = true;
     idle = false;
     lastLoadSample = lastSample;
   }

@@ -74,6 +74,21 @@ class IdlePrimaryTest {
     assertThat(isIdleAtFault(trial)).isTrue();
   }
 
+  /** database-2 replaces the primary at 11 s, and is killed at 15 s. */
+  @ParameterizedTest
+  @CsvSource({"0, true", "1000, false"})
+  void recordsASuccessorThatNeverAcknowledgesBeforeTheFault(long capacity, boolean expected) {
+    FakeTrial trial =
+        new FakeTrial(
+            "replication.mode=async",
+            "fault.steps=[{action: signal, signal: kill, target: primary}, {action: wait, duration: 5s}, {name: fault, action: signal, signal: kill, target: current-primary}]");
+    trial.runAt(10_500, () -> trial.worker.capacity = capacity);
+    trial.electAt(11_000, "database-2", 2);
+    trial.electAt(18_000, "database-3", 3);
+
+    assertThat(trial.runRound().harness().idleSteps().contains("fault")).isEqualTo(expected);
+  }
+
   /** A tool that fences the old primary in the network gives the same observations. */
   @Test
   void recordsAnIdlePrimaryAfterAnExternalToolsPromotion() {
@@ -132,9 +147,10 @@ class IdlePrimaryTest {
   @CsvSource({
     "'signal, signal: stop', 11200, true",
     "'link-stall, peers: clients', 11200, true",
+    "'signal, signal: stop', 10100, true",
     "'signal, signal: stop', 15000, false"
   })
-  void acksAfterAnEndedStepResumeTheWatch(String action, long lastAckMillis, boolean expected) {
+  void watchResumesAfterAnEndedStep(String action, long lastAckMillis, boolean expected) {
     FakeTrial trial =
         new FakeTrial(
             "replication.mode=async",
