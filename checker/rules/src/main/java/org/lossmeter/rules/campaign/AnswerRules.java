@@ -130,11 +130,14 @@ public record AnswerRules(
         TrialSummary.listCampaignIds(other.trials()));
   }
 
-  /** If the servers changed, an uncounted attempt may have had either variant. */
+  /**
+   * If the servers changed, a loss, unresolved round or uncounted fault may belong to either
+   * variant.
+   */
   private static boolean mayShareFault(ProfileSummary profile, ProfileSummary other) {
     if (other.planIndex() == profile.planIndex()
         && other.listAttempts().stream()
-            .filter(AttemptRules::hasMissingAck)
+            .filter(AnswerRules::mayCountAgainstOtherVariants)
             .anyMatch(attempt -> mayHaveUsedServers(attempt, profile.servers()))) {
       return true;
     }
@@ -146,6 +149,12 @@ public record AnswerRules(
                     AttemptRules.isUncountedFault(attempt)
                         && (sharesCampaign(profile, other)
                             || !AttemptRules.isReplaceable(attempt)));
+  }
+
+  /** For an unresolved attempt that observed no servers, {@link #listRelatedTrials} decides. */
+  private static boolean mayCountAgainstOtherVariants(AttemptSummary attempt) {
+    return AttemptRules.hasMissingAck(attempt)
+        || (AttemptRules.isUnresolved(attempt) && attempt.evidence().servers() != null);
   }
 
   /**

@@ -216,6 +216,36 @@ class AnswerRulesTest {
     pool.assertResult(lost ? LOSS : ZERO_LOSS, expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "1.0,off,false,true,YES",
+    "1.0,off,true,true,NOT_YET",
+    "1.0,off,true,false,YES",
+    "1.0,unknown,false,true,NOT_YET",
+    "1.0,unknown,false,false,YES",
+    "0.9,unknown,false,true,YES"
+  })
+  void unresolvedRoundCountsAgainstTheVariantsThatItsServersMayHaveHad(
+      String version, String fsync, boolean changed, boolean unresolved, Answer expected) {
+    CampaignModel pool = new CampaignModel();
+    pool.addTrial(
+        attempt ->
+            attempt.servers = new ServerSummary(List.of("1.0"), Map.of("fsync", List.of("on"))));
+    pool.campaignId = "night-2";
+    pool.addTrial(
+        attempt -> {
+          attempt.servers = new ServerSummary(List.of(version), Map.of("fsync", List.of(fsync)));
+          attempt.serversChanged = changed;
+          if (unresolved) {
+            attempt.leaveRoundUnresolved();
+          } else {
+            attempt.leaveRoundUncovered();
+          }
+        });
+
+    pool.assertResult(INCONCLUSIVE, expected);
+  }
+
   @Test
   void unobservedLossUnderOtherSettingsDoesNotChangeTheAnswer() {
     campaign.campaignId = "night-2";
