@@ -44,8 +44,10 @@ final class PostgresqlDialect implements SqlDialect {
       """
       SELECT count(*) FILTER (WHERE waiting) AS waiting_count,
         count(*) FILTER (WHERE waiting AND now() - query_start > interval '%d ms') AS stalled_count,
+        count(*) FILTER (WHERE blocked) AS lock_waiter_count,
         current_setting('max_connections')::int - count(*) AS free_count
-      FROM (SELECT query_start, wait_event = 'SyncRep' AND application_name = current_setting('application_name') AS waiting
+      FROM (SELECT query_start, wait_event = 'SyncRep' AND application_name = current_setting('application_name') AS waiting,
+          wait_event_type = 'Lock' AND application_name = current_setting('application_name') AS blocked
         FROM pg_stat_activity WHERE backend_type = 'client backend') AS sessions
       """;
 
@@ -58,7 +60,7 @@ final class PostgresqlDialect implements SqlDialect {
       SELECT pg_try_advisory_lock(hashtextextended(current_setting('application_name'), (extract(epoch FROM now()) * 1000)::bigint / %d)) AS locked,
         current_setting('max_connections')::int - count(*) AS free_count
       FROM pg_stat_activity WHERE backend_type = 'client backend'
-        AND (wait_event = 'SyncRep' OR application_name <> current_setting('application_name'))
+        AND (wait_event = 'SyncRep' OR wait_event_type = 'Lock' OR application_name <> current_setting('application_name'))
       """;
 
   /** With {@code load.retries}, a write's identity is its idempotency key. */
@@ -113,12 +115,20 @@ final class PostgresqlDialect implements SqlDialect {
     if (sessions.getLong("free_count") >= connectionCount + RESERVED_CONNECTION_COUNT) {
       return false;
     }
-    if (sessions.getLong("waiting_count") <= connectionCount) {
-      // The first timeouts precede the throttle.
-      return sessions.getLong("stalled_count") > 0;
-    }
     String message =
         "abandoned commits that wait for a standby have nearly used up max_connections";
+    if (sessions.getLong("waiting_count") <= connectionCount) {
+      boolean stalled = sessions.getLong("stalled_count") > 0;
+      // Abandoned lock waiters keep their backends too. Throttling them would hide a demotion's
+      // acks.
+      if (stalled
+          && sessions.getLong("lock_waiter_count") > 0
+          && sessions.getLong("free_count") <= MIN_FREE_CONNECTION_COUNT) {
+        throw new ConnectionLimitException(message);
+      }
+      // The first timeouts precede the throttle.
+      return stalled;
+    }
     SqlRow admission = session.queryRow(ADMISSION_QUERY.formatted(load.timeout().toMillis()));
     if (!admission.getText("locked").equals("t")) {
       throw new ConnectionThrottleException(message);

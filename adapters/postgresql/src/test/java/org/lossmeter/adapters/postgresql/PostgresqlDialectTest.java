@@ -1,6 +1,7 @@
 package org.lossmeter.adapters.postgresql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static org.lossmeter.adapters.testkit.ServerCluster.NODE_1;
@@ -32,6 +33,7 @@ import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.adapters.testkit.LoadSession;
 import org.lossmeter.adapters.testkit.RecordingListener;
 import org.lossmeter.adapters.testkit.ServerCluster;
+import org.lossmeter.common.KnownIssue;
 import org.lossmeter.settings.ReplicationMode;
 
 @Tag("extended")
@@ -156,10 +158,7 @@ class PostgresqlDialectTest {
         """);
     load.sendWrite(NODE_1, "abandoned");
     assertThat(load.requiresSequentialReconnect()).isFalse();
-    String waitingQuery =
-        "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND now() - query_start > interval '%d ms'"
-            .formatted(cluster.getContext().plan().settings().load().timeout().toMillis());
-    await().atMost(TIMEOUT).until(() -> primary.queryText(waitingQuery), "1"::equals);
+    awaitStalledCommit();
 
     load.sendWrite(NODE_1, "reconnected");
 
@@ -196,6 +195,57 @@ class PostgresqlDialectTest {
     assertThat(load.requiresSequentialReconnect()).isTrue();
     primary.executeStatement(limitSql.formatted(5));
     awaitLimitRefusal();
+  }
+
+  @Test
+  void abandonedLockWaitersLeaveTheReserveFreeAndRuleOutZeroLoss() throws Exception {
+    abandonCommitWithLockedKey();
+
+    assertThatThrownBy(this::abandonLockWaiters)
+        .hasCauseInstanceOf(ConnectionLimitException.class)
+        .hasMessageContaining("abandoned commits");
+  }
+
+  @Test
+  void abandonedLockWaitersDoNotRuleOutZeroLoss() throws Exception {
+    abandonCommitWithLockedKey();
+
+    KnownIssue.expectFailure(
+        "lock-waiters-under-load",
+        () -> assertThatCode(this::abandonLockWaiters).doesNotThrowAnyException());
+  }
+
+  private void abandonCommitWithLockedKey() throws Exception {
+    DatabaseLogin login =
+        new DatabaseLogin(PostgresqlConnector.USER, cluster.getContext().plan().token());
+    AdapterContext attached = cluster.createAttachedContext(login, "load.retries=1");
+    primary.executeStatement(PostgresqlDialect.formatCreateTable(attached.plan()));
+    load.close();
+    load = new LoadSession(attached);
+    cluster.getAdmin().fence(NODE_2, 2);
+    cluster.getAdmin().fence(NODE_3, 2);
+    load.endSetup();
+    load.sendWrite(NODE_1, "contended");
+    awaitStalledCommit();
+  }
+
+  /** Sends the locked key on as many successive connections as {@code max_connections} allows. */
+  private void abandonLockWaiters() throws Exception {
+    String waitingQuery = "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock'";
+    for (int count = 1; count <= 100; count++) {
+      load.sendWrite(NODE_1, "contended");
+      await()
+          .atMost(TIMEOUT)
+          .pollInterval(Duration.ofMillis(1))
+          .until(() -> primary.queryText(waitingQuery), Integer.toString(count)::equals);
+    }
+  }
+
+  private void awaitStalledCommit() {
+    String waitingQuery =
+        "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND now() - query_start > interval '%d ms'"
+            .formatted(cluster.getContext().plan().settings().load().timeout().toMillis());
+    await().atMost(TIMEOUT).until(() -> primary.queryText(waitingQuery), "1"::equals);
   }
 
   @Test
