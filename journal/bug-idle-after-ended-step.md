@@ -23,3 +23,7 @@ In one, the load stopped during the brief pause. In the other, a switchover's su
 is judged, because the clients may still be reconnecting at the others. The verdicts and reasons of 2,000 simulated trials are unchanged.
 
 **Tests.** `recordsASuccessorThatNeverAcknowledgesBeforeTheFault` and a further case of `watchResumesAfterAnEndedStep` failed without it.
+
+**Its regression.** One of 56 ordinary rounds, a `pause` on Redis, was then `insufficient_acks`. Probably a wait on the successor, which no client had
+reached yet, counted as load and made the pause a step that needs more of it. Such a wait now only restarts the idle time.
+`waitOnAnIdleSuccessorDoesNotMakeAnEarlierStepIdle` forces that order, and failed without the change.

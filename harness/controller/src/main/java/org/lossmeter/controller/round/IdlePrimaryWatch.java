@@ -410,6 +410,12 @@ final class IdlePrimaryWatch {
               if (generation != queryGeneration) {
                 return;
               }
+              if (!loadSeen && waits.contains(true)) {
+                // It may be no client's commit, so it must not make the lasting steps pending.
+                lastLoadSample = lastSample;
+                idle = false;
+                return;
+              }
               if (nodes.contains(primary) && waits.get(nodes.indexOf(primary))) {
                 recordBlockedLoad(primary, steps);
                 return;

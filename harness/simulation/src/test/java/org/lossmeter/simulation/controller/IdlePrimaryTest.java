@@ -89,6 +89,21 @@ class IdlePrimaryTest {
     assertThat(trial.runRound().harness().idleSteps().contains("fault")).isEqualTo(expected);
   }
 
+  /** The clients stay connected to the paused primary until after the promotion at 13 s. */
+  @Test
+  void waitOnAnIdleSuccessorDoesNotMakeAnEarlierStepIdle() {
+    FakeTrial trial =
+        new FakeTrial(
+            "fault.steps=[{name: fault, action: signal, signal: stop, target: primary, duration: 10s}]");
+    trial.runAt(10_100, () -> trial.worker.capacity = 0);
+    trial.electAt(13_000, "database-2", 2);
+    trial.runAt(13_000, () -> trial.cluster.unconfirmedCommit = OptionalLong.of(1));
+    trial.runAt(14_000, () -> trial.cluster.unconfirmedCommit = OptionalLong.empty());
+    trial.runAt(21_000, () -> trial.worker.capacity = 1_000);
+
+    assertThat(trial.runRound().harness().idleSteps()).isEmpty();
+  }
+
   /** A tool that fences the old primary in the network gives the same observations. */
   @Test
   void recordsAnIdlePrimaryAfterAnExternalToolsPromotion() {
